@@ -59,6 +59,12 @@ function attachments(r) {
   return encoded;
 }
 
+function device(r) {
+  const found = { number: r.upTo(4096), clock: r.i64(), edit: r.optional(() => ({ clock: r.i64() })) };
+  demand(found.number > 0, 'a device has the number 0');
+  return found;
+}
+
 /** By tag. */
 const FIELDS = [
   null,
@@ -69,6 +75,7 @@ const FIELDS = [
   ['sheet', sheet],
   ['count', count],
   ['attachments', attachments],
+  ['device', device],
 ];
 
 function fieldsOf(r) {
@@ -89,6 +96,7 @@ function header(r) {
   const { fields = {}, encoded: details } = version === 2 ? r.keeping(fieldsOf) : {};
   demand((op === 'sheet') === 'sheet' in fields && (op === 'count') === 'count' in fields, 'an op lacks its field');
   demand(!fields.row || (op !== 'sheet' && listed.length === 0), 'a row is a sheet, or supersedes');
+  demand(!fields.device || (op === 'set' && !fields.row), 'a device does not fit its record');
   const isBareCopy = fields.origin && Object.keys(fields).length === 2;
   demand(!fields.role || (fields.role === ROLES[3] ? isBareCopy : op === 'add'), 'a role does not fit its record');
   return { ...start, listed, details, ...fields };

@@ -30,8 +30,8 @@ const seriesBytes = ({ kind, key, op }) => join(bytes(kind), bytes(key), [OPS.in
 export const placeBytes = ({ series, id }) => join(optional(series, seriesBytes), optional(id, idBytes));
 const mentionBytes = ({ id, time }) => join(idBytes(id), i64(time));
 
-function contentBytes({ value, blob, attachments }, blobs) {
-  const flags = [(blobs ? 1 : 0) + (attachments ? 2 : 0)];
+function contentBytes({ value, blob, attachments, device }, blobs) {
+  const flags = [(blobs ? 1 : 0) + (attachments ? 2 : 0) + (device ? 4 : 0)];
   return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], flags, blobs ? blob : [], attachments ?? []);
 }
 

@@ -2,7 +2,7 @@
 import { hex } from '../codec.mjs';
 import { idText } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
-import { fold, foldName } from './fold.mjs';
+import { foldName } from './fold.mjs';
 import { groupBy, highest, sameContent, total } from './order.mjs';
 import { seriesName } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
@@ -16,7 +16,6 @@ const MAX_RIVAL_COUNTS = 8;
 const isAdd = ({ op }) => op === 'add';
 const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
 const meet = (some, others) => [...some].some((each) => [...others].includes(each));
-export const looksLike = (a, b) => fold(a.kind) === fold(b.kind) && fold(a.key) === fold(b.key);
 
 function inTheValue({ series, sum, set }) {
   return { add: sum.added, set: set.candidates }[series.op] ?? series.counted.filter(({ superseded }) => !superseded);
@@ -178,15 +177,13 @@ function lackedCutOff({ records, series }) {
 
 function hiddenReport({ records, series, set, isTheKey }) {
   if (!isTheKey || series.op !== 'set') return [];
-  const nameOf = (unit) => records.roster.units.get(unit)?.name;
-  const holdsNameOf = (unit, author) => unit >= author && nameOf(unit) === nameOf(author);
-  const isSettled = (record) => record.supersessions.some(({ by, author }) => looksLike(by, record) || !holdsNameOf(by.id.unit, author));
   const winner = highest(set.candidates);
   const isRevivedFrom = (settled) =>
     settled && winner?.id.unit === settled.id.unit && winner.requestId === '' && winner.supersedes.length === 0 &&
     winner.time === settled.time && sameContent(winner, settled);
   return records.branches.flatMap((branch) => {
-    const own = series.counted.filter(({ branches }) => branches.has(branch));
+    const own = series.counted.filter(({ branches, device }) => branches.has(branch) && !device);
+    const isSettled = (record) => records.isSettled(record);
     const hidden = highest(own.slice(own.findLastIndex(isSettled) + 1).filter(({ superseded }) => !superseded));
     const shown = own.at(-1)?.superseded ? set.candidates : own.slice(-1);
     const isHidden = hidden && shown.some((record) => !sameContent(record, hidden));
@@ -201,6 +198,11 @@ function addStillCounted({ series, sum }) {
   return series.standing
     .filter((add) => isAdd(add) && add.amount !== 0n && (add.status === 'counted' || add.namesake) && !sum.takesIn(add))
     .filter((add) => isWithdrawn(add) && !isOffset(add));
+}
+
+function reportStillCounted({ series, set }) {
+  const withdrawn = groupBy(series.standing, ({ device, superseded, name }) => device && superseded && name);
+  return set.candidates.filter(({ device, name }) => device && withdrawn.has(name));
 }
 
 const sheetStillCounted = (at) =>
@@ -233,7 +235,7 @@ export const CAUSES = [
   ['lacked_cut_off', lackedCutOff],
   ['hidden_report', hiddenReport],
   ['look_alike'],
-  ['still_counted', either(addStillCounted, sheetStillCounted)],
+  ['still_counted', either(addStillCounted, reportStillCounted, sheetStillCounted)],
   ['excluded_row', excludedRow],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];

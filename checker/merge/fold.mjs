@@ -41,3 +41,5 @@ export function fold(text) {
 
 /** That of a record's name or request id. */
 export const foldName = (name) => fold(name).replace(/^0+(?=[0-9]+$)/, '');
+
+export const looksLike = (a, b) => fold(a.kind) === fold(b.kind) && fold(a.key) === fold(b.key);

@@ -1,6 +1,7 @@
 // "Which records count" in docs/queries.md.
 import { idText } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
+import { looksLike } from './fold.mjs';
 import { byId, groupBy } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
@@ -154,9 +155,32 @@ export class Records {
     series.counted = series.records.filter(({ status }) => status === 'counted');
   }
 
-  /** Of a `set` series: each branch's last counted record, and the candidates among them. */
+  isSettled(record) {
+    const nameOf = (unit) => this.roster.units.get(unit)?.name;
+    const holdsNameOf = (unit, author) => unit >= author && nameOf(unit) === nameOf(author);
+    return record.supersessions
+      .filter(({ by, author }) => !(by.device && by.id.unit === author))
+      .some(({ by, author }) => looksLike(by, record) || !holdsNameOf(by.id.unit, author));
+  }
+
+  /** Takes the counted records of one device on one branch. */
+  #lastOfDevice(reports) {
+    const settled = reports.findLastIndex((record) => this.isSettled(record));
+    const open = reports.slice(settled + 1).filter(({ superseded }) => !superseded);
+    if (open.length === 0) return [reports[settled] ?? reports.at(-1)];
+    const newest = open.reduce((best, next) => (next.device.clock >= best.device.clock ? next : best));
+    const lastEdit = open.filter(({ device }) => device.edit).slice(-1);
+    return [open.at(-1), newest, ...lastEdit.filter(({ device }) => device.edit.clock >= newest.device.clock)];
+  }
+
+  /** Of a `set` series: the last reports of each branch and its devices, and the candidates among them. */
   setValue(series) {
-    const last = this.lastOfEachBranch(series.counted);
+    const own = this.lastOfEachBranch(series.counted.filter(({ device }) => !device));
+    const reports = series.counted.filter(({ device }) => device);
+    const ofDevices = [...new Set(reports.flatMap(({ branches }) => [...branches]))]
+      .flatMap((branch) => [...groupBy(reports, ({ branches, device }) => branches.has(branch) && device.number).values()])
+      .flatMap((some) => this.#lastOfDevice(some));
+    const last = [...new Set([...own, ...ofDevices])].sort(byId);
     return { last, candidates: last.filter(({ superseded }) => !superseded) };
   }
 }

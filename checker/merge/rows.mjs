@@ -1,6 +1,7 @@
 // The rows of each query at the top of docs/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
-import { VALUE, doubtsOn, doubtsOnLookAlike, looksLike } from './doubts.mjs';
+import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
+import { looksLike } from './fold.mjs';
 import { agree, byId, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
 

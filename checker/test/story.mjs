@@ -80,6 +80,7 @@ export class Story {
     );
     const entries = (labels) => this.#ids(labels, (id) => ({ ...id, position: id.position + 1n }));
     const ofCount = () => join(entries(more.covers), list(items(more.names).map(bytes)), this.#ids(more.records), entries(more.checked));
+    const [device, clock, edited] = items(more.device);
     const byTag = [
       name && bytes(name),
       row && join(bytes(sheet), sha256(part)),
@@ -87,6 +88,8 @@ export class Story {
       role && varint(ROLES.indexOf(role)),
       op === 'sheet' && ofSheet(),
       op === 'count' && ofCount(),
+      null,
+      device && join(varint(device), i64(clock), edited ? join([1], i64(edited)) : [0]),
     ];
     return join(...byTag.flatMap((content, i) => (content ? [[i + 1], content] : [])), [0]);
   }

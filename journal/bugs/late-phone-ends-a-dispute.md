@@ -1,6 +1,6 @@
 # A third phone's late report ends a dispute that it never saw
 
-Status: open
+Status: fixed
 
 **Found by** reading [the fix for a closure that lost](phone-closure-loses-with-no-doubt.md). [An independent check](../independent-check-of-the-flat-path.md) then confirmed it on 38bbc8d6, with two hubs and curl.
 
@@ -9,5 +9,7 @@ That is last and dated last, so the road is open with no doubt, and `decide` say
 
 **Cause.** All phones write as their unit, so the merge cannot contest their reports, and the gateway picks by their clocks. An edit keeps its original's time.
 
-**A fix to try.** End a dispute only by a report that is dated after the disputed one arrived. Better, let the merge keep the last report of each phone, as it does of each unit. That would
-replace the gateway's restating, and show the doubt in a query of the whole kind too.
+**Fix.** [The merge keeps the last report of each phone](../phones-contest-keys.md), so phones that disagree contest the key in every query.
+The gateway no longer restates reports or writes copies of them.
+
+**Tests.** `PhonesTest.anEditOrASlowClockThatDisagreesContestsAKeyUntilItIsResolved`, `PhoneReportsModelTest`, and the transcripts in `phones.txt`.

@@ -14,7 +14,6 @@ was added to it, and two edits of one original both counted.
 in the same append. An edit keeps its original's time, and replaces the last version. A form from a clock that is far ahead is dated just before the report that
 it displaces, which raises `hidden_report`.
 
-**Left.** Order rests on the phones' clocks: a slow one loses, [in doubt](phone-closure-loses-with-no-doubt.md), and a fast one may win.
-The gateway does not know what apps set at the same unit. [The manual](../../docs/phones.md#when-a-form-is-sent) says so.
+**Since then.** That fix left order to the phones' clocks. It is gone, now that [the merge keeps each phone apart](../phones-contest-keys.md).
 
 **Tests.** `PhonesTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` and `anEditReplacesEarlierEditsAndKeepsItsPlaceBeforeACount`.

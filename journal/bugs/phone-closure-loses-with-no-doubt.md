@@ -12,8 +12,7 @@ A new closure from a phone with a slow clock did the same.
 **Fix.** A report that loses on arrival and disagrees is also copied, dated 1 ms after the winner. The winner stands, with `hidden_report`. Edits restate open disputes,
 since superseding would settle them. Leaving the older report last also gives the doubt, but the phones' list, which lacks that doubt, would show a closed road as open.
 
-**Left.** A report that arrives last and is dated last wins with no doubt, even if it was made before the edit or the slow phone's report. The copy's time is not the phone's.
-A query of the kind shows no doubt. An edit can end the dispute of a submission that is not among the key's newest 32.
+**Since then.** That fix left order to the phones' clocks. It is gone, now that [the merge keeps each phone apart](../phones-contest-keys.md).
 
 **Tests.** `PhonesTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` now wants the same value with a doubt, where it wanted none.
-`anEditOrASlowClockThatDisagreesIsADoubtUntilALaterReport` is new.
+`anEditOrASlowClockThatDisagreesIsADoubtUntilALaterReport` was new. Both have [changed since](../changed-tests-phones.md).

@@ -69,11 +69,14 @@ final class DoubtText {
       case HIDDEN_REPORT ->
           "%s is hidden by a different report that is not dated later. %s".formatted(it, settle);
       case STILL_COUNTED ->
-          details.row() == null
-              ? "%s is superseded and still counts, since only a named amount under the same key can take its place. %s"
+          details.device() != null
+              ? "%s still counts, though its phone also sent it to another unit, where it was edited or superseded. %s"
                   .formatted(it, settle)
-              : "%s still counts, though it or its sheet %s is superseded by a record that cannot take its place. Import the right file with --hub, or undo the import."
-                  .formatted(it, sheet(details));
+              : details.row() == null
+                  ? "%s is superseded and still counts, since only a named amount under the same key can take its place. %s"
+                      .formatted(it, settle)
+                  : "%s still counts, though it or its sheet %s is superseded by a record that cannot take its place. Import the right file with --hub, or undo the import."
+                      .formatted(it, sheet(details));
       case EXCLUDED_ROW ->
           "%s is a row of the sheet %s, and a cut-off excludes it while the rest counts. Import the file again with --hub."
               .formatted(it, sheet(details));

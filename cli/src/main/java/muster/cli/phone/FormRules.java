@@ -37,8 +37,8 @@ final class FormRules {
       return new Target(kind, key, op);
     }
 
-    Fact noLaterThan(long millis) {
-      return new Fact(kind, key, op, Math.min(timeMillis, millis), value, files);
+    Fact at(long millis) {
+      return new Fact(kind, key, op, millis, value, files);
     }
   }
 

@@ -1,7 +1,9 @@
 package muster.cli.phone;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -14,7 +16,7 @@ import muster.proof.log.RecordId;
  * @param xmlHash tells a retry from other answers under the same id
  * @param files the hash of each file that had come, by its name
  * @param replaced the records that these supersede
- * @param records its own, and then any reports of others that it restated
+ * @param kept the records of earlier versions that still stand
  */
 record SubmissionNote(
     String id,
@@ -22,15 +24,29 @@ record SubmissionNote(
     String xmlHash,
     Map<String, String> files,
     List<Written> replaced,
+    List<Written> kept,
     List<Written> records) {
   /**
    * The first version, whose id and time all edits keep.
    *
-   * @param clockAhead whether it was dated well after it arrived, so that its true time is unknown
+   * @param timeMillis no later than its arrival
+   * @param clockMillis as the phone gave it
    */
-  record Original(String id, long timeMillis, boolean clockAhead) {}
+  record Original(String id, long timeMillis, long clockMillis) {
+    /** When a fact of a version that was finished then was first made, by the phone's clock. */
+    long clockOf(FormRules.Fact fact, long finishedMillis) {
+      return fact.timeMillis() < finishedMillis
+          ? Math.min(fact.timeMillis(), clockMillis)
+          : clockMillis;
+    }
 
-  /** Only a {@code set} has its value here. */
+    /** That fact, with the time of its record. */
+    FormRules.Fact dated(FormRules.Fact fact, long finishedMillis) {
+      return fact.at(Math.min(clockOf(fact, finishedMillis), timeMillis));
+    }
+  }
+
+  /** Only a {@code set} with no files has its value here. */
   record Written(
       String kind,
       String key,
@@ -40,8 +56,6 @@ record SubmissionNote(
       String value,
       String requestId,
       String id) {
-    static final String DISPUTE = "/dispute";
-
     static Written of(FieldRecord record, RecordId id) {
       return new Written(
           record.kind(),
@@ -49,7 +63,9 @@ record SubmissionNote(
           record.op(),
           record.details().name(),
           record.timeMillis(),
-          record.op() == Op.SET ? record.valueText() : "",
+          record.op() == Op.SET && record.details().attachments().isEmpty()
+              ? record.valueText()
+              : "",
           record.requestId(),
           id.text());
     }
@@ -58,14 +74,50 @@ record SubmissionNote(
       return new FormRules.Target(kind, key, op);
     }
 
-    /** Whether this is a copy of a report, dated so as to put its key in doubt. */
-    boolean isDispute() {
-      return name.endsWith(DISPUTE);
+    FormRules.Fact fact() {
+      return new FormRules.Fact(kind, key, op, timeMillis, value, List.of());
     }
+  }
 
-    boolean isOf(Original original) {
-      return (name + "/").startsWith(original.id + "/");
+  /** The note of a new version, with no records yet. */
+  static SubmissionNote after(
+      List<SubmissionNote> versions,
+      String id,
+      Original given,
+      String xmlHash,
+      Map<String, String> files,
+      List<FormRules.Fact> facts) {
+    Original original = versions.isEmpty() ? given : versions.getFirst().original;
+    List<Written> replaced = new ArrayList<>();
+    if (!versions.isEmpty()) {
+      replaced.addAll(versions.getLast().kept);
+      replaced.addAll(versions.getLast().records);
     }
+    List<Written> kept =
+        unchanged(
+            facts.stream().map(fact -> original.dated(fact, given.clockMillis)).toList(), replaced);
+    replaced.removeAll(kept);
+    return new SubmissionNote(id, original, xmlHash, files, replaced, kept, new ArrayList<>());
+  }
+
+  /**
+   * The earlier {@code set} records that a new version leaves as they are. Written again, they
+   * would contest what has since replaced or settled them.
+   */
+  private static List<Written> unchanged(List<FormRules.Fact> facts, List<Written> earlier) {
+    Map<FormRules.Target, List<FormRules.Fact>> byTarget =
+        facts.stream().collect(Collectors.groupingBy(FormRules.Fact::target));
+    List<Written> same = new ArrayList<>();
+    earlier.stream()
+        .filter(old -> old.op() == Op.SET)
+        .collect(Collectors.groupingBy(Written::target))
+        .forEach((target, old) -> {
+          if (old.stream().map(Written::fact).toList().equals(byTarget.get(target))) {
+            same.addAll(old);
+          }
+        });
+    // Each version needs a record, by which the log shows that it was written.
+    return same.size() == facts.size() ? List.of() : same;
   }
 
   /** Whether this is the same submission, perhaps with more or fewer of its files. */
@@ -74,10 +126,6 @@ record SubmissionNote(
         && otherFiles.entrySet().stream()
             .allMatch(
                 file -> files.getOrDefault(file.getKey(), file.getValue()).equals(file.getValue()));
-  }
-
-  List<Written> ownRecords() {
-    return records.stream().filter(record -> record.isOf(original)).toList();
   }
 
   /** The unit's log just after these records. */

@@ -9,7 +9,6 @@ import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +62,7 @@ final class Submissions {
   private final FormFolder forms;
   private final SubmissionNotes notes;
   private final Path scratch;
-  private final Lock appending = new ReentrantLock();
+  private final DeviceNumbers numbers;
   private final Semaphore inMemory = new Semaphore(AT_ONCE, true);
   private final List<ReentrantLock> locks = Stream.generate(ReentrantLock::new).limit(256).toList();
 
@@ -71,6 +70,7 @@ final class Submissions {
     this.unit = unit;
     this.forms = forms;
     notes = new SubmissionNotes(unit, folder.resolve("submissions"));
+    numbers = new DeviceNumbers(folder.resolve("numbers"));
     // Nothing there was synced, and the phones still have all of it. Backups skip it.
     scratch = Files.createDirectories(folder.resolve(".incoming"));
     PathUtils.cleanDirectory(scratch);
@@ -127,10 +127,8 @@ final class Submissions {
     String editOf = Xml.text(Xml.at(data, "meta/deprecatedID"));
     long now = System.currentTimeMillis();
     long finished = rules.finishedMillis(data, now);
-    var original =
-        new SubmissionNote.Original(
-            id, Math.min(finished, now), finished > now + CLOCK_SLACK.toMillis());
-    return new Filled(phone, id, editOf, original, Hash.of(xml), rules.facts(data, now));
+    var original = new SubmissionNote.Original(id, Math.min(finished, now), finished);
+    return new Filled(phone, id, editOf, original, Hash.of(xml), rules.facts(data, finished));
   }
 
   /** Null if more POSTs are to come. A record holds its files' hashes, so it waits for the last. */
@@ -193,13 +191,7 @@ final class Submissions {
       throw new PhoneRefusal(409, "An edit has replaced this submission. Send that one.");
     }
     var note =
-        new SubmissionNote(
-            form.id,
-            versions.isEmpty() ? given : versions.getFirst().original(),
-            form.xmlHash.hex(),
-            hashes,
-            versions.isEmpty() ? List.of() : notes.standingFor(versions.getLast()),
-            new ArrayList<>());
+        SubmissionNote.after(versions, form.id, given, form.xmlHash.hex(), hashes, form.facts);
     return append(form, note, versions, files, paths.values(), missing);
   }
 
@@ -211,28 +203,28 @@ final class Submissions {
       Collection<Path> paths,
       int missing)
       throws IOException {
-    String requestId =
-        "phone/" + form.phone + "/" + form.id + (missing == 0 ? "" : "/lacks-" + missing);
+    // A clock that is far ahead cannot be compared with the same phone's while that was right.
+    boolean ahead =
+        note.original().clockMillis() - note.original().timeMillis() > CLOCK_SLACK.toMillis();
+    var sender =
+        new SubmissionRecords.Sender(
+            form.phone,
+            numbers.of(form.phone + (ahead ? "/ahead" : "")),
+            missing,
+            form.editOf.isEmpty() ? null : form.asOriginal.clockMillis());
+    List<FieldRecord> records = SubmissionRecords.of(form.facts, note, sender, files);
     // A unit that would refuse the records must not be left with their files at each retry.
     unit.requireNotRevoked();
-    RecordVersions.fitting(
-        SubmissionRecords.of(form.facts, note, requestId, files, notes).getFirst(), unit.roster());
+    RecordVersions.fitting(records.getFirst(), unit.roster());
     for (Path path : paths) {
       unit.attachments().add(path);
     }
-    // The records depend on other phones' reports, so none may come between.
-    appending.lock();
-    try {
-      List<FieldRecord> records = SubmissionRecords.of(form.facts, note, requestId, files, notes);
-      long end =
-          unit.append(
-                  records.iterator(),
-                  note.records().isEmpty() ? notes.writer(note, earlier, records) : null)
-              .to();
-      return new Queued(end - records.size(), end, missing);
-    } finally {
-      appending.unlock();
-    }
+    long end =
+        unit.append(
+                records.iterator(),
+                note.records().isEmpty() ? notes.writer(note, earlier, records) : null)
+            .to();
+    return new Queued(end - records.size(), end, missing);
   }
 
   private SubmissionNote.Original originalOf(Filled form) throws IOException {

@@ -59,6 +59,7 @@ public final class ChoiceList {
     String value =
         reports.stream()
             .map(report -> words(report.path(AnswerRows.VALUE)))
+            .distinct()
             .collect(Collectors.joining(" / "));
     return List.of(
         key,

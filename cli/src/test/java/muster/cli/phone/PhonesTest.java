@@ -12,6 +12,7 @@ import com.google.zxing.client.j2se.BufferedImageLuminanceSource;
 import com.google.zxing.common.HybridBinarizer;
 import com.google.zxing.qrcode.QRCodeReader;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -38,8 +39,10 @@ import java.util.zip.InflaterInputStream;
 import javax.imageio.ImageIO;
 import muster.cli.Main;
 import muster.cli.cluster.FreePorts;
+import muster.cli.read.ChoiceList;
 import muster.cli.read.RunningCluster;
 import muster.client.read.ApiJson;
+import muster.client.read.HubClient;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import org.apache.commons.io.file.PathUtils;
@@ -241,10 +244,10 @@ class PhonesTest {
     phone(0, "b").send(closed).is(201, "Saved");
 
     phone.send(open).is(422, "without 1 file");
-    assertInDoubt("R1", "closed");
+    assertContested("R1", "closed");
     for (String xml : List.of(open, dated(2022, edit(open)))) {
       phone.send(xml, files).is(201, "Saved");
-      assertInDoubt("R1", "closed");
+      assertContested("R1", "closed");
     }
     phone.send(edit(open).replace(">R1<", ">R2<"), files).is(201, "Saved");
     assertThat(value("road", "R1").path("state").asText()).isEqualTo("closed");
@@ -254,11 +257,11 @@ class PhonesTest {
     phone
         .send(dated(2999, fill(phone, "road", "unlisted=R3", "state=open").xml()))
         .is(201, "Saved");
-    assertThat(query("road", "R3").path("doubts").toString()).contains("hidden_report");
+    assertContested("R3", "open");
   }
 
   @Test
-  void anEditOrASlowClockThatDisagreesIsADoubtUntilALaterReport() throws Exception {
+  void anEditOrASlowClockThatDisagreesContestsAKeyUntilItIsResolved() throws Exception {
     start(0);
     Phone a = phone(0, "a");
     Phone b = phone(0, "b");
@@ -272,16 +275,50 @@ class PhonesTest {
     assertThat(value("road", "R1").path("state").asText()).isEqualTo("open");
 
     a.send(closure).is(201, "Saved");
-    assertInDoubt("R1", "open");
+    assertContested("R1", "open");
     b.send(edit(newer)).is(201, "Saved");
-    assertInDoubt("R1", "open");
+    assertContested("R1", "open");
 
-    b.send(later).is(201, "Saved");
+    phone(0, "c").send(later).is(201, "Saved");
+    assertContested("R1", "open");
+    Path hub = cluster.folder.hub(1);
+    var list = new ByteArrayOutputStream();
+    ChoiceList.write(HubClient.open(hub), "road", list);
+    assertThat(list.toString(UTF_8)).contains("closed", "(contested)");
+    Path dispatcher = cluster.folder.unit(2);
+    assertThat(
+            muster(
+                    "decide",
+                    dispatcher,
+                    "--hub",
+                    hub,
+                    "--ref",
+                    "T",
+                    "--require",
+                    "road:R1:state=open",
+                    "--json")
+                .json()
+                .toString())
+        .contains("it is contested");
+    muster(
+            "resolve",
+            dispatcher,
+            "--hub",
+            hub,
+            "--kind",
+            "road",
+            "--key",
+            "R1",
+            "--value",
+            "{\"state\":\"open\"}",
+            "--fresh",
+            "60s")
+        .exitedWith(0);
     a.send(edit(closure)).is(201, "Saved");
     assertThat(value("road", "R1").path("state").asText()).isEqualTo("open");
 
     a.send(slow).is(201, "Saved");
-    assertInDoubt("R1", "open");
+    assertContested("R1", "open");
   }
 
   @Test
@@ -473,13 +510,14 @@ class PhonesTest {
   private JsonNode value(String kind, String key) {
     JsonNode answer = query(kind, key);
     assertThat(answer.path("doubts")).isEmpty();
+    assertThat(answer.at("/results/0/contested").asBoolean()).isFalse();
     return answer.at("/results/0/value");
   }
 
-  private void assertInDoubt(String road, String state) {
+  private void assertContested(String road, String state) {
     JsonNode answer = query("road", road);
     assertThat(answer.at("/results/0/value/state").asText()).isEqualTo(state);
-    assertThat(answer.path("doubts").toString()).contains("hidden_report");
+    assertThat(answer.at("/results/0/contested").asBoolean()).isTrue();
   }
 
   private int written(int unit) {

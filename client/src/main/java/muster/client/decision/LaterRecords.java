@@ -177,8 +177,13 @@ record LaterRecords(List<Later> records) {
   private static boolean replacesCleanly(Later later, List<Candidate> candidates) {
     return candidates.stream().map(Candidate::id).toList().containsAll(later.record().listedIds())
         && candidates.stream()
-            .filter(one -> one.id().unit() == later.id().unit())
+            .filter(one -> isReplacedBy(later, one))
             .allMatch(own -> own.timeMillis() <= later.record().timeMillis());
+  }
+
+  /** A unit's report replaces its own last, and none of its phones'. */
+  private static boolean isReplacedBy(Later later, Candidate earlier) {
+    return earlier.id().unit() == later.id().unit() && !earlier.content().ofDevice();
   }
 
   /** The answer as it will be once other hubs hold these records, which must {@link #fit}. */
@@ -238,7 +243,7 @@ record LaterRecords(List<Later> records) {
     FieldRecord record = later.record();
     Stream<Candidate> others =
         candidatesIn(values).stream()
-            .filter(one -> one.id().unit() != later.id().unit())
+            .filter(one -> !isReplacedBy(later, one))
             .filter(one -> !record.supersedes().contains(one.id()));
     Candidate own = new Candidate(later.id(), record.timeMillis(), Content.of(record, false));
     return new Result.Latest(

@@ -89,6 +89,10 @@ final class DoubtReader {
     }
     if (own && mayHaveDoubts(source, series.key())) {
       findInAnyOp(new OnTop(null));
+      candidates.stream()
+          .map(SetReader.Tip::posting)
+          .filter(one -> DeviceReportReader.isWithdrawn(one, source.verdicts()))
+          .forEach(one -> note(Cause.STILL_COUNTED, one.spot()));
     }
     if (own && query.keys().exact()) {
       HiddenReportReader.in(set).forEach(spot -> note(Cause.HIDDEN_REPORT, spot));
@@ -105,7 +109,8 @@ final class DoubtReader {
     if (again.requestId().isEmpty()
         && again.supersedes().isEmpty()
         && selector
-            .lastOnEachBranch(HiddenReportReader.Settled.RECORDS, one -> one == unit)
+            .lastOnEachBranch(
+                HiddenReportReader.Settled.RECORDS.without(Trait.OF_DEVICE), one -> one == unit)
             .stream()
             .map(source::read)
             .anyMatch(settled ->
@@ -214,7 +219,8 @@ final class DoubtReader {
         .map(some -> new Spot(some.strand(), some.first()))
         .min(source.idOrder())
         .ifPresent(spot -> note(Cause.LACKED_CUT_OFF, spot));
-    for (Spot spot : set ? selector.lastOnEachBranch(ByStatus.COUNTED) : List.<Spot>of()) {
+    for (SetReader.Tip tip : set ? new SetReader(series).tips() : List.<SetReader.Tip>of()) {
+      Spot spot = tip.posting().spot();
       Posting last = Objects.requireNonNull(source.postingAt(spot));
       Verdicts verdicts = source.verdicts();
       if (onSuspect.includes(last, verdicts)

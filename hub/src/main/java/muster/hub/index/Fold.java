@@ -5,7 +5,10 @@ import io.netty.util.collection.IntObjectMap;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import muster.hub.index.Postings.Added;
 import muster.hub.index.Postings.Assigned;
 import muster.proof.codec.Decoder;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Postings of one {@code set} or {@code add} series, reduced to one for each strand: its last, with
  * the sum of them all. Under {@code set} the one with the highest time is kept too. They may come
  * in any order. A fold is stored as postings, and so can be folded again.
+ *
+ * <p>Phones' reports are in no tally. A fold only notes which strands have any.
  */
 final class Fold {
   /** What the postings of one strand come to. A hot key has thousands, so none is copied. */
@@ -127,10 +132,15 @@ final class Fold {
     }
   }
 
+  private record DeviceReport(Group group, long position) {}
+
   private static final long MAX_PLAIN_SUM = 1L << 62;
 
   private final boolean sums;
   private final IntObjectMap<Tally> byStrand = new IntObjectHashMap<>();
+
+  /** The last report of a phone on each strand. */
+  private final Map<Integer, DeviceReport> lastOfDevices = new HashMap<>();
 
   Fold(Op op) {
     sums = op == Op.ADD;
@@ -142,6 +152,13 @@ final class Fold {
 
   void add(Postings posting) {
     if (posting.repeat()) {
+      return;
+    }
+    if (Trait.OF_DEVICE.in(posting.traits())) {
+      lastOfDevices.merge(
+          posting.strand(),
+          new DeviceReport(posting.group(), posting.position()),
+          (one, other) -> one.position > other.position ? one : other);
       return;
     }
     Tally tally = byStrand.get(posting.strand());
@@ -166,6 +183,10 @@ final class Fold {
   /** In no order. */
   Collection<Tally> tallies() {
     return byStrand.values();
+  }
+
+  Set<Integer> strandsWithDevices() {
+    return lastOfDevices.keySet();
   }
 
   List<Tally> inUnitOrder(Scope scope) {
@@ -196,6 +217,9 @@ final class Fold {
         Postings.write(out, group, tally.newestPosition, tally.newestBody);
       }
     }
+    lastOfDevices
+        .values()
+        .forEach(last -> Postings.write(out, last.group, last.position, Postings.NO_BODY));
     return out.toByteArray();
   }
 }

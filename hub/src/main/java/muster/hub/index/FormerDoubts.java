@@ -49,7 +49,13 @@ final class FormerDoubts {
     for (Group group : groups) {
       if (source.scope().forked(group.strand())
           || source.batchOf(group) instanceof ImportBatch.Part
-          || Stream.of(Trait.COUNT, Trait.CANCEL, Trait.COPY, Trait.OLD_CORRECTION, Trait.OLD_TAKE)
+          || Stream.of(
+                  Trait.COUNT,
+                  Trait.CANCEL,
+                  Trait.COPY,
+                  Trait.OLD_CORRECTION,
+                  Trait.OLD_TAKE,
+                  Trait.OF_DEVICE)
               .anyMatch(group::has)
           || (group.has(Trait.NAMED) && series.hasMarks())) {
         return false;

@@ -2,15 +2,27 @@ package muster.hub.index;
 
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.log.Device;
+import muster.proof.log.FieldRecord;
 
 /**
  * The postings of a series that are summed up together.
  *
  * @param traits their {@link Trait}s
  * @param batch the number of their {@link ImportBatch}, or {@link #NO_BATCH}
+ * @param device the number of their phone, or 0
  */
-record Group(int strand, int traits, long batch) {
+record Group(int strand, int traits, long batch, int device) {
   static final long NO_BATCH = 0;
+
+  Group(int strand, int traits, long batch) {
+    this(strand, traits, batch, 0);
+  }
+
+  static Group of(int strand, int traits, long batch, FieldRecord record) {
+    Device device = record.details().device();
+    return new Group(strand, traits, batch, device == null ? 0 : device.number());
+  }
 
   boolean has(Trait trait) {
     return trait.in(traits);
@@ -19,12 +31,16 @@ record Group(int strand, int traits, long batch) {
   /** One byte for a record with neither a batch nor a rare trait. */
   Encoder write(Encoder out) {
     out.varint(strand).varint(2L * traits + (batch == NO_BATCH ? 0 : 1));
+    if (has(Trait.OF_DEVICE)) {
+      out.varint(device);
+    }
     return batch == NO_BATCH ? out : out.varint(batch);
   }
 
   static Group read(Decoder in) {
     int strand = in.count(Integer.MAX_VALUE);
     int flags = in.count(Integer.MAX_VALUE);
-    return new Group(strand, flags / 2, flags % 2 == 0 ? NO_BATCH : in.varint());
+    int device = Trait.OF_DEVICE.in(flags / 2) ? in.count(Device.MAX_NUMBER) : 0;
+    return new Group(strand, flags / 2, flags % 2 == 0 ? NO_BATCH : in.varint(), device);
   }
 }

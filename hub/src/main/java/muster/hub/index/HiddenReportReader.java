@@ -32,8 +32,10 @@ final class HiddenReportReader {
     private record Settling(Bytes series) implements Verdicts.Heed {
       @Override
       public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
-        return isLike(series.toArray(), by.series())
-            || verdicts.tracer().holds(new Settles(writer, by.unit()));
+        boolean edit = by.ofDevice() && by.unit() == writer;
+        return !edit
+            && (isLike(series.toArray(), by.series())
+                || verdicts.tracer().holds(new Settles(writer, by.unit())));
       }
     }
 
@@ -79,7 +81,11 @@ final class HiddenReportReader {
 
   static List<Spot> in(SetReader set) {
     HiddenReportReader reader = new HiddenReportReader(set);
-    List<Tip> unsure = set.tips().stream().filter(reader::mayHide).toList();
+    List<Tip> unsure =
+        set.tips().stream()
+            .filter(tip -> !tip.posting().has(Trait.OF_DEVICE))
+            .filter(reader::mayHide)
+            .toList();
     // One walk serves a branch of each unit.
     while (!unsure.isEmpty()) {
       Set<Long> units = new HashSet<>();
@@ -109,14 +115,18 @@ final class HiddenReportReader {
     }
     IntToLongFunction to = strand -> ends.getOrDefault(strand, 0L);
     Function<Subtotal, Long> unitOf = some -> scope.unitOf(some.strand());
-    Map<Long, Subtotal> settled = selector.totals(Settled.RECORDS, new Range(_ -> 0, to), unitOf);
+    Map<Long, Subtotal> settled =
+        selector.totals(Settled.RECORDS.without(Trait.OF_DEVICE), new Range(_ -> 0, to), unitOf);
     IntToLongFunction from =
         strand -> {
           Subtotal some = ends.containsKey(strand) ? settled.get(scope.unitOf(strand)) : null;
           return some == null ? 0 : some.last() + 1;
         };
     Map<Long, Subtotal> since =
-        selector.totals(ByStatus.COUNTED_AND_NOT_SUPERSEDED, new Range(from, to), unitOf);
+        selector.totals(
+            ByStatus.COUNTED_AND_NOT_SUPERSEDED.without(Trait.OF_DEVICE),
+            new Range(from, to),
+            unitOf);
     for (Tip tip : tips) {
       Subtotal some = since.get(tip.mention().id().unit());
       if (some != null) {

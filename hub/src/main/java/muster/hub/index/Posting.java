@@ -2,6 +2,8 @@ package muster.hub.index;
 
 import java.math.BigInteger;
 import muster.proof.codec.Decoder;
+import muster.proof.log.Device;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 
 /**
@@ -16,6 +18,12 @@ record Posting(
     byte[] series, Group group, long position, long timeMillis, BigInteger amount, boolean marked) {
   Posting(byte[] series, Group group, long position, long timeMillis, BigInteger amount) {
     this(series, group, position, timeMillis, amount, false);
+  }
+
+  /** A phone's reports are ordered by its own clock, which may be ahead of their times. */
+  static long timeOf(FieldRecord record) {
+    Device device = record.details().device();
+    return device == null ? record.timeMillis() : device.clockMillis();
   }
 
   Posting asMarked() {

@@ -46,6 +46,7 @@ final class Postings {
   private int strand;
   private int traits;
   private long batch;
+  private int device;
   private long position;
   private int bodyStart;
 
@@ -67,6 +68,7 @@ final class Postings {
     strand = group.strand();
     traits = group.traits();
     batch = group.batch();
+    device = group.device();
     position = in.varint();
     bodyStart = in.skip(in.count(Integer.MAX_VALUE));
     return true;
@@ -85,7 +87,7 @@ final class Postings {
   }
 
   Group group() {
-    return new Group(strand, traits, batch);
+    return new Group(strand, traits, batch, device);
   }
 
   long position() {

@@ -184,9 +184,9 @@ final class QuerySource implements AutoCloseable {
     int traits = Trait.of(record, false) | (repeat ? Trait.REPEAT.bit() : 0);
     return new Posting(
         IndexKeys.series(Series.of(record)),
-        new Group(spot.strand(), traits, number),
+        Group.of(spot.strand(), traits, number, record),
         spot.position(),
-        record.timeMillis(),
+        Posting.timeOf(record),
         record.op() == Op.ADD ? new BigInteger(record.valueText()) : BigInteger.ZERO);
   }
 

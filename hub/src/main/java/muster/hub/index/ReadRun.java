@@ -76,7 +76,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
       case SET -> {
         Content content = Content.of(record, false);
         yield new Postings.Assigned(
-                record.timeMillis(),
+                Posting.timeOf(record),
                 branch.rootAt(position + 1),
                 content.value().length() <= MAX_INLINE_VALUE_BYTES
                         && content.attachments().isEmpty()

@@ -61,7 +61,7 @@ final class RunIndexer {
     FieldRecord record = item.record();
     int traits = item.traits() | requestIds.traitsOf(record, position);
     boolean repeat = Trait.REPEAT.in(traits);
-    Group group = new Group(strand.id(), traits, numberOf(item.batch(), position));
+    Group group = Group.of(strand.id(), traits, numberOf(item.batch(), position), record);
     byte[] body = repeat ? Postings.NO_BODY : item.body();
     byte[] posting =
         Postings.write(new Encoder(24 + body.length), group, position, body).toByteArray();
@@ -110,6 +110,9 @@ final class RunIndexer {
       }
     }
 
+    if (!details.name().isEmpty() && details.device() != null) {
+      join(FactLabel.ofName(series, details.name()), false, series, link(position, posting));
+    }
     if (details.count() != null) {
       noteIncludes(details.count(), series, position, posting);
       entries.pairs().addAll(CoveredEntries.of(details.count(), link(position, series)));

@@ -187,7 +187,7 @@ final class Selector {
     walk(selection, standing(), visitor);
   }
 
-  private void walk(Selection selection, Range range, Predicate<Subtotal> visitor) {
+  void walk(Selection selection, Range range, Predicate<Subtotal> visitor) {
     Walk walk = new Walk(selection, range, visitor);
     stretches().forEach(stretch -> walk.visit(stretch, _ -> true));
   }

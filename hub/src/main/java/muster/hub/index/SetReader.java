@@ -15,10 +15,10 @@ import muster.proof.merge.Result;
 import muster.proof.merge.SetRow;
 import org.jspecify.annotations.Nullable;
 
-/** One {@code set} value. Its fold serves, unless a unit has forked or its last does not count. */
+/** One {@code set} value. Its fold serves, but for phones, forks and lasts that do not count. */
 final class SetReader {
   /**
-   * The last counted record of one branch.
+   * The last counted record of one branch, or a last report of one of its phones.
    *
    * @param content null unless the fold has it
    * @param isNewest whether it is known that no record before it on its branch has a later time
@@ -93,14 +93,21 @@ final class SetReader {
         unsure.add(unit);
       }
     }
-    if (!unsure.isEmpty()) {
-      for (Spot last : set.selector().lastOnEachBranch(ByStatus.COUNTED, unsure::contains)) {
-        Posting posting = source.postingAt(last);
-        found.add(
-            new Tip(new Mention(source.idAt(last), posting.timeMillis()), posting, null, false));
-      }
-      found.sort(Comparator.comparing(tip -> tip.mention().id()));
+    if (unsure.isEmpty() && set.fold().strandsWithDevices().isEmpty()) {
+      return found;
     }
+    if (!unsure.isEmpty()) {
+      set.selector()
+          .lastOnEachBranch(ByStatus.COUNTED.without(Trait.OF_DEVICE), unsure::contains)
+          .forEach(last -> found.add(tipAt(last)));
+    }
+    DeviceReportReader.lastsIn(set).forEach(last -> found.add(tipAt(last)));
+    found.sort(Comparator.comparing(tip -> tip.mention().id()));
     return found;
+  }
+
+  private Tip tipAt(Spot last) {
+    Mention mention = new Mention(source.idAt(last), source.read(last).timeMillis());
+    return new Tip(mention, source.postingAt(last), null, false);
   }
 }

@@ -10,19 +10,24 @@ import muster.proof.log.RecordRole;
  * A record that supersedes another.
  *
  * @param removes whether it takes the adds of its series that it supersedes out of the sum
+ * @param ofDevice whether it is a phone's report
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Superseder(long unit, Spot spot, boolean removes, byte[] series) {
+record Superseder(long unit, Spot spot, boolean removes, boolean ofDevice, byte[] series) {
   /** The detail of its {@link RecordLink}. */
   static byte[] encode(byte[] series, FieldRecord record) {
     boolean removes =
         record.op() == Op.ADD
             && (!record.details().name().isEmpty() || record.details().role() == RecordRole.CANCEL);
-    return new Encoder(1 + series.length).bool(removes).raw(series).toByteArray();
+    return new Encoder(2 + series.length)
+        .bool(removes)
+        .bool(record.details().device() != null)
+        .raw(series)
+        .toByteArray();
   }
 
   static Superseder of(RecordLink link) {
     Decoder in = new Decoder(link.detail());
-    return new Superseder(link.unit(), link.spot(), in.bool(), in.raw(in.remaining()));
+    return new Superseder(link.unit(), link.spot(), in.bool(), in.bool(), in.raw(in.remaining()));
   }
 }

@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import muster.proof.log.Count;
 import muster.proof.log.Details;
+import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
@@ -33,7 +34,11 @@ enum Trait {
   /** It has both. */
   NAME_AND_BLOB,
   /** A count that some frontier would put among the {@link AwaitingCounts}. */
-  INCLUDES;
+  INCLUDES,
+  /** A phone's report. */
+  OF_DEVICE,
+  /** One that the phone has edited. */
+  EDIT;
 
   @SuppressWarnings("EnumOrdinal") // A new order takes a new version of the index.
   int bit() {
@@ -52,6 +57,10 @@ enum Trait {
     traits |= details.name().isEmpty() || record.blobLength() == 0 ? 0 : NAME_AND_BLOB.bit();
     traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
+    Device device = details.device();
+    if (device != null) {
+      traits |= OF_DEVICE.bit() | (device.editedMillis() == null ? 0 : EDIT.bit());
+    }
     Count count = details.count();
     if (count != null) {
       traits |= COUNT.bit() | (Query.Counts.mayAwait(count, _ -> true) ? INCLUDES.bit() : 0);

@@ -14,6 +14,7 @@ import muster.hub.index.RandomLogs.Log;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
+import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -67,6 +68,8 @@ class BoundedReadsTest {
         w -> w.append(0, w.n, i -> set(i, -i)).append(1, 1, _ -> note(w.id(0, w.n / 2)))),
     FORKED_REPORTS(
         w -> w.append(0, w.n, i -> set(i, i)).fork(0, w.n / 2, w.n / 2, i -> set(-i, -i))),
+    PHONES_SETTLED_HALF_WAY(
+        w -> w.append(0, w.n, i -> byPhone(i)).append(1, 1, _ -> note(w.id(0, w.n / 2)))),
     REVOKED_REPORTS(w -> w.append(0, w.n, i -> set(i, -i)).revoke(0, w.n / 3)),
     COUNTED(w -> w.append(0, w.n, i -> add(i)).append(1, 1, _ -> w.count(w.n / 2, w.n / 2 - 1))),
     COUNTED_WITH_LATE_ADDS(
@@ -261,6 +264,11 @@ class BoundedReadsTest {
 
   private static FieldRecord row(FieldRecord record) {
     return record.with(Details.NONE.withRow(new SheetRow("ledger", PART)));
+  }
+
+  private static FieldRecord byPhone(int i) {
+    Device phone = new Device(1 + i % 5, -i, i % 3 == 0 ? Long.valueOf(i) : null);
+    return set(i, i).with(Details.NONE.withName("uuid:" + i).withDevice(phone));
   }
 
   private static FieldRecord named(FieldRecord record, int number) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
+import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
@@ -52,7 +53,8 @@ final class RandomDetails {
     OTHER_KEY,
     OTHER_SPELLING,
     WRONG_CLOCK,
-    BLOB
+    BLOB,
+    DEVICE
   }
 
   private final Random random;
@@ -106,6 +108,12 @@ final class RandomDetails {
     Details details = has(Feature.NAME) ? Details.NONE.withName(label()) : Details.NONE;
     if (has(Feature.ROW)) {
       details = details.withRow(new SheetRow(sheetName(), hash(4)));
+    }
+    if (op == Op.SET && details.row() == null && percent.get(Feature.DEVICE) > random.nextInt(10)) {
+      details =
+          details.withDevice(
+              new Device(
+                  1 + random.nextInt(3), time(), random.nextInt(4) == 0 ? time() + 3 : null));
     }
     if (op == Op.ADD && has(Feature.COUNT)) {
       return second(key, Op.COUNT, details.withCount(count()));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the record that this one copies
  * @param sheet present exactly if the op is {@code sheet}
  * @param count present exactly if the op is {@code count}
+ * @param device the phone whose report a {@code set} record is
  */
 public record Details(
     String name,
@@ -21,10 +22,11 @@ public record Details(
     RecordRole role,
     @Nullable SheetVersion sheet,
     @Nullable Count count,
-    List<Attachment> attachments) {
+    List<Attachment> attachments,
+    @Nullable Device device) {
   public static final int MAX_NAME_BYTES = 256;
   public static final Details NONE =
-      new Details("", null, null, RecordRole.PLAIN, null, null, List.of());
+      new Details("", null, null, RecordRole.PLAIN, null, null, List.of(), null);
 
   private static final int END = 0;
   private static final int NAME = 1;
@@ -34,6 +36,7 @@ public record Details(
   private static final int SHEET = 5;
   private static final int COUNT = 6;
   private static final int ATTACHMENTS = 7;
+  private static final int DEVICE = 8;
 
   public Details {
     FieldRecord.utf8("name", name, MAX_NAME_BYTES);
@@ -44,31 +47,35 @@ public record Details(
   }
 
   public Details withName(String other) {
-    return new Details(other, row, origin, role, sheet, count, attachments);
+    return new Details(other, row, origin, role, sheet, count, attachments, device);
   }
 
   public Details withRow(SheetRow other) {
-    return new Details(name, other, origin, role, sheet, count, attachments);
+    return new Details(name, other, origin, role, sheet, count, attachments, device);
   }
 
   public Details withOrigin(RecordId other) {
-    return new Details(name, row, other, role, sheet, count, attachments);
+    return new Details(name, row, other, role, sheet, count, attachments, device);
   }
 
   public Details withRole(RecordRole other) {
-    return new Details(name, row, origin, other, sheet, count, attachments);
+    return new Details(name, row, origin, other, sheet, count, attachments, device);
   }
 
   public Details withSheet(SheetVersion other) {
-    return new Details(name, row, origin, role, other, count, attachments);
+    return new Details(name, row, origin, role, other, count, attachments, device);
   }
 
   public Details withCount(Count other) {
-    return new Details(name, row, origin, role, sheet, other, attachments);
+    return new Details(name, row, origin, role, sheet, other, attachments, device);
   }
 
   public Details withAttachments(List<Attachment> other) {
-    return new Details(name, row, origin, role, sheet, count, other);
+    return new Details(name, row, origin, role, sheet, count, other, device);
+  }
+
+  public Details withDevice(Device other) {
+    return new Details(name, row, origin, role, sheet, count, attachments, other);
   }
 
   public static Details read(Decoder in) {
@@ -86,6 +93,7 @@ public record Details(
             case COUNT -> details.withCount(Count.read(in));
             case ATTACHMENTS ->
                 details.withAttachments(in.list(Attachment.MAX_IN_A_RECORD, Attachment::read));
+            case DEVICE -> details.withDevice(Device.read(in));
             default -> throw new MalformedException("unknown field " + tag + " in a record");
           };
       MalformedException.require(!details.equals(before), "a record has an empty field");
@@ -115,6 +123,9 @@ public record Details(
     if (!attachments.isEmpty()) {
       out.u8(ATTACHMENTS).list(attachments, Attachment::write);
     }
+    if (device != null) {
+      device.write(out.u8(DEVICE));
+    }
     out.u8(END);
   }
 
@@ -126,6 +137,9 @@ public record Details(
     MalformedException.require(
         row == null || (op != Op.SHEET && !supersedes),
         "a row of a sheet can neither be a sheet nor supersede a record");
+    MalformedException.require(
+        device == null || (op == Op.SET && row == null),
+        "only a set record that is no row of a sheet can have a device");
     MalformedException.require(
         switch (role) {
           case PLAIN -> true;

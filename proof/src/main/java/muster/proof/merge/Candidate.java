@@ -4,7 +4,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
 
-/** A branch's latest word on a {@code set} value, which no counted record supersedes. */
+/** A branch's or a phone's last report on a {@code set} value, which nothing supersedes. */
 public record Candidate(RecordId id, long timeMillis, Content content) {
   public Mention mention() {
     return new Mention(id, timeMillis);

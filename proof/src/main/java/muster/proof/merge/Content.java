@@ -17,19 +17,22 @@ import org.jspecify.annotations.Nullable;
  * @param value JSON text in UTF-8, as the unit wrote it; the unit vouches for its being JSON
  * @param blobHash the SHA-256 of the blob, or {@link Hash#ZERO} if it is empty
  * @param blob the blob itself, if the query asked for blobs
+ * @param ofDevice whether it is the report of one of the unit's phones
  */
 public record Content(
     Bytes value,
     int blobLength,
     Hash blobHash,
     @Nullable Bytes blob,
-    List<Attachment> attachments) {
+    List<Attachment> attachments,
+    boolean ofDevice) {
   private static final int WITH_BLOB = 1;
   private static final int WITH_ATTACHMENTS = 2;
+  private static final int OF_DEVICE = 4;
 
-  /** With no attachments. */
+  /** A unit's own, with no attachments. */
   public Content(Bytes value, int blobLength, Hash blobHash, @Nullable Bytes blob) {
-    this(value, blobLength, blobHash, blob, List.of());
+    this(value, blobLength, blobHash, blob, List.of(), false);
   }
 
   public static Content of(FieldRecord record, boolean withBlob) {
@@ -38,7 +41,8 @@ public record Content(
         record.blobLength(),
         record.blobLength() == 0 ? Hash.ZERO : record.blobHash(),
         withBlob ? Bytes.of(record.blob()) : null,
-        record.details().attachments());
+        record.details().attachments(),
+        record.details().device() != null);
   }
 
   /** Whether both say the same. Two witnesses who agree still take different photos. */
@@ -56,7 +60,7 @@ public record Content(
     if (blobLength > 0) {
       out.hash(blobHash);
     }
-    out.u8((blob == null ? 0 : WITH_BLOB) + (attachments.isEmpty() ? 0 : WITH_ATTACHMENTS));
+    out.u8(flags());
     if (blob != null) {
       out.raw(blob.toArray());
     }
@@ -75,9 +79,15 @@ public record Content(
         (flags & WITH_ATTACHMENTS) == 0
             ? List.of()
             : in.list(Attachment.MAX_IN_A_RECORD, Attachment::read);
-    MalformedException.require(
-        flags <= WITH_BLOB + (attachments.isEmpty() ? 0 : WITH_ATTACHMENTS),
-        "a content has wrong flags");
-    return new Content(value, blobLength, blobHash, blob, attachments);
+    Content content =
+        new Content(value, blobLength, blobHash, blob, attachments, (flags & OF_DEVICE) != 0);
+    MalformedException.require(flags == content.flags(), "a content has wrong flags");
+    return content;
+  }
+
+  private int flags() {
+    return (blob == null ? 0 : WITH_BLOB)
+        + (attachments.isEmpty() ? 0 : WITH_ATTACHMENTS)
+        + (ofDevice ? OF_DEVICE : 0);
   }
 }

@@ -101,9 +101,27 @@ public final class DoubtFinder {
           .filter(new NameSpellings(records, inTheValue())::hasAnother)
           .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     }
+    if (op == Op.SET) {
+      withdrawnElsewhere().forEach(one -> found.accept(Cause.STILL_COUNTED, one));
+    }
     if (op == Op.SET && query.keys().exact()) {
       HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
+  }
+
+  /** The phones' candidates that were also sent elsewhere, and are superseded there. */
+  private Stream<PlacedRecord> withdrawnElsewhere() {
+    Predicate<PlacedRecord> named = one -> one.isOfDevice() && !one.details().name().isEmpty();
+    if (series.counted().noneMatch(named)) {
+      return Stream.empty();
+    }
+    var withdrawn = records.newTable();
+    series
+        .standing()
+        .filter(named.and(series::isSuperseded))
+        .forEach(one -> withdrawn.put(LookupKey.ofFact(one), one.address()));
+    return series.candidates().stream()
+        .filter(named.and(one -> withdrawn.has(LookupKey.ofFact(one))));
   }
 
   private Stream<PlacedRecord> inTheValue() {

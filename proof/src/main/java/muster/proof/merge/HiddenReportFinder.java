@@ -13,16 +13,10 @@ final class HiddenReportFinder {
   private HiddenReportFinder() {}
 
   static Stream<PlacedRecord> in(SeriesRecords set) {
-    FrontierRecords records = set.frontier();
-    Keys key = Keys.one(set.series().kind(), set.series().key());
-    Predicate<PlacedRecord> settled =
-        records.supersededBy((by, id) -> {
-          boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
-          return Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
-        });
+    Predicate<PlacedRecord> settled = set.settled();
     List<PlacedRecord> candidates = set.candidates();
     Stream<PlacedRecord> hidden =
-        set.lasts().stream()
+        set.ownLasts().stream()
             .flatMap(last -> {
               List<PlacedRecord> hiding = set.isSuperseded(last) ? candidates : List.of(last);
               long lastSettled =
@@ -50,15 +44,15 @@ final class HiddenReportFinder {
         && set
             .frontier()
             .lastOnEachBranch(
-                set.counted().filter(one -> one.unit() == winner.unit()).filter(settled))
+                set.countedOwn().filter(one -> one.unit() == winner.unit()).filter(settled))
             .stream()
             .anyMatch(one ->
                 one.record().timeMillis() == winner.record().timeMillis() && !differ(one, winner));
   }
 
-  /** The counted records on the branch that ends with {@code last}. */
+  /** The unit's own counted records on the branch that ends with {@code last}. */
   private static Stream<PlacedRecord> upTo(PlacedRecord last, SeriesRecords set) {
-    return set.counted()
+    return set.countedOwn()
         .filter(one -> one.unit() == last.unit() && one.id().position() <= last.id().position())
         .filter(one -> one.id().position() < one.log().sharedWith(last.log()));
   }

@@ -32,6 +32,10 @@ public record PlacedRecord(
     return Objects.requireNonNullElse(details().origin(), id);
   }
 
+  boolean isOfDevice() {
+    return details().device() != null;
+  }
+
   Mention mention() {
     return new Mention(id, record.timeMillis());
   }

@@ -1,6 +1,9 @@
 package muster.proof.merge;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
@@ -98,9 +101,32 @@ final class SeriesRecords {
             || superseder.details().role() == RecordRole.CANCEL);
   }
 
-  /** Each branch's last counted record, in id order. */
+  /** The counted records that are no phone's. */
+  Stream<PlacedRecord> countedOwn() {
+    return counted().filter(one -> !one.isOfDevice());
+  }
+
+  /** Each branch's last of those, in id order. */
+  List<PlacedRecord> ownLasts() {
+    return records.lastOnEachBranch(countedOwn());
+  }
+
+  /** The last reports of each branch and of each of its phones, in id order. */
   List<PlacedRecord> lasts() {
-    return records.lastOnEachBranch(counted());
+    Set<PlacedRecord> lasts = new TreeSet<>(Comparator.comparing(PlacedRecord::id));
+    lasts.addAll(ownLasts());
+    DeviceReportFinder.lastsIn(this).forEach(lasts::add);
+    return List.copyOf(lasts);
+  }
+
+  /** A test of whether a record is superseded so that its writer's earlier ones end too. */
+  Predicate<PlacedRecord> settled() {
+    Keys key = Keys.one(series.kind(), series.key());
+    return records.supersededBy((by, id) -> {
+      boolean edit = by.isOfDevice() && by.unit() == id.unit();
+      boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
+      return !edit && Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
+    });
   }
 
   /** Those of a {@code set} value, in id order. */

@@ -15,6 +15,7 @@ import muster.proof.TestLog;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
+import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
@@ -156,7 +157,14 @@ final class Transcript {
                 each(fields.get("names"), name -> name),
                 each(fields.get("records"), label -> written(label).id()),
                 each(fields.get("checked"), entry)),
-        List.of());
+        List.of(),
+        device(each(fields.get("device"), Long::valueOf)));
+  }
+
+  private static @Nullable Device device(List<Long> given) {
+    return given.isEmpty()
+        ? null
+        : new Device(given.get(0).intValue(), given.get(1), given.size() > 2 ? given.get(2) : null);
   }
 
   private OldImport oldImport(String text) {
