@@ -6,13 +6,17 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.read.Exports;
 import muster.client.read.Names;
 import muster.client.read.Words;
+import muster.io.transfer.ExportChain;
 import muster.io.transfer.TransferCheck;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +30,14 @@ public final class ExportVerification {
 
   private ExportVerification() {}
 
-  public static boolean appliesTo(Path file) throws IOException {
-    return TransferFiles.isOne(file);
-  }
-
   /** Prints the verdict, and returns the exit code. */
-  public static int run(Path file, Hash cluster, @Nullable Path since, Output output)
+  public static int run(Exports exports, Hash cluster, @Nullable Path since, Output output)
       throws IOException {
     List<Entry> earlier = since == null ? List.of() : TransferFiles.frontierOf(since).entries();
-    try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
-      String sort = TransferFiles.isChange(reader) ? "change" : "export";
-      return report(
-          TransferCheck.of(reader, cluster, earlier),
-          new ExportedAttachments(file).check().absent(),
-          sort,
-          since,
-          output);
+    try {
+      return exports.files().size() == 1
+          ? checkOne(exports.files().getFirst(), cluster, earlier, since, output)
+          : checkChain(exports, cluster, output);
     } catch (MalformedException e) {
       String reason = String.valueOf(e.getMessage());
       output.result(new NotValid(false, "invalid", reason), "INVALID: " + reason + ".");
@@ -53,16 +49,46 @@ public final class ExportVerification {
     }
   }
 
-  private static int report(
-      TransferCheck.Contents found,
-      long lackedFiles,
-      String sort,
-      @Nullable Path since,
-      Output output) {
-    List<String> gaps = new ArrayList<>();
-    if (lackedFiles > 0) {
-      gaps.add(Words.count(lackedFiles, "attachment") + " with no sound copy beside the file");
+  private static int checkChain(Exports exports, Hash cluster, Output output) throws IOException {
+    try (ExportChain chain = exports.check(cluster)) {
+      List<String> gaps = lackedAttachments(exports.files());
+      gaps.addAll(Exports.gapsIn(chain));
+      Frontier held = chain.holdings(chain.roster()).frontier();
+      long records =
+          held.entries().stream()
+              .filter(entry -> entry.unit() != UnitId.ROSTER)
+              .mapToLong(Entry::size)
+              .sum();
+      return report(
+          new Sound(true, "export", held.root().hex(), records, gaps),
+          "chain of " + exports.files().size() + " exports",
+          List.of(),
+          output);
     }
+  }
+
+  private static List<String> lackedAttachments(List<Path> chain) throws IOException {
+    long lacked = 0;
+    for (Path file : chain) {
+      lacked += new ExportedAttachments(file).check(chain).absent();
+    }
+    List<String> gaps = new ArrayList<>();
+    if (lacked > 0) {
+      gaps.add(Words.count(lacked, "attachment") + " with no sound copy beside the file");
+    }
+    return gaps;
+  }
+
+  private static int checkOne(
+      Path file, Hash cluster, List<Entry> earlier, @Nullable Path since, Output output)
+      throws IOException {
+    String sort;
+    TransferCheck.Contents found;
+    try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
+      sort = TransferFiles.isChange(reader) ? "change" : "export";
+      found = TransferCheck.of(reader, cluster, earlier, _ -> {});
+    }
+    List<String> gaps = lackedAttachments(List.of(file));
     if (found.unchecked() > 0) {
       gaps.add(
           Words.count(found.unchecked(), "record")
@@ -73,22 +99,31 @@ public final class ExportVerification {
       gaps.add(
           "records of " + Words.some(names.units(found.partial())) + " that are not in this file");
     }
-    List<String> lines = new ArrayList<>();
-    lines.add(
+    List<String> advice = new ArrayList<>();
+    if (since != null) {
+      advice.add("Records that " + since + " lists are taken to be held. Verify that file too.");
+    } else if (!gaps.isEmpty()) {
+      advice.add(
+          "If it was made with --since, name the earlier exports too, or give the same --since here.");
+    }
+    return report(
+        new Sound(true, sort, found.frontier().root().hex(), found.records(), gaps),
+        sort,
+        advice,
+        output);
+  }
+
+  private static int report(Sound found, String what, List<String> advice, Output output) {
+    List<String> gaps = found.couldNotCheck();
+    List<String> lines = new ArrayList<>(advice);
+    lines.addFirst(
         gaps.isEmpty()
             ? "Valid %s: the roster and %s, all as they were signed."
-                .formatted(sort, Words.count(found.records(), "record"))
+                .formatted(what, Words.count(found.records(), "record"))
             : "No fault found in this %s, but COULD NOT CHECK %s."
-                .formatted(sort, String.join("; ", gaps)));
-    if (since != null) {
-      lines.add("Records that " + since + " lists are taken to be held. Verify that file too.");
-    } else if (!gaps.isEmpty()) {
-      lines.add("If it was made with --since, give the same --since here.");
-    }
+                .formatted(what, String.join("; ", gaps)));
     lines.add("Such a file does not show that nothing else had been saved. A proof does.");
-    output.result(
-        new Sound(true, sort, found.frontier().root().hex(), found.records(), gaps),
-        String.join("\n", lines));
+    output.result(found, String.join("\n", lines));
     return gaps.isEmpty() ? Exit.DONE : Exit.NOT_YET;
   }
 }

@@ -18,6 +18,7 @@ import muster.io.disk.FolderDisk;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The attachments of an export's records, as plain files in a folder beside it, named by hash. Each
  * instance makes one pass.
  */
-final class ExportedAttachments {
+public final class ExportedAttachments {
   /**
    * What became of them.
    *
@@ -61,7 +62,11 @@ final class ExportedAttachments {
 
   ExportedAttachments(Path export) {
     this.export = export;
-    this.folder = export.resolveSibling(export.getFileName() + ".attachments");
+    this.folder = folderOf(export);
+  }
+
+  public static Path folderOf(Path export) {
+    return export.resolveSibling(export.getFileName() + ".attachments");
   }
 
   static boolean areIn(Run run) {
@@ -72,9 +77,13 @@ final class ExportedAttachments {
     return Files.isDirectory(folder);
   }
 
-  /** Those that are done have the right hash. */
-  Moved check() throws IOException {
-    return each((attached, copy) -> isSound(copy, attached.file()));
+  /** Those that are done have a copy with the right hash beside some export of the chain. */
+  Moved check(List<Path> chain) throws IOException {
+    return each((attached, copy) ->
+        isSound(copy, attached.file())
+            || chain.stream()
+                .map(other -> folderOf(other).resolve(copy.getFileName()))
+                .anyMatch(other -> isSound(other, attached.file())));
   }
 
   /** It also fetches what the export that this one goes on from had to leave out. */
@@ -217,12 +226,19 @@ final class ExportedAttachments {
   }
 
   private static boolean isSound(Path copy, Attachment file) {
-    try (InputStream in = Files.newInputStream(copy)) {
-      RunningHash hash = new RunningHash();
-      long _ = hash.copy(in, OutputStream.nullOutputStream(), file.size());
-      return hash.finish().equals(file.hash());
+    try {
+      return copyHasHash(copy, file.hash(), OutputStream.nullOutputStream());
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  /** Writes out a copy, and says whether what it wrote has that hash. */
+  public static boolean copyHasHash(Path copy, Hash wanted, OutputStream out) throws IOException {
+    try (InputStream in = Files.newInputStream(copy)) {
+      RunningHash hash = new RunningHash();
+      long _ = hash.copy(in, out, Attachment.MAX_BYTES);
+      return hash.finish().equals(wanted);
     }
   }
 }

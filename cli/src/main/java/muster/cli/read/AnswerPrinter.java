@@ -56,7 +56,7 @@ interface AnswerPrinter {
 
     @Override
     public void finish() {
-      if (!printed && label.reading().evidence() != null) {
+      if (!printed && (label.reading().evidence() != null || !label.reading().provisional())) {
         output.line("No records.");
       }
       ReadingText.lines(label.reading()).forEach(output::line);

@@ -1,12 +1,16 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
+import muster.cli.admin.ExportedAttachments;
 import muster.client.read.AttachmentStatus;
 import muster.client.read.Words;
 import muster.proof.codec.MalformedException;
@@ -18,13 +22,20 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster fetch}. */
-@Command(name = "fetch", description = "Get an attachment from any hub, and check its hash.")
+@Command(
+    name = "fetch",
+    description = "Get an attachment from any hub or an export, and check its hash.")
 public final class FetchCommand implements Callable<Integer> {
-  @Parameters(index = "0", paramLabel = "HUB", description = Hubs.DESCRIPTION)
-  private Path hub;
-
-  @Parameters(index = "1", paramLabel = "HASH", description = "Its sha256, as an answer lists it.")
-  private String hash;
+  @Parameters(
+      arity = "2..*",
+      paramLabel = "HUB HASH",
+      hideParamSyntax = true,
+      description = {
+        Hubs.DESCRIPTION,
+        Exports.OR_EXPORTS,
+        "Then the sha256, as an answer lists it."
+      })
+  private List<String> words;
 
   @Option(
       names = {"-o", "--output"},
@@ -40,6 +51,12 @@ public final class FetchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Hash wanted = parsedHash();
+    List<Path> sources = words.subList(0, words.size() - 1).stream().map(Path::of).toList();
+    Exports exports = Exports.among(sources, output);
+    if (exports != null) {
+      return copyFrom(exports, wanted);
+    }
+    Path hub = sources.getFirst();
     if (file == null) {
       AttachmentStatus status = Hubs.use(hub, client -> client.attachmentStatus(wanted, null));
       output.result(
@@ -55,16 +72,46 @@ public final class FetchCommand implements Callable<Integer> {
     try (NewFile target = new NewFile(file)) {
       long bytes = Hubs.use(hub, client -> client.fetch(wanted, target.out()));
       target.commit();
-      output.result(
-          new Written(file.toString(), bytes),
-          "Wrote %s: %s, with the right hash.".formatted(file, Words.count(bytes, "byte")));
+      return written(file, bytes);
     }
+  }
+
+  /** Several exports may have a copy, and any sound one will do. */
+  private int copyFrom(Exports exports, Hash wanted) throws IOException {
+    String fault = "No such attachment lies beside the export.";
+    for (Path export : exports.files()) {
+      Path copy = ExportedAttachments.folderOf(export).resolve(wanted.hex());
+      if (!Files.isRegularFile(copy)) {
+        continue;
+      }
+      try (NewFile target = file == null ? null : new NewFile(file)) {
+        OutputStream out = target == null ? OutputStream.nullOutputStream() : target.out();
+        if (!ExportedAttachments.copyHasHash(copy, wanted, out)) {
+          fault = copy + " is damaged.";
+        } else if (file == null || target == null) {
+          output.result(
+              new Written(copy.toString(), Files.size(copy)), "A sound copy is at " + copy + ".");
+          return Exit.DONE;
+        } else {
+          target.commit();
+          return written(file, Files.size(file));
+        }
+      }
+    }
+    throw CommandFailure.failed(
+        fault, "Name every export of the chain, each with its .attachments folder beside it.");
+  }
+
+  private int written(Path target, long bytes) {
+    output.result(
+        new Written(target.toString(), bytes),
+        "Wrote %s: %s, with the right hash.".formatted(target, Words.count(bytes, "byte")));
     return Exit.DONE;
   }
 
   private Hash parsedHash() {
     try {
-      return Hash.fromHex(hash);
+      return Hash.fromHex(words.getLast());
     } catch (MalformedException _) {
       throw CommandFailure.badInput(
           "HASH must be 64 hexadecimal digits.", "Give the sha256 that `muster query` lists.");

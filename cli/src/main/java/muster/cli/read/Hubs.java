@@ -33,11 +33,15 @@ public final class Hubs {
     try {
       return use.with(hub);
     } catch (ApiException e) {
-      if (e.httpStatus() == HttpURLConnection.HTTP_BAD_REQUEST) {
-        throw CommandFailure.badInput(String.valueOf(e.getMessage()), "");
-      }
-      throw e;
+      throw unlessBadInput(e);
     }
+  }
+
+  static ApiException unlessBadInput(ApiException refusal) {
+    if (refusal.httpStatus() == HttpURLConnection.HTTP_BAD_REQUEST) {
+      throw CommandFailure.badInput(String.valueOf(refusal.getMessage()), "");
+    }
+    return refusal;
   }
 
   /**
@@ -53,6 +57,11 @@ public final class Hubs {
   }
 
   private static HubClient open(Path hub) throws IOException {
+    if (!Exports.at(hub).isEmpty()) {
+      throw CommandFailure.badInput(
+          hub + " holds an export, and this needs a running hub.",
+          "An export will do for query, kinds, fetch and verify.");
+    }
     try {
       return HubClient.openBriefly(hub);
     } catch (IOException e) {

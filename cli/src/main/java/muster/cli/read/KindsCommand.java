@@ -17,25 +17,35 @@ import picocli.CommandLine.Parameters;
     name = "kinds",
     description = "List the kinds of record that a hub holds and the token may read.")
 public final class KindsCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "HUB", description = Hubs.DESCRIPTION)
-  private Path hub;
+  @Parameters(
+      paramLabel = "HUB",
+      arity = "1..*",
+      description = {Hubs.DESCRIPTION, Exports.OR_EXPORTS})
+  private List<Path> sources;
 
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
+    Exports exports = Exports.among(sources, output);
+    if (exports != null) {
+      return exports.read(null, null, reads -> print(reads.label(), reads.kinds()));
+    }
     return Hubs.use(
-        hub,
+        sources.getFirst(),
         client -> {
           Reading first = client.kinds(null, ReadOptions.RECENT);
-          List<String> kinds = client.allKinds(first);
-          if (output.json()) {
-            output.printJson(AnswerLabel.json(first).putPOJO("kinds", kinds));
-          } else {
-            kinds.forEach(output::line);
-            ReadingText.lines(first).forEach(output::line);
-          }
-          return ReadingText.exitCode(first);
+          return print(first, client.allKinds(first));
         });
+  }
+
+  private int print(Reading label, List<String> kinds) {
+    if (output.json()) {
+      output.printJson(AnswerLabel.json(label).putPOJO("kinds", kinds));
+    } else {
+      kinds.forEach(output::line);
+      ReadingText.lines(label).forEach(output::line);
+    }
+    return ReadingText.exitCode(label);
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import muster.cli.Output;
 import muster.client.read.AuditedHub;
 import muster.client.read.Evidence;
@@ -66,11 +65,10 @@ final class OnlineAudit {
   Verdict.Valid full(
       Verdict.Valid checked,
       ProofFile file,
-      @Nullable Frontier audited,
+      Frontier skipped,
       List<Audit.Enclosed> enclosed,
       Verdict.@Nullable Valid reply)
       throws IOException {
-    Frontier skipped = Objects.requireNonNullElse(audited, Frontier.of(List.of()));
     try (AuditedHub source = hub.auditSource()) {
       return Audit.since(
               checked,

@@ -49,8 +49,17 @@ public final class QueryCommand implements Callable<Integer> {
 
   private static final Duration CONFIRM_WAIT = Duration.ofSeconds(5);
 
-  @Parameters(paramLabel = "HUB", description = Hubs.DESCRIPTION)
-  private Path hub;
+  @Parameters(
+      paramLabel = "HUB",
+      arity = "1..*",
+      description = {Hubs.DESCRIPTION, Exports.OR_EXPORTS})
+  private List<Path> sources;
+
+  @Option(
+      names = "--trust",
+      paramLabel = "TRUST",
+      description = "For exports: a trust.json, or the cluster id, that they must be of.")
+  private @Nullable String trusted;
 
   @Mixin private SubjectOptions subject;
 
@@ -93,9 +102,19 @@ public final class QueryCommand implements Callable<Integer> {
           "Several hubs sign that a short proof is current.");
     }
     FormatOptions.Start printing = format.printer(output);
+    Exports exports = Exports.among(sources, output);
+    if (exports != null) {
+      return readExports(exports, options, printing);
+    }
+    if (trusted != null) {
+      throw CommandFailure.badInput(
+          "--trust is for exports.",
+          "To check a hub's answer, write it with -o and run `muster verify`.");
+    }
+    Path hub = sources.getFirst();
     try {
       return following.wanted()
-          ? follow(options, printing)
+          ? follow(hub, options, printing)
           : Hubs.use(
               hub,
               client ->
@@ -112,12 +131,43 @@ public final class QueryCommand implements Callable<Integer> {
     }
   }
 
+  private int readExports(Exports exports, ReadOptions options, FormatOptions.Start printing)
+      throws IOException {
+    if (file != null || following.wanted() || options.fresh() != null || options.maxAge() != null) {
+      throw CommandFailure.badInput(
+          "An export is not current and signs nothing, so it takes no -o, --fresh or --max-age, and cannot be followed.",
+          "Leave that out. --at reads at the frontier of a proof that you have.");
+    }
+    return exports.read(
+        trusted == null ? null : VerifyCommand.trust(trusted).cluster(),
+        options.at(),
+        reads -> {
+          List<Question.Subject> subjects =
+              subject.contestedOfEveryKind()
+                  ? reads.kinds().stream()
+                      .<Question.Subject>map(kind -> new Question.ContestedKeys(kind, ""))
+                      .toList()
+                  : List.of(subject.subject(false));
+          Reading first =
+              subjects.isEmpty() ? reads.label() : reads.query(question(subjects.getFirst()));
+          AnswerLabel label = new AnswerLabel(first);
+          AnswerPrinter printer = printing.with(label);
+          for (Question.Subject about : subjects) {
+            Question question = question(about);
+            Reading page = about.equals(subjects.getFirst()) ? first : reads.query(question);
+            print((next, _) -> reads.query(next), question, page, label, printer);
+          }
+          printer.finish();
+          return ReadingText.exitCode(first);
+        });
+  }
+
   private ReadOptions forFile(ReadOptions options) {
     return (shortProof ? options : options.withProof()).withConfirmable(!oneHub);
   }
 
   /** With no place to go on from, it prints the answer, and goes on from that answer's frontier. */
-  private int follow(ReadOptions options, FormatOptions.Start printing)
+  private int follow(Path hub, ReadOptions options, FormatOptions.Start printing)
       throws IOException, InterruptedException {
     if (file != null || options.at() != null || format.isSet()) {
       throw CommandFailure.badInput(

@@ -6,8 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -19,7 +22,11 @@ import muster.cli.admin.ExportVerification;
 import muster.client.read.ApiJson;
 import muster.client.read.Names;
 import muster.client.read.Words;
+import muster.io.disk.TemporaryScratch;
 import muster.io.folder.TrustFile;
+import muster.io.transfer.ExportChain;
+import muster.proof.check.Audit;
+import muster.proof.check.AuditSource;
 import muster.proof.check.Checker;
 import muster.proof.check.ShortVerdict;
 import muster.proof.check.Trust;
@@ -41,7 +48,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description =
-        "Check a proof and any decisions in it, or an export. Offline unless --audit is given.")
+        "Check a proof and any decisions in it, or an export. Offline unless --audit names a hub.")
 public final class VerifyCommand implements Callable<Integer> {
   private static final String OUT_OF_MEMORY =
       "Java ran out of memory, so give it more with MUSTER_JAVA_OPTIONS=-Xmx4g";
@@ -49,8 +56,11 @@ public final class VerifyCommand implements Callable<Integer> {
   /** The verdicts on the file and on any reply to a challenge. */
   private record Audited(Verdict.Valid file, Verdict.@Nullable Valid reply) {}
 
-  @Parameters(paramLabel = "FILE", description = "What `prove -o`, `query -o` or `export` wrote.")
-  private Path path;
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = {"What `prove -o` or `query -o` wrote.", Exports.OR_EXPORTS})
+  private List<Path> paths;
 
   @Option(
       names = "--trust",
@@ -74,8 +84,11 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--audit",
       paramLabel = "HUB",
-      description = "Challenge this hub with a nonce, and ask it for records at random.")
-  private @Nullable Path hub;
+      description = {
+        "Challenge this hub with a nonce, and ask it for records at random.",
+        "Or take them from an export, or a folder of them. Repeat it for a chain."
+      })
+  private List<Path> audits = new ArrayList<>();
 
   @Option(
       names = "--full",
@@ -91,21 +104,36 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  private @Nullable Path hub;
+  private @Nullable Exports archive;
+
   @Override
   public Integer call() throws IOException {
-    if (ExportVerification.appliesTo(path)) {
-      if (pin || maxAge != null || hub != null || full) {
+    Exports exports = Exports.among(paths, output);
+    if (exports != null) {
+      if (pin
+          || maxAge != null
+          || !audits.isEmpty()
+          || full
+          || (since != null && exports.files().size() > 1)) {
         throw CommandFailure.badInput(
-            path + " is an export or a change, and those options are for proofs.",
-            "Give only --trust, and any --since that it was made with.");
+            exports.files().getFirst()
+                + " is an export or a change, and those options are for proofs.",
+            "Give only --trust, and for one file any --since that it was made with.");
       }
-      return ExportVerification.run(path, trust().cluster(), since, output);
+      return ExportVerification.run(exports, trust(trusted).cluster(), since, output);
     }
-    if ((full && hub == null) || (since != null && !full)) {
+    archive = Exports.among(audits, output);
+    hub = archive != null || audits.isEmpty() ? null : audits.getFirst();
+    if (pin && isClusterId(trusted)) {
+      throw CommandFailure.badInput(
+          "--pin needs a file to write to.", "Give --trust a trust.json.");
+    }
+    if ((full && audits.isEmpty()) || (since != null && !full)) {
       throw CommandFailure.badInput(
           "--full needs --audit, and --since needs --full.", "Add --audit HUB --full.");
     }
-    Trust trust = trust();
+    Trust trust = trust(trusted);
     Instant now = Instant.now();
     VerifyReport report = new VerifyReport(now);
     try {
@@ -125,8 +153,12 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private Trust trust() throws IOException {
-    if (!trusted.matches("\\p{XDigit}{64}")) {
+  private static boolean isClusterId(String trusted) {
+    return trusted.matches("\\p{XDigit}{64}");
+  }
+
+  static Trust trust(String trusted) throws IOException {
+    if (!isClusterId(trusted)) {
       try {
         return TrustFile.readTrust(Path.of(trusted));
       } catch (AccessDeniedException e) {
@@ -134,14 +166,11 @@ public final class VerifyCommand implements Callable<Integer> {
             "No permission to read " + trusted + ".", "Nothing was checked.");
       }
     }
-    if (pin) {
-      throw CommandFailure.badInput(
-          "--pin needs a file to write to.", "Give --trust a trust.json.");
-    }
     return new Trust(Hash.fromHex(trusted), null);
   }
 
   private int verify(Trust trust, VerifyReport report, Instant now) throws IOException {
+    Path path = paths.getFirst();
     ProofFile file;
     try (var in = ProofFiles.open(path)) {
       if (ProofFiles.isShort(in)) {
@@ -168,10 +197,26 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     FileAnswers answers = new FileAnswers(file, new Names(offline.roster()));
     FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker);
-    Frontier skipped = since == null ? null : ProofFiles.frontierOf(since);
+    Frontier skipped = since == null ? Frontier.of(List.of()) : ProofFiles.frontierOf(since);
     Audited audited = new Audited(offline, null);
     try {
-      if (hub != null) {
+      if (archive != null) {
+        report.archive(archive.files().size());
+        try (ExportChain chain = ExportAudit.open(archive, offline)) {
+          AuditSource source = new ExportAudit(chain);
+          Verdict verdict =
+              full
+                  ? Audit.since(
+                      offline,
+                      file,
+                      source,
+                      TemporaryScratch.inTemporaryFolder(),
+                      skipped,
+                      decisions.proofs())
+                  : Audit.spot(offline, source, Audit.DEFAULT_SAMPLES, new SecureRandom());
+          audited = new Audited(verdict.orThrow(), null);
+        }
+      } else if (hub != null) {
         audited =
             Hubs.use(
                 hub,
@@ -202,9 +247,9 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private int verifyShort(ShortProof proof, Trust trust, VerifyReport report) {
-    if (pin || hub != null) {
+    if (pin || !audits.isEmpty()) {
       throw CommandFailure.badInput(
-          path + " is a short proof, and --pin and --audit need a full one.",
+          paths.getFirst() + " is a short proof, and --pin and --audit need a full one.",
           "Query again without --short.");
     }
     report.claims(ShortVerdict.of(proof, trust), trust);

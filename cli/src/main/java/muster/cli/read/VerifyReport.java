@@ -67,7 +67,15 @@ final class VerifyReport {
   void auditFailed(String reason) {
     json.put("audit_failure", reason);
     fact("Audit", "stopped: %s", reason);
-    couldNotCheck("the hub's records");
+    couldNotCheck(json.has("exports") ? "the export's records" : "the hub's records");
+  }
+
+  void archive(int exports) {
+    json.put("exports", exports);
+    fact(
+        "Challenge",
+        "none: the records come from %s, and no hub was asked",
+        Words.count(exports, "export"));
   }
 
   private void conclude(String status, String heading, String reason) {

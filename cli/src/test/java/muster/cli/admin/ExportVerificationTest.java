@@ -3,6 +3,7 @@ package muster.cli.admin;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -65,6 +66,37 @@ class ExportVerificationTest extends OnAFreshCluster {
     Path asReleasesBeforeWroteIt = altered(second, run -> List.of(run.withBefore(null)));
     assertThat(verify(asReleasesBeforeWroteIt, "--since", first).exitedWith(3).out())
         .contains("COULD NOT CHECK 1 record");
+    assertThat(verify(asReleasesBeforeWroteIt, first).exitedWith(0).out())
+        .contains("and 5 records");
+  }
+
+  @Test
+  void overlappingExportsOfAForkedLogReadAsTheHubDoes() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 1, 2, 3).exitedWith(0);
+    site.copy("u0", "clone");
+    Path first = export("h0", "first");
+    site.add("u0", "60s", 4, 5).exitedWith(0);
+    Path second = export("h0", "second", "--since=" + first);
+    site.stop("h0", "h1");
+    site.add("clone", "0s", 500).exitedWith(3);
+    site.start("h0", "h1");
+    muster("flush", site.dir("clone"), "--wait", "60s").exitedWith(0);
+    JsonNode expected =
+        muster("query", site.dir("h0"), "--unit=u0", "--fresh=60s", "--json").json();
+    Path third = export("h0", "third", "--since=" + second);
+    Path whole = export("h0", "whole");
+
+    assertThat(expected.findValuesAsText("seq")).containsExactly("0", "1", "2", "3", "3", "4");
+    for (List<Path> chain :
+        List.of(List.of(whole), List.of(third, second, first), List.of(first, whole, second))) {
+      JsonNode read =
+          muster(joined(List.of("query", "--unit=u0", "--json"), chain.toArray()))
+              .exitedWith(0)
+              .json();
+      assertThat(read.get("results")).isEqualTo(expected.get("results"));
+      assertThat(read.get("root")).isEqualTo(expected.get("root"));
+    }
+    muster("query", export("u0", "own"), "--unit=u0").exitedWith(3);
   }
 
   private Path export(String node, String name, String... options) {

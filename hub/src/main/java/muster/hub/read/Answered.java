@@ -44,11 +44,11 @@ record Answered(
       Answer answer,
       byte[] canonical,
       List<KeyDoubt> doubts,
-      SharedProof proof,
+      ReadPoint proof,
       boolean rendered) {
     byte[] query = asked.encode();
 
-    ResultJson render = new ResultJson(proof.claim().roster(), true);
+    ResultJson render = new ResultJson(proof.roster(), true);
     List<JsonNode> results = new ArrayList<>();
     long[] authors = answer.results().stream().flatMapToLong(Answered::authorsOf).toArray();
     long heldBytes = (long) Long.BYTES * authors.length + query.length + canonical.length;
@@ -85,7 +85,7 @@ record Answered(
         : result.ids().mapToLong(RecordId::unit);
   }
 
-  private static byte @Nullable [] unitProof(Query asked, SharedProof proof) {
+  private static byte @Nullable [] unitProof(Query asked, ReadPoint proof) {
     if (!(asked instanceof Query.Unit one) || one.page().after() != null) {
       return null;
     }

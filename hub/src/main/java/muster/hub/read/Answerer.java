@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
+import muster.client.read.Question;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.OutdatedQueryException;
 import muster.hub.index.QueryIndex;
@@ -18,6 +19,7 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.protocol.replica.DamagedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the index. An answer depends on the query and the frontier alone, so readers who share a
@@ -45,7 +47,7 @@ final class Answerer {
   }
 
   /** Throws {@link IndexBehindException} if the index does not reach the frontier in time. */
-  Answered answer(Query query, boolean rendered, SharedProof proof) throws ApiException {
+  Answered answer(Query query, boolean rendered, ReadPoint proof) throws ApiException {
     byte[] asked = query.encode();
     Hash name = Hash.of(new Encoder().hash(proof.frontier().root()).bool(rendered).raw(asked));
     Answered known = kept.get(name);
@@ -69,17 +71,22 @@ final class Answerer {
     }
   }
 
+  Answered answer(Question question, @Nullable Cursor cursor, ReadPoint point) throws ApiException {
+    Answered page = answer(Queries.of(question, cursor, point), question.rendered(), point);
+    return question.subject() instanceof Question.OneCandidate one ? page.only(one.id()) : page;
+  }
+
   static ApiException damaged() {
     return new ApiException(
         503, "This hub found damage on its disk, and is repairing it. Ask another hub.");
   }
 
   /** Throws {@link IndexBehindException} if the index does not reach the frontier in time. */
-  void requireIndexed(SharedProof proof) {
+  void requireIndexed(ReadPoint proof) {
     ask(NOTHING, proof);
   }
 
-  private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {
+  private Answered render(Query query, Answer answer, ReadPoint proof, boolean rendered) {
     List<KeyDoubt> doubts =
         rendered && query instanceof Query.Values values
             ? new PageDoubts(index, proof).ofValues(values, answer)
@@ -95,7 +102,7 @@ final class Answerer {
   }
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */
-  void awaitIndexed(SharedProof proof) {
+  void awaitIndexed(ReadPoint proof) {
     var _ =
         isIndexed(
             proof,
@@ -105,7 +112,7 @@ final class Answerer {
   /**
    * Returns whether the index lacked some of the proof, and came to have it all within the wait.
    */
-  boolean becomesIndexed(SharedProof proof, Duration wait) throws InterruptedException {
+  boolean becomesIndexed(ReadPoint proof, Duration wait) throws InterruptedException {
     if (isIndexed(proof, Duration.ZERO)) {
       return false;
     }
@@ -114,11 +121,11 @@ final class Answerer {
     }
   }
 
-  private boolean isIndexed(SharedProof proof, Duration wait) {
-    return index.reaches(proof.frontier(), proof.claim().roster(), wait);
+  private boolean isIndexed(ReadPoint proof, Duration wait) {
+    return index.reaches(proof.frontier(), proof.roster(), wait);
   }
 
-  private Answer ask(Query query, SharedProof proof) {
+  private Answer ask(Query query, ReadPoint proof) {
     try {
       return ask(query, proof, Duration.ZERO);
     } catch (IndexBehindException _) {
@@ -129,7 +136,7 @@ final class Answerer {
     }
   }
 
-  private Answer ask(Query query, SharedProof proof, Duration wait) {
-    return index.answer(query, proof.frontier(), proof.claim().roster(), wait);
+  private Answer ask(Query query, ReadPoint proof, Duration wait) {
+    return index.answer(query, proof.frontier(), proof.roster(), wait);
   }
 }

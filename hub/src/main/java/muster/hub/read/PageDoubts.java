@@ -34,10 +34,10 @@ final class PageDoubts {
   private final Roster roster;
   private final Names names;
 
-  PageDoubts(QueryIndex index, SharedProof proof) {
+  PageDoubts(QueryIndex index, ReadPoint proof) {
     this.index = index;
     this.frontier = proof.frontier();
-    this.roster = proof.claim().roster();
+    this.roster = proof.roster();
     this.names = new Names(roster);
   }
 

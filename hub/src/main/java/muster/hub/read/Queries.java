@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Queries {
   private Queries() {}
 
-  static Query of(Question question, @Nullable Cursor cursor, SharedProof proof)
-      throws ApiException {
-    Names names = new Names(proof.claim().roster());
+  static Query of(Question question, @Nullable Cursor cursor, ReadPoint proof) throws ApiException {
+    Names names = new Names(proof.roster());
     try {
       int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
       Page page = new Page(limit, question.blobs(), cursor == null ? null : cursor.after());

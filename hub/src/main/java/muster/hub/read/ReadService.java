@@ -22,7 +22,6 @@ import muster.proof.file.Answers;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
-import muster.proof.merge.Query;
 import muster.protocol.Moment;
 import muster.protocol.confirm.Gathered;
 import muster.protocol.confirm.Wanted;
@@ -287,11 +286,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private Reading answer(
       Question question, @Nullable Cursor cursor, Basis basis, ReadOptions options)
       throws ApiException {
-    Query query = Queries.of(question, cursor, basis.proof());
-    Answered page = answerer.answer(query, question.rendered(), basis.proof());
-    if (question.subject() instanceof Question.OneCandidate one) {
-      page = page.only(one.id());
-    }
+    Answered page = answerer.answer(question, cursor, basis.proof());
     return finish(basis, page, options.includeProof());
   }
 

@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
 
@@ -10,7 +11,8 @@ import muster.protocol.prove.Claim;
  *
  * @param era the {@link Published#era} that it was built in
  */
-public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice) {
+public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice)
+    implements ReadPoint {
   /** Why the proof is of this frontier. */
   public enum Choice {
     /** It was the hub's newest. */
@@ -46,7 +48,13 @@ public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice) 
     return claim.proof().hash();
   }
 
-  Frontier frontier() {
+  @Override
+  public Roster roster() {
+    return claim.roster();
+  }
+
+  @Override
+  public Frontier frontier() {
     return claim.proof().frontier();
   }
 }

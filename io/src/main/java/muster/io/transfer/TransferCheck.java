@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -52,19 +53,23 @@ public final class TransferCheck {
    * Reads the file to its end.
    *
    * @param earlier what the file was made to follow, and is taken to be held
+   * @param each gets each run as soon as it has been read. A unit's has been checked by then, and
+   *     the roster's are before any of those.
    * @throws MalformedException if it is damaged, or has anything that the cluster did not sign
    */
-  public static Contents of(TransferReader file, Hash cluster, List<Entry> earlier)
+  public static Contents of(
+      TransferReader file, Hash cluster, List<Entry> earlier, Consumer<Run> each)
       throws IOException {
     MalformedException.require(file.cluster().equals(cluster), "it is from another cluster");
     List<Run> rosterRuns = new ArrayList<>();
-    Run first = SignedRoster.readRuns(file, rosterRuns::add);
+    Run first = SignedRoster.readRuns(file, each.andThen(rosterRuns::add));
     List<Roster> rosters =
         SignedRoster.of(cluster, rosterRuns).stream().map(SignedRoster::roster).toList();
     TransferCheck check = new TransferCheck(rosters, file.frontier(), earlier);
     rosterRuns.forEach(check::add);
     for (Run run = first; run != null; run = file.next()) {
       check.add(run);
+      each.accept(run);
     }
     List<Long> partial =
         file.frontier().entries().stream()

@@ -13,8 +13,10 @@ final class TransferFormat {
   /** Room for the largest frontier. A frame with a run is far smaller. */
   static final int MAX_FRAME_BYTES = 16 << 20;
 
+  static final int CHECKSUM_BYTES = Integer.BYTES;
+
   /** A frame's length and checksum. */
-  static final int FRAMING_BYTES = 2 * Integer.BYTES;
+  static final int FRAMING_BYTES = Integer.BYTES + CHECKSUM_BYTES;
 
   private TransferFormat() {}
 

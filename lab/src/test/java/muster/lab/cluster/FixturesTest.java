@@ -107,6 +107,14 @@ class FixturesTest {
   }
 
   @Test
+  void theExportIsReadAndAuditedWithNoHub() {
+    Path export = files.resolve("all.export");
+
+    assertThat(done("query", export, "--kind=supply").out()).contains("water 80");
+    assertThat(verify("--audit", export, "--full").out()).contains("recomputed from the records");
+  }
+
+  @Test
   void theDecisionStillChecks() {
     Typed checked =
         done("verify", files.resolve("decision.proof"), "--trust", files.resolve("trust.json"));

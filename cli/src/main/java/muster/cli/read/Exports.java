@@ -1,0 +1,187 @@
+package muster.cli.read;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.CommandFailure;
+import muster.cli.Exit;
+import muster.cli.Output;
+import muster.client.read.ApiAccess;
+import muster.client.read.ApiException;
+import muster.client.read.Names;
+import muster.client.read.Words;
+import muster.hub.read.ExportReads;
+import muster.io.disk.TemporaryScratch;
+import muster.io.transfer.ExportChain;
+import muster.io.transfer.TransferReader;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Frontier;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
+
+/** The exports that a command was given in place of a hub. */
+public final class Exports {
+  static final String OR_EXPORTS = "Or an export, the exports of a chain, or a folder of them.";
+
+  /** In place of the name of the hub that answered. */
+  private static final String NAME = "(export)";
+
+  private static final long PROGRESS_NANOS = Duration.ofSeconds(5).toNanos();
+
+  interface Use<T> {
+    T with(ExportReads reads) throws IOException;
+  }
+
+  private final List<Path> files;
+  private final Output output;
+  private long checkedRecords;
+  private long shownNanos = System.nanoTime();
+
+  private Exports(List<Path> files, Output output) {
+    this.files = files;
+    this.output = output;
+  }
+
+  /** Null if that is one path, which is neither an export nor a folder of them. */
+  static @Nullable Exports among(List<Path> named, Output output) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : named) {
+      List<Path> found = at(path);
+      if (found.isEmpty() && named.size() > 1) {
+        throw CommandFailure.badInput(
+            path + (Files.exists(path) ? " is no export." : " does not exist."),
+            "Only exports can be named together.");
+      }
+      files.addAll(found);
+    }
+    return files.isEmpty() ? null : new Exports(files, output);
+  }
+
+  /** A hub's folder is that hub, whatever lies in it. */
+  static List<Path> at(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return isExport(path) ? List.of(path) : List.of();
+    }
+    if (Files.exists(path.resolve(ApiAccess.FILE_NAME))
+        || Files.exists(path.resolve("key"))
+        || !Files.isReadable(path)) {
+      return List.of();
+    }
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> all = Files.list(path)) {
+      for (Path file : all.sorted().toList()) {
+        // Damage to a file's first bytes must not make the chain look shorter.
+        if (file.toString().endsWith(".export")
+            || (isExport(file) && !file.toString().endsWith(".part"))) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static boolean isExport(Path file) throws IOException {
+    return Files.isRegularFile(file) && Files.isReadable(file) && TransferReader.recognises(file);
+  }
+
+  public List<Path> files() {
+    return files;
+  }
+
+  /** Throws {@link MalformedException}, which names the file, if one is damaged or forged. */
+  public ExportChain check(@Nullable Hash cluster) throws IOException {
+    try {
+      return ExportChain.open(files, cluster, TemporaryScratch.inTemporaryFolder(), this::count);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** What the chain should have and does not, each as a phrase. */
+  public static List<String> gapsIn(ExportChain chain) {
+    Names names = new Names(chain.roster());
+    List<String> gaps = new ArrayList<>();
+    if (!chain.logsWithGaps().isEmpty()) {
+      gaps.add(
+          "records of %s, which need an export that is not here"
+              .formatted(Words.some(names.units(chain.logsWithGaps()))));
+    }
+    if (!chain.unlistedUnits().isEmpty()) {
+      gaps.add(
+          "any records of %s, which no file lists"
+              .formatted(Words.some(names.units(chain.unlistedUnits()))));
+    }
+    return gaps;
+  }
+
+  /** Reads at that frontier, or with none at all that the files hold. */
+  <T> T read(@Nullable Hash cluster, @Nullable Frontier at, Use<T> use) throws IOException {
+    try (ExportChain chain = checkOrFail(cluster);
+        ExportReads reads = at == null ? readsOfAll(chain) : readsAt(at, chain)) {
+      reads.awaitIndex(left -> output.progress(Words.count(left, "record") + " left to index."));
+      T result = use.with(reads);
+      output.progress(
+          "Read from %s of cluster %s%s. An export does not show that nothing else had been saved."
+              .formatted(
+                  Words.count(files.size(), "export"),
+                  chain.roster().cluster().hex(),
+                  cluster == null ? ", by the files' own word" : ""));
+      return result;
+    } catch (ApiException e) {
+      throw Hubs.unlessBadInput(e);
+    }
+  }
+
+  private ExportChain checkOrFail(@Nullable Hash cluster) throws IOException {
+    try {
+      return check(cluster);
+    } catch (MalformedException e) {
+      throw CommandFailure.failed(
+          "Cannot use " + e.getMessage() + ".", "Use another copy of that file.");
+    }
+  }
+
+  private static ExportReads readsOfAll(ExportChain chain) throws IOException {
+    Holdings held = chain.holdings(chain.roster());
+    List<String> reasons = new ArrayList<>();
+    gapsIn(chain).forEach(gap -> reasons.add("The answer leaves out " + gap + "."));
+    if (held.rosterForked()) {
+      reasons.add("The roster is forked, and the authority had not chosen a branch.");
+    }
+    return new ExportReads(held, held.frontier(), NAME, reasons);
+  }
+
+  private static ExportReads readsAt(Frontier at, ExportChain chain) throws IOException {
+    String lack = lackOf(at, chain);
+    if (lack != null) {
+      throw new CommandFailure(
+          Exit.NOT_YET,
+          "No answer, since " + lack + ".",
+          "Name every export of the chain, up to one made after the proof.");
+    }
+    return new ExportReads(chain.holdings(chain.rosterAt(at)), at, NAME, List.of());
+  }
+
+  /** Null if the chain holds all of a proof's frontier. */
+  static @Nullable String lackOf(Frontier proved, ExportChain chain) {
+    List<Long> logs = chain.logsLacking(proved.entries());
+    return logs.isEmpty()
+        ? null
+        : "the proof has records of %s that the export lacks"
+            .formatted(Words.some(new Names(chain.roster()).units(logs)));
+  }
+
+  private void count(int records) {
+    checkedRecords += records;
+    if (System.nanoTime() - shownNanos >= PROGRESS_NANOS) {
+      shownNanos = System.nanoTime();
+      output.progress("Checked " + Words.count(checkedRecords, "record") + " so far.");
+    }
+  }
+}

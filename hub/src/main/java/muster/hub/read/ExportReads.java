@@ -1,0 +1,144 @@
+package muster.hub.read;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import muster.client.read.Question;
+import muster.client.read.Reading;
+import muster.client.read.Words;
+import muster.hub.index.IndexBehindException;
+import muster.hub.index.QueryIndex;
+import muster.hub.index.kv.MemoryHome;
+import muster.hub.index.kv.RocksHome;
+import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
+import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+
+/**
+ * Answers from exports as a hub would at the same frontier, from an index that lasts until this is
+ * closed. Nobody signs these answers, and none is current.
+ */
+public final class ExportReads implements AutoCloseable {
+  /** Up to here the index is in the heap, so it needs no native code. */
+  private static final long MAX_HEAP_RECORDS = 100_000;
+
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
+  private static final int MAX_IDLE_WAITS = 12;
+
+  private record Point(Frontier frontier, Roster roster) implements ReadPoint {}
+
+  private final Point point;
+  private final String name;
+  private final List<String> gaps;
+  private final @Nullable RocksHome temporary;
+  private final Thread cleanUp = new Thread(this::deleteIndex);
+  private final QueryIndex index;
+  private final Answerer answerer;
+
+  /**
+   * Starts to index the holdings.
+   *
+   * @param frontier one that they hold, whose roster is theirs
+   * @param name stands in answers for that of a hub
+   * @param gaps why the files may lack records that they were meant to have
+   */
+  public ExportReads(Holdings held, Frontier frontier, String name, List<String> gaps)
+      throws IOException {
+    this.point = new Point(frontier, held.roster());
+    this.name = name;
+    this.gaps = gaps;
+    if (held.records() > MAX_HEAP_RECORDS) {
+      loadRocksDb();
+      temporary = new RocksHome(Files.createTempDirectory("muster-index-"));
+    } else {
+      temporary = null;
+    }
+    index = QueryIndex.start(temporary == null ? new MemoryHome() : temporary);
+    answerer = new Answerer(index);
+    Runtime.getRuntime().addShutdownHook(cleanUp);
+    index.follow(held);
+  }
+
+  /** Call it before any question. {@code progress} is told how many records are left. */
+  public void awaitIndex(LongConsumer progress) throws IOException {
+    long before = -1;
+    for (int idle = 0; !index.reaches(point.frontier(), point.roster(), PROGRESS_EVERY); ) {
+      long left = index.backlogRecords();
+      idle = left == before ? idle + 1 : 0;
+      if (idle == MAX_IDLE_WAITS) {
+        throw new IOException(
+            "Indexing has stopped. Check that TMPDIR has room, and that the export can still be read.");
+      }
+      before = left;
+      progress.accept(left);
+    }
+  }
+
+  public Reading query(Question question) throws IOException {
+    Cursor cursor = question.cursor() == null ? null : Cursor.parse(question.cursor());
+    try {
+      Answered page = answerer.answer(question, cursor, point);
+      var at = new SharedProof.Name(point.frontier().root(), true);
+      String next = page.next() == null ? null : new Cursor(at, page.next()).text();
+      return WrittenJson.readable(label().withDoubts(page.doubts()).withPage(page.results(), next));
+    } catch (IndexBehindException | DamagedException e) {
+      throw new IOException("No answer, since " + e.getMessage() + ".", e);
+    }
+  }
+
+  public List<String> kinds() {
+    return index.kinds(null, _ -> true, Integer.MAX_VALUE, point.frontier(), point.roster());
+  }
+
+  public Reading label() {
+    return new Reading(
+        gaps.isEmpty() ? Reading.HISTORICAL : Reading.PROVISIONAL,
+        name,
+        point.frontier().root().hex(),
+        null,
+        gaps,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        0,
+        List.of(),
+        Words.declaredLoss(point.roster()),
+        null,
+        null,
+        List.of(),
+        null,
+        null);
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(cleanUp);
+    deleteIndex();
+  }
+
+  private static void loadRocksDb() throws IOException {
+    try {
+      RocksDB.loadLibrary();
+    } catch (LinkageError | RuntimeException e) {
+      throw new IOException(
+          "A query of over 100,000 exported records needs a build that can run a hub on this machine.",
+          e);
+    }
+  }
+
+  /** It has keys and small values, so it must not outlast even a command that is interrupted. */
+  private void deleteIndex() {
+    index.close();
+    if (temporary != null) {
+      temporary.erase();
+      var _ = temporary.folder().toFile().delete();
+    }
+  }
+}
