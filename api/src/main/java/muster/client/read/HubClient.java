@@ -140,6 +140,12 @@ public final class HubClient implements HubReads {
         parameters.remove("causes");
         return read(hub, "/v1/query", parameters, options);
       }
+      if (question.subject() instanceof Question.Selected
+          && String.valueOf(e.getMessage()).contains("Unknown parameter")) {
+        throw new ApiException(
+            e.httpStatus(),
+            "This hub runs release 0.3, which cannot filter or count. Ask a newer hub.");
+      }
       if (e.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE) {
         throw e;
       }

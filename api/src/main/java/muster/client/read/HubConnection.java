@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -218,9 +219,9 @@ final class HubConnection implements ReadConnection {
   private static String queryString(Map<String, @Nullable Object> parameters) {
     var text = new StringBuilder();
     parameters.forEach((name, value) -> {
-      if (value != null) {
+      for (Object one : value instanceof List<?> many ? many : Stream.ofNullable(value).toList()) {
         text.append(text.isEmpty() ? '?' : '&').append(name).append('=');
-        text.append(URLEncoder.encode(value.toString(), UTF_8));
+        text.append(URLEncoder.encode(one.toString(), UTF_8));
       }
     });
     return text.toString();

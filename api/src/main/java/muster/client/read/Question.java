@@ -2,7 +2,12 @@ package muster.client.read;
 
 import java.util.Map;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
 import muster.proof.merge.NewestReport;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,16 @@ public record Question(
   /** The key {@code text} of a kind, or every key that starts with it if not {@code exact}. */
   public record Keyed(String kind, String text, boolean exact, boolean history)
       implements Subject {}
+
+  /** The rows of those keys that meet a filter, listed or, with a grouping, counted. */
+  public record Selected(Keyed keyed, Filter filter, @Nullable Grouping grouping)
+      implements Subject {
+    /** What a hub signs for it. */
+    public Query.Select query(Page page) {
+      Keys keys = new Keys(keyed.kind, keyed.text, keyed.exact);
+      return new Query.Select(keys, keyed.history, filter, grouping, page);
+    }
+  }
 
   /** The latest reports on one key that another unit has superseded. */
   public record OverruledOn(String kind, String key) implements Subject {}
@@ -97,6 +112,28 @@ public record Question(
     return of(new UnitTail(unit, records));
   }
 
+  /** Only the rows that meet a filter. It must be a question on keys. */
+  public Question where(Filter filter) {
+    return about(new Selected(selected().keyed, filter, selected().grouping));
+  }
+
+  /** The number or sum of its rows, in place of the rows. It must be a question on keys. */
+  public Question counted(Grouping grouping) {
+    return about(new Selected(selected().keyed, selected().filter, grouping));
+  }
+
+  private Selected selected() {
+    return switch (subject) {
+      case Selected some -> some;
+      case Keyed all -> new Selected(all, Filter.NONE, null);
+      default -> throw new IllegalStateException("only a question on keys can filter or count");
+    };
+  }
+
+  private Question about(Subject other) {
+    return new Question(other, limit, blobs, rendered, cursor);
+  }
+
   public Question withLimit(int rows) {
     return new Question(subject, rows, blobs, rendered, cursor);
   }
@@ -120,6 +157,10 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put(exact ? "key" : "prefix", text);
         parameters.put("history", history ? "true" : null);
+      }
+      case Selected(Keyed keyed, Filter filter, Grouping grouping) -> {
+        about(keyed).addTo(parameters);
+        parameters.putAll(SelectParameters.of(filter, grouping));
       }
       case OverruledOn(String kind, String key) -> {
         parameters.put("kind", kind);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param refusals says that hubs are refusing reports, so that units may have news; else null
  * @param doubts on rendered values and changes, what they leave out or count twice; else null
+ * @param summary on the first page of a filtered or counted answer; else null
  * @param cursor asks for the next page, at the same frontier; null on the last
  * @param evidence what a checker needs; null if the hub can make no claim, because it lacks the
  *     frontier that was named or has found damage
@@ -47,6 +48,7 @@ public record Reading(
     @Nullable String declaredLoss,
     @Nullable List<String> refusals,
     @Nullable List<KeyDoubt> doubts,
+    @Nullable RowTotals summary,
     List<JsonNode> results,
     @Nullable String cursor,
     @Nullable Evidence evidence) {
@@ -110,6 +112,7 @@ public record Reading(
         declaredLoss,
         refusals,
         doubts,
+        summary,
         results,
         cursor,
         evidence);
@@ -145,6 +148,7 @@ public record Reading(
         declaredLoss,
         refusals,
         doubts,
+        summary,
         results,
         cursor,
         evidence);

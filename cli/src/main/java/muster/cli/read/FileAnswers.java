@@ -1,14 +1,18 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import muster.client.decision.Decision;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
+import muster.client.read.RowTotals;
+import muster.client.read.SelectParameters;
 import muster.proof.codec.Bytes;
 import muster.proof.file.Answers;
 import muster.proof.file.Attested;
@@ -26,6 +30,8 @@ final class FileAnswers {
   private final List<Query> questions = new ArrayList<>();
   private final List<Result> results = new ArrayList<>();
   private final Set<KeyDoubt> doubts = new LinkedHashSet<>();
+  private final List<JsonNode> groups = new ArrayList<>();
+  private final List<RowTotals> summaries = new ArrayList<>();
   private boolean whole = true;
 
   FileAnswers(ProofFile file, Names names) {
@@ -40,6 +46,7 @@ final class FileAnswers {
 
   FileAnswers(List<Bytes> queries, List<Bytes> answers, Names names) {
     @Nullable Place expected = null;
+    Set<Keys> doubted = new LinkedHashSet<>();
     Set<Keys> examined = new HashSet<>();
     for (int page = 0; page < queries.size(); page++) {
       Query query = Query.decode(queries.get(page).toArray());
@@ -52,6 +59,11 @@ final class FileAnswers {
       if (query instanceof Query.Values) {
         doubts.addAll(KeyDoubt.among(answer));
       }
+      groups.addAll(RowTotals.groupsOf(query, answer));
+      Stream.ofNullable(RowTotals.of(query, answer)).forEach(summaries::add);
+      if (query instanceof Query.Select select && answer.summary() != null) {
+        answer.summary().doubted().forEach(key -> doubted.add(Keys.one(select.keys().kind(), key)));
+      }
       Query question = query.with(Page.FIRST);
       if (expected == null || !question.equals(questions.getLast())) {
         whole &= expected == null;
@@ -63,6 +75,10 @@ final class FileAnswers {
       results.addAll(answer.results());
     }
     whole &= expected == null;
+    doubted.stream()
+        .filter(key -> !examined.contains(key))
+        .map(KeyDoubt::more)
+        .forEach(doubts::add);
     for (Query question : questions) {
       // A hub signs doubts key by key, so no file shows that a prefix has no others.
       if (!doubts.isEmpty()
@@ -80,6 +96,15 @@ final class FileAnswers {
 
   List<Result> results() {
     return results;
+  }
+
+  /** Those of its counts. */
+  List<JsonNode> groups() {
+    return groups;
+  }
+
+  List<RowTotals> summaries() {
+    return summaries;
   }
 
   List<KeyDoubt> doubts() {
@@ -103,6 +128,10 @@ final class FileAnswers {
     return switch (query) {
       case Query.Values values -> describe(values.keys());
       case Query.History history -> describe(history.keys()) + " --history";
+      case Query.Select select ->
+          describe(select.keys())
+              + (select.history() ? " --history" : "")
+              + SelectParameters.options(select);
       case Query.Overruled overruled -> describe(overruled.keys()) + ", overruled reports";
       case Query.Doubts doubts -> describe(doubts.keys()) + ", doubts";
       case Query.Newest newest -> describe(newest.keys()) + ", newest report";

@@ -8,8 +8,8 @@ import muster.cli.Output;
 import muster.client.print.AnswerLabel;
 import muster.client.print.CsvPrinter;
 import muster.client.print.GeoJsonPrinter;
-import muster.client.print.GeometryFinder;
 import muster.client.print.RowBuffer;
+import muster.proof.field.GeometryFinder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

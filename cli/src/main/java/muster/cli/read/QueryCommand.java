@@ -223,7 +223,8 @@ public final class QueryCommand implements Callable<Integer> {
 
   /** The questions whose signed answers show an answer's doubts to an outsider. */
   private static List<Question> doubtsBehind(Reading answer, Question.Subject about) {
-    if (answer.doubts() == null || !(about instanceof Question.Keyed keyed)) {
+    Question.Subject whole = about instanceof Question.Selected some ? some.keyed() : about;
+    if (answer.doubts() == null || !(whole instanceof Question.Keyed keyed)) {
       return List.of();
     }
     return answer.doubts().stream()

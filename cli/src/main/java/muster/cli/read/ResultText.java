@@ -21,7 +21,9 @@ final class ResultText {
   List<String> lines(JsonNode result) {
     String key = result.path("key").asText();
     List<String> lines = new ArrayList<>();
-    if (result.has("state")) {
+    if (result.has("by")) {
+      lines.add(group(result));
+    } else if (result.has("state")) {
       String what = result.path("kind").asText() + " " + key + " " + result.path("op").asText();
       lines.add("#" + result.path("seq") + " " + what + " " + report(result));
     } else if (result.path("contested").asBoolean()) {
@@ -37,6 +39,27 @@ final class ResultText {
       lines.add(key + " " + report(result));
     }
     return lines;
+  }
+
+  /** Such as "Achham, critical: 12 rows, 1 CONTESTED". */
+  private static String group(JsonNode group) {
+    String name =
+        group
+            .path("by")
+            .propertyStream()
+            .map(by -> by.getValue().isNull() ? "(no " + by.getKey() + ")" : plain(by.getValue()))
+            .collect(Collectors.joining(", "));
+    return (name.isEmpty() ? "" : name + ": ")
+        + (group.has("sum") ? group.path("sum").decimalValue().toPlainString() + " in " : "")
+        + Words.count(group.path("count").longValue(), "row")
+        + figure(group, "unsummed", "with no number")
+        + figure(group, "contested", "CONTESTED")
+        + figure(group, "in_doubt", "IN DOUBT")
+        + figure(group, "also_reported", "more by a CONTESTED report");
+  }
+
+  private static String figure(JsonNode group, String name, String words) {
+    return group.path(name).longValue() == 0 ? "" : ", " + group.path(name) + " " + words;
   }
 
   private String report(JsonNode record) {

@@ -10,6 +10,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code query} that say which records it is about. */
@@ -49,6 +50,10 @@ final class SubjectOptions {
       description = "List contested keys, of one kind or all, each with two reports that disagree.")
   private boolean contested;
 
+  @Mixin private FilterOptions narrowing;
+
+  private final long nowMillis = System.currentTimeMillis();
+
   @Nullable String kind() {
     return kind;
   }
@@ -77,9 +82,9 @@ final class SubjectOptions {
 
   /** The same records, as changes. */
   ChangeFilter filter(boolean blobs) {
-    if (contested || candidate != null || to != null) {
+    if (contested || candidate != null || to != null || !narrowing.text().isEmpty()) {
       throw CommandFailure.badInput(
-          "Changes are records, so --contested, --candidate and --to cannot be followed.",
+          "Changes are records, so --contested, --candidate, --to and counts cannot be followed.",
           "Leave them out.");
     }
     if (!isEmpty()) {
@@ -90,10 +95,19 @@ final class SubjectOptions {
 
   private boolean namesNothing() {
     return !history
+        && narrowing.text().isEmpty()
         && Stream.of(kind, key, prefix, candidate, unit, from, to).allMatch(Objects::isNull);
   }
 
   Question.Subject subject(boolean proved) {
+    try {
+      return narrowing.text().narrow(wholeSubject(proved), nowMillis);
+    } catch (MalformedException e) {
+      throw CommandFailure.badInput("Bad query: " + e.getMessage() + ".", "");
+    }
+  }
+
+  private Question.Subject wholeSubject(boolean proved) {
     if (to != null && unit == null) {
       throw CommandFailure.badInput("--to goes with --unit.", "");
     }

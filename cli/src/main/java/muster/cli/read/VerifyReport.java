@@ -13,6 +13,7 @@ import muster.client.read.ApiJson;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.ResultJson;
+import muster.client.read.RowTotals;
 import muster.client.read.Words;
 import muster.proof.check.Audit;
 import muster.proof.check.Currency;
@@ -311,7 +312,8 @@ final class VerifyReport {
       fact("Answer", "none in this file");
       return;
     }
-    json.put("answer_whole", answers.whole()).put("result_count", answers.results().size());
+    json.put("answer_whole", answers.whole())
+        .put("result_count", answers.results().size() + answers.groups().size());
     questions.forEach(json.putArray("queries")::add);
     fact(
         "Answer",
@@ -326,8 +328,13 @@ final class VerifyReport {
     ArrayNode results = json.putArray("results");
     List<Result> shown = answers.results().stream().limit(MAX_RESULTS).toList();
     shown.forEach(result -> results.add(render.of(result)));
+    results.addAll(answers.groups());
     if (!answers.asksForDecisions()) {
       values(results);
+    }
+    for (RowTotals summary : answers.summaries()) {
+      json.withArrayProperty("summaries").add(ApiJson.MAPPER.<JsonNode>valueToTree(summary));
+      summary.warnings().forEach(line -> fact("", "%s", line));
     }
     doubts(answers.doubts());
   }

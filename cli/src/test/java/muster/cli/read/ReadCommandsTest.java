@@ -280,6 +280,8 @@ class ReadCommandsTest {
             "query?kind=casualty&limit=2",
             "query?kind=note&blobs=true",
             "query?unit=u0&last=3",
+            "query?kind=road&where=state!=open",
+            "query?kind=supply&total=true&by=@key",
             "prove",
             "prove?fresh_ms=0&covers=u3:5");
     for (String target : readings) {

@@ -58,6 +58,9 @@ public final class AnswerLabel {
     if (reading.refusals() != null) {
       warnings.addAll(reading.refusals());
     }
+    if (reading.summary() != null) {
+      warnings.addAll(reading.summary().warnings());
+    }
     warnings.addAll(doubts(reading));
     return warnings;
   }

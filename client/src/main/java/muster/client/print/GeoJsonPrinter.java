@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ApiJson;
 import muster.client.read.Words;
+import muster.proof.field.GeometryFinder;
 
 /** An answer as an RFC 7946 feature collection. A row with no place keeps a null geometry. */
 public final class GeoJsonPrinter implements TablePrinter {

@@ -59,6 +59,9 @@ class RequirementTest {
           tons!=0       | {"tons":"-"}         | true
           state!=fermé  | {"state":"ferme\\u0301"} | false
           at=12:30      | {"at":"12:30"}       | true
+          deck.tons>=7  | {"deck":{"tons":7}}  | true
+          deck.tons>=7  | {"deck":7}           | false
+          a.b=1         | {"a.b":2,"a":{"b":1}} | false
           """)
   void onlyAComparableValueMeetsIt(String condition, String value, boolean met) {
     assertThat(Requirement.parse("road:R:12:" + condition).objection(set(value), NOW) == null)
@@ -211,15 +214,23 @@ class RequirementTest {
       String oldField) {
     Requirement now = Requirement.parse(text);
     assertThat(now.item().keys()).isEqualTo(Keys.one(kind, key));
-    assertThat(now.field()).isEqualTo(field);
+    assertThat(now.comparison().field()).isEqualTo(field);
     assertThat(now.text()).isEqualTo(text);
 
     if (oldKind != null) {
       Requirement old = Requirement.parse(text, false);
       assertThat(old.item().keys()).isEqualTo(Keys.one(oldKind, oldKey));
-      assertThat(old.field()).isEqualTo(oldField);
+      assertThat(old.comparison().field()).isEqualTo(oldField);
       assertThat(old.text()).isEqualTo(text);
     }
+  }
+
+  @Test
+  void aDecisionOfTheLastReleaseIsAuditedWithNoNestedFields() {
+    assertThat(
+            Requirement.parse("road:R12:a.b=1")
+                .objection(set("{\"a\":{\"b\":1}}"), new Occasion(3, 0)))
+        .isEqualTo("it has no a.b");
   }
 
   private static Answer set(String... values) {

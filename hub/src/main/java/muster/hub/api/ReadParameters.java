@@ -6,12 +6,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.client.input.QuestionText;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Filter;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts causes sheets counts candidate unit from last limit blobs"
-          + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof";
+          + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof"
+          + " where after before near count total sum by";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   private static final String REPLY = "format have";
@@ -34,7 +37,7 @@ final class ReadParameters {
 
   static Question question(Request request) throws ApiException {
     return new Question(
-        subject(request),
+        narrowed(subject(request), request),
         limit(request),
         request.flag("blobs"),
         !request.flag("canonical_only"),
@@ -62,6 +65,35 @@ final class ReadParameters {
         request.hash("proof"),
         request.flag("include_proof"),
         request.flag("confirmable"));
+  }
+
+  static Filter filter(Request request) throws ApiException {
+    try {
+      return parts(request).filter(System.currentTimeMillis());
+    } catch (MalformedException e) {
+      throw ApiException.badRequest("Bad filter: " + e.getMessage() + ".");
+    }
+  }
+
+  private static Question.Subject narrowed(Question.Subject subject, Request request)
+      throws ApiException {
+    try {
+      return parts(request).narrow(subject, System.currentTimeMillis());
+    } catch (MalformedException e) {
+      throw ApiException.badRequest("Bad query: " + e.getMessage() + ".");
+    }
+  }
+
+  private static QuestionText parts(Request request) throws ApiException {
+    return new QuestionText(
+        request.texts("where"),
+        request.text("after"),
+        request.text("before"),
+        request.text("near"),
+        request.flag("count"),
+        request.flag("total"),
+        request.text("sum"),
+        request.text("by"));
   }
 
   private static Question.Subject subject(Request request) throws ApiException {

@@ -77,6 +77,11 @@ public final class Request {
     return values.getFirst();
   }
 
+  /** Every value of a parameter that may be repeated. */
+  List<String> texts(String name) {
+    return parameters.getOrDefault(name, List.of());
+  }
+
   public boolean flag(String name) throws ApiException {
     return switch (text(name)) {
       case null -> false;

@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import muster.client.print.AnswerLabel;
 import muster.client.print.CsvPrinter;
 import muster.client.print.GeoJsonPrinter;
-import muster.client.print.GeometryFinder;
 import muster.client.print.RowBuffer;
 import muster.client.print.TablePrinter;
 import muster.client.print.WholeAnswer;
@@ -32,6 +31,7 @@ import muster.hub.read.Caller;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.hub.read.WrittenJson;
+import muster.proof.field.GeometryFinder;
 import muster.proof.merge.Page;
 
 /**

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -17,6 +18,7 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.SelectedRows;
 import muster.proof.merge.Series;
 import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class Lookup {
   /** Throws {@link OutdatedQueryException} if only an earlier release can answer it. */
   Answer answer() {
     switch (query) {
+      case Query.Select select -> {
+        return SelectedRows.answer(select, new IndexedRows(source));
+      }
       case Query.Doubts doubts when doubts.rules() != DoubtRules.THIRD -> {
         return FormerDoubts.answer(doubts, source);
       }
@@ -53,7 +58,7 @@ final class Lookup {
           Query.Newest _,
           Query.Counts _,
           Query.Sheets _ ->
-          visit(Objects.requireNonNull(query.keys()));
+          open(Objects.requireNonNull(query.keys()), this::add);
       case Query.Requested one -> findRequested(one);
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
@@ -73,18 +78,22 @@ final class Lookup {
     return lookup.page.build();
   }
 
-  private void visit(Keys keys) {
+  /** Opens the series that the page may have rows of, in order, until the visitor says false. */
+  void open(Keys keys, Predicate<OpenSeries> visitor) {
     if (keys.exact()) {
       try (StoreView view = source.store().view()) {
         for (Op op : List.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)) {
-          visit(view, new Series(keys.kind(), keys.text(), op));
+          if (!open(view, new Series(keys.kind(), keys.text(), op), visitor)) {
+            break;
+          }
         }
       }
       return;
     }
     try (SeriesScan scan = scan(keys, null)) {
-      for (byte[] series; !page.closed() && (series = scan.next()) != null; ) {
-        visit(scan.view(), IndexKeys.parse(series));
+      byte[] series = scan.next();
+      while (series != null && open(scan.view(), IndexKeys.parse(series), visitor)) {
+        series = scan.next();
       }
     }
   }
@@ -152,17 +161,24 @@ final class Lookup {
       case Query.Contested _, Query.Overruled _ -> op == Op.SET;
       case Query.Newest _, Query.Counts _ -> op == Op.ADD;
       case Query.Sheets _ -> op == Op.SHEET;
+      case Query.Select select -> select.history() || op != Op.SHEET;
       case Query.History _, Query.Unit _ -> true;
     };
   }
 
+  private boolean open(StoreView view, Series series, Predicate<OpenSeries> visitor) {
+    boolean ahead = series.equals(after.series()) || page.wants(new Place(series, null));
+    return !ahead || !wants(series.op()) || visitor.test(new OpenSeries(source, view, series));
+  }
+
   private void visit(StoreView view, Series series) {
-    boolean resumed = series.equals(after.series());
-    if (page.closed() || !wants(series.op()) || !(resumed || page.wants(new Place(series, null)))) {
-      return;
-    }
-    OpenSeries open = new OpenSeries(source, view, series);
-    RecordId resume = resumed ? after.record() : null;
+    open(view, series, this::add);
+  }
+
+  /** Returns whether the page takes more. */
+  private boolean add(OpenSeries open) {
+    Series series = open.series();
+    RecordId resume = series.equals(after.series()) ? after.record() : null;
     switch (query) {
       case Query.History _ -> lister.listAll(open, resume);
       case Query.Doubts asked -> new DoubtReader(asked, page, open).list();
@@ -172,6 +188,7 @@ final class Lookup {
       case Query.Sheets _ -> listSheet(series);
       default -> addValue(open, resume);
     }
+    return !page.closed();
   }
 
   private void list(@Nullable Spot record) {

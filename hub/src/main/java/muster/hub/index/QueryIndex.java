@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -248,6 +250,20 @@ public final class QueryIndex implements AutoCloseable {
         roster,
         Duration.ZERO,
         source -> KindScan.first(source.store(), after, wanted, limit));
+  }
+
+  /**
+   * Some fields that the kind's records have, with all of the sought ones that any has. Null if the
+   * kind has no record.
+   */
+  public @Nullable Set<String> fieldsOf(
+      String kind, Set<String> sought, Frontier frontier, Roster roster) {
+    return read(
+            frontier,
+            roster,
+            Duration.ZERO,
+            source -> Optional.ofNullable(FieldScan.of(kind, sought, new IndexedRows(source))))
+        .orElse(null);
   }
 
   private <T> T read(

@@ -1,5 +1,7 @@
 package muster.hub.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.stream.LongStream;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.ResultJson;
+import muster.client.read.RowTotals;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
@@ -35,6 +38,7 @@ record Answered(
     byte @Nullable [] unitProof,
     List<JsonNode> results,
     List<KeyDoubt> doubts,
+    @Nullable RowTotals summary,
     long[] authors,
     @Nullable Place next,
     long heldBytes) {
@@ -57,6 +61,11 @@ record Answered(
       results.add(new POJONode(new WrittenJson(text)));
       heldBytes += text.length;
     }
+    for (JsonNode group : rendered ? RowTotals.groupsOf(asked, answer) : List.<JsonNode>of()) {
+      byte[] text = group.toString().getBytes(UTF_8);
+      results.add(new POJONode(new WrittenJson(text)));
+      heldBytes += text.length;
+    }
     return new Answered(
         query,
         canonical,
@@ -64,6 +73,7 @@ record Answered(
         unitProof(asked, proof),
         results,
         doubts,
+        RowTotals.of(asked, answer),
         authors,
         answer.next(),
         heldBytes + doubts.stream().mapToLong(doubt -> 4L * doubt.text().length()).sum());
@@ -76,7 +86,7 @@ record Answered(
       throw new ApiException(404, "That key has no such candidate at this frontier.");
     }
     return new Answered(
-        query, answer, answerHash, unitProof, results, doubts, authors, null, heldBytes);
+        query, answer, answerHash, unitProof, results, doubts, summary, authors, null, heldBytes);
   }
 
   private static LongStream authorsOf(Result result) {

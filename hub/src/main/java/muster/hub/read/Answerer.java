@@ -18,6 +18,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.proof.merge.RowCounter;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,9 @@ final class Answerer {
     try {
       Query abridging = query.with(query.page().abridging());
       Answer answer = ask(abridging, proof);
+      if (query instanceof Query.Select select && select.page().after() == null) {
+        UnknownNames.refuse(select, answer, index, proof.frontier(), proof.claim().roster());
+      }
       // With nothing left out, this is also the answer to the query as it was asked.
       boolean abridged = answer.results().stream().anyMatch(Result::abridged);
       Answered made = render(abridged ? abridging : query, answer, proof, rendered);
@@ -66,6 +70,8 @@ final class Answerer {
       return made;
     } catch (DamagedException e) {
       throw damaged();
+    } catch (RowCounter.TooManyGroupsException e) {
+      throw ApiException.badRequest("No answer: " + e.getMessage() + ".");
     } catch (OutdatedQueryException e) {
       throw ApiException.badRequest(Objects.requireNonNull(e.getMessage()));
     }
@@ -88,9 +94,13 @@ final class Answerer {
 
   private Answered render(Query query, Answer answer, ReadPoint proof, boolean rendered) {
     List<KeyDoubt> doubts =
-        rendered && query instanceof Query.Values values
-            ? new PageDoubts(index, proof).ofValues(values, answer)
-            : List.of();
+        switch (query) {
+          case Query.Values values when rendered ->
+              new PageDoubts(index, proof).ofValues(values, answer);
+          case Query.Select select when rendered ->
+              new PageDoubts(index, proof).ofSelected(select, answer);
+          default -> List.of();
+        };
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);

@@ -15,6 +15,7 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.log.Head;
+import muster.proof.merge.Query;
 import muster.protocol.Moment;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.HubView;
@@ -68,10 +69,11 @@ final class Attester {
         Words.declaredLoss(basis.proof().claim().roster()),
         Refusals.in(view),
         page == null || page.doubts().isEmpty() ? null : page.doubts(),
+        page == null ? null : page.summary(),
         page == null ? List.of() : page.results(),
         page == null || page.next() == null
             ? null
-            : new Cursor(basis.proof().name(), page.next()).text(),
+            : Cursor.after(basis.proof().name(), page.next(), Query.decode(page.query())).text(),
         evidence);
   }
 
@@ -93,6 +95,7 @@ final class Attester {
         List.of(),
         Words.declaredLoss(view.roster()),
         Refusals.in(view),
+        null,
         null,
         List.of(),
         null,

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.client.read.KeyDoubt;
@@ -56,6 +57,16 @@ final class PageDoubts {
     }
     Stream<KeyDoubt> onPage = KeyDoubt.among(values).stream();
     return listed(Stream.concat(indexed, cutShort(onPage, keys)));
+  }
+
+  /** Those of the keys that the answer names, as a read of each by itself has them. */
+  List<KeyDoubt> ofSelected(Query.Select query, Answer rows) {
+    Keys keys = query.keys();
+    return listed(
+        cutShort(
+            Objects.requireNonNull(rows.summary()).doubted().stream()
+                .flatMap(key -> onKey(Keys.one(keys.kind(), key))),
+            keys));
   }
 
   /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */

@@ -1,13 +1,17 @@
 package muster.hub.read;
 
 import java.math.BigInteger;
+import java.util.Objects;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
 import muster.client.read.Question;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
@@ -28,6 +32,16 @@ final class Queries {
         case Question.Keyed(String kind, String text, boolean exact, boolean history) -> {
           Keys keys = new Keys(kind, text, exact);
           yield history ? new Query.History(keys, page) : new Query.Values(keys, page);
+        }
+        case Question.Selected some when cursor == null -> some.query(page);
+        case Question.Selected(Question.Keyed keyed, Filter filter, Grouping grouping) -> {
+          Cursor first = Objects.requireNonNull(cursor);
+          Filter same = filter.between(first.afterMillis(), first.beforeMillis());
+          MalformedException.require(
+              (same.afterMillis() == null) == (filter.afterMillis() == null)
+                  && (same.beforeMillis() == null) == (filter.beforeMillis() == null),
+              "that cursor is of another question");
+          yield new Question.Selected(keyed, same, grouping).query(page);
         }
         case Question.OverruledOn(String kind, String key) ->
             new Query.Overruled(Keys.one(kind, key), page);

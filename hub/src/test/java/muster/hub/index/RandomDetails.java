@@ -64,17 +64,22 @@ final class RandomDetails {
   private final Op usualOp;
   private final int labels;
   private final int amounts;
+  private final RandomQuestions fields;
 
   /** The caller adds each record that it is given to these lists. */
-  RandomDetails(Random random, List<RecordId> ids, List<FieldRecord> written) {
+  RandomDetails(Random random, List<RecordId> ids, List<FieldRecord> written, boolean withFields) {
+    this.fields = withFields ? new RandomQuestions(random) : null;
     this.random = random;
     this.ids = ids;
     this.written = written;
     for (Feature feature : Feature.values()) {
-      percent.put(feature, pick(List.of(0, 0, 2, 8, 30)));
+      percent.put(
+          feature, pick(withFields ? List.of(0, 0, 0, 0, 0, 2, 8, 30) : List.of(0, 0, 2, 8, 30)));
     }
     percent.merge(Feature.SHEET, percent.get(Feature.ROW) > 0 ? 4 : 0, Math::max);
-    usualOp = pick(List.of(Op.ADD, Op.ADD, Op.ADD, Op.SET, Op.LOG));
+    usualOp =
+        pick(
+            withFields ? List.of(Op.SET, Op.LOG) : List.of(Op.ADD, Op.ADD, Op.ADD, Op.SET, Op.LOG));
     amounts = pick(List.of(1, 5, 5, 5));
     labels = pick(List.of(4, 40, 200));
   }
@@ -97,7 +102,8 @@ final class RandomDetails {
     if (has(Feature.SHEET)) {
       return second(sheetName(), Op.SHEET, Details.NONE.withSheet(sheet()));
     }
-    String key = has(Feature.OTHER_KEY) ? pick(KEYS) : "a";
+    String key =
+        (has(Feature.OTHER_KEY) ? pick(KEYS) : "a") + (fields == null ? "" : fields.restOfKey());
     Op op = has(Feature.OTHER_OP) ? pick(Op.OF_VALUES) : usualOp;
     if (has(Feature.OLD_BATCH)) {
       return old(key, op);
@@ -143,13 +149,13 @@ final class RandomDetails {
       supersedes.add(recentId());
     }
     return FieldRecord.of(
-        KIND,
+        fields != null && has(Feature.OTHER_KEY) ? "Road" : KIND,
         key,
         op,
         time(),
         take ? takeId() + ":" + random.nextInt(9) : has(Feature.REQUEST_ID) ? label() : "",
         supersedes,
-        value().getBytes(UTF_8),
+        (fields == null || op.series() == Op.ADD ? value() : fields.value()).getBytes(UTF_8),
         new byte[has(Feature.BLOB) ? 1 : 0],
         details);
   }

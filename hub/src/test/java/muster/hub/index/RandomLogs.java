@@ -119,17 +119,22 @@ public final class RandomLogs {
   private int leastBlobBytes;
 
   public RandomLogs(long seed) {
-    this(seed, false);
+    this(seed, false, false);
   }
 
   /** Logs of {@link RandomDetails}. */
   public static RandomLogs withDetails(long seed) {
-    return new RandomLogs(seed, true);
+    return new RandomLogs(seed, true, false);
   }
 
-  private RandomLogs(long seed, boolean withDetails) {
+  /** The same on more keys, with the values of {@link RandomQuestions}. */
+  static RandomLogs withFields(long seed) {
+    return new RandomLogs(seed, true, true);
+  }
+
+  private RandomLogs(long seed, boolean withDetails, boolean withFields) {
     random = new Random(new Random(seed).nextLong());
-    details = withDetails ? new RandomDetails(random, ids, written) : null;
+    details = withDetails ? new RandomDetails(random, ids, written, withFields) : null;
     int longest = withDetails ? pick(List.of(6, 25, 120)) : 120;
     int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
     keyCount = 1 + random.nextInt(KEYS.size());

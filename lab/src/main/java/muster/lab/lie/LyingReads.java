@@ -138,6 +138,7 @@ public final class LyingReads implements Reads {
         reading.declaredLoss(),
         reading.refusals(),
         reading.doubts(),
+        reading.summary(),
         reading.results(),
         reading.cursor(),
         told);

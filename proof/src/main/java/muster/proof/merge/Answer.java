@@ -3,6 +3,7 @@ package muster.proof.merge;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  * One page of the answer to a query. It depends on the query and the frontier alone.
  *
  * @param next where the following page resumes; null on the last page
+ * @param summary null unless the query is a {@link Query.Select}
  */
-public record Answer(List<Result> results, @Nullable Place next) {
+public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSummary summary) {
   public static final int VERSION = 1;
+  private static final int WITH_SUMMARY = 2;
 
   public Answer {
     results = List.copyOf(results);
+  }
+
+  public Answer(List<Result> results, @Nullable Place next) {
+    this(results, next, null);
   }
 
   /** The canonical bytes. */
@@ -35,11 +42,22 @@ public record Answer(List<Result> results, @Nullable Place next) {
   }
 
   public void write(Encoder out) {
-    out.u8(VERSION).list(results, Result::write).optional(next, Place::write);
+    out.u8(summary == null ? VERSION : WITH_SUMMARY);
+    out.list(results, Result::write).optional(next, Place::write);
+    if (summary != null) {
+      summary.write(out);
+    }
   }
 
   public static Answer read(Decoder in) {
-    in.version(VERSION, "an answer");
-    return new Answer(in.list(Page.MAX_LIMIT, Result::read), in.optional(Place::read));
+    int version = in.u8();
+    if (version != VERSION && version != WITH_SUMMARY) {
+      throw new MalformedException(
+          "an answer has format version " + version + ", and this program reads versions 1 and 2");
+    }
+    return new Answer(
+        in.list(Page.MAX_LIMIT, Result::read),
+        in.optional(Place::read),
+        version == VERSION ? null : RowSummary.read(in));
   }
 }

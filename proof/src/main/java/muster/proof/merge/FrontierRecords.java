@@ -86,7 +86,7 @@ public final class FrontierRecords {
           .flatMap(List::stream);
     }
     return query instanceof Query.Doubts doubts
-        ? held.wanted().like(keys, doubts.rules()).stream()
+        ? held.seriesLike(keys, doubts.rules())
         : Stream.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)
             .map(op -> new Series(keys.kind(), keys.text(), op));
   }

@@ -39,7 +39,7 @@ public final class HeldRecords {
   private final ScratchTable firstUses;
   private final ScratchLists bySeries;
 
-  /** One record of each series. That of a sheet is also under the fold of its name. */
+  /** One record of each series. That of a sheet or a selected key is also under its fold. */
   private final ScratchLists byKind;
 
   private final ScratchLists bySuperseded;
@@ -86,6 +86,9 @@ public final class HeldRecords {
     log.keepLastAt(address);
     if (inSeries && bySeries.add(LookupKey.of(series), address)) {
       byKind.add(LookupKey.of(series.kind()), address);
+      if (wanted.isOfSelectedKind(series)) {
+        byKind.add(LookupKey.ofKeysLike(series.kind(), series.key()), address);
+      }
       if (sheet != null) {
         byKind.add(LookupKey.ofSheetsLike(series), address);
       }
@@ -118,10 +121,6 @@ public final class HeldRecords {
     return scratch;
   }
 
-  WantedKeys wanted() {
-    return wanted;
-  }
-
   @Nullable FirstUse firstUse(HeldLog log, String requestId) {
     long address = firstUses.get(LookupKey.of(log.number(), requestId));
     return address == 0 ? null : new FirstUse(space.longAt(address), space.longAt(address + 8));
@@ -151,6 +150,16 @@ public final class HeldRecords {
 
   Stream<Series> seriesOf(String kind) {
     return found(byKind, LookupKey.of(kind)).map(PlacedRecord::series);
+  }
+
+  /** Those of a key and of its look-alikes, in order. */
+  Stream<Series> seriesLike(Keys key, DoubtRules rules) {
+    List<Series> asked = wanted.like(key, rules);
+    return asked.isEmpty() && rules == DoubtRules.THIRD
+        ? found(byKind, LookupKey.ofKeysLike(key.kind(), key.text()))
+            .map(PlacedRecord::series)
+            .sorted()
+        : asked.stream();
   }
 
   Stream<Series> sheetsLike(Series sheet) {

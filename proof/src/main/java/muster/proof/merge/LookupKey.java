@@ -39,6 +39,10 @@ final class LookupKey {
     return Hash.of(new Encoder().u8(6).text(sheet.kind()).text(Spelling.fold(sheet.key())));
   }
 
+  static Hash ofKeysLike(String kind, String key) {
+    return Hash.of(new Encoder().u8(9).text(Spelling.fold(kind)).text(Spelling.fold(key)));
+  }
+
   /** The same for the records of one fact in a series. */
   static Hash ofFact(PlacedRecord held) {
     return held.details().name().isEmpty() ? of(held.identity()) : of(held.details().name());

@@ -36,6 +36,10 @@ public final class PageBuilder {
     return more;
   }
 
+  int rows() {
+    return rows;
+  }
+
   /** How many more rows it takes to close the page, at most. */
   public int rowsWanted() {
     return more ? 0 : query.page().limit() - rows + 1;
@@ -57,7 +61,8 @@ public final class PageBuilder {
     if (!admit(placeOf(report.series(), report.id()), report)) {
       return;
     }
-    if (!(query instanceof Query.Values)) {
+    if (!(query instanceof Query.Values
+        || (query instanceof Query.Select some && !some.history()))) {
       results.add(report);
       return;
     }

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
@@ -14,26 +16,48 @@ import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
 
 /** Fills one page of an answer, a series at a time. */
-final class PageFiller {
+final class PageFiller implements RowSource {
   private final Query query;
   private final FrontierRecords records;
   private final CurrentSheets sheets;
   private final PageBuilder page;
 
   PageFiller(Query query, FrontierRecords records) {
+    this(query, records, new CurrentSheets(records, _ -> true));
+  }
+
+  private PageFiller(Query query, FrontierRecords records, CurrentSheets sheets) {
     this.query = query;
     this.records = records;
-    sheets = new CurrentSheets(records, _ -> true);
+    this.sheets = sheets;
     page = new PageBuilder(query);
   }
 
   Answer answer() {
+    if (query instanceof Query.Select select) {
+      return SelectedRows.answer(select, this);
+    }
     if (query instanceof Query.Unit unit) {
       addUnit(unit);
     } else {
       records.seriesFor(query).takeWhile(_ -> !page.closed()).forEach(this::add);
     }
     return page.build();
+  }
+
+  @Override
+  public void visit(Query.Select select, BiPredicate<Series, Rows> visitor) {
+    var _ =
+        records
+            .seriesFor(select)
+            .filter(key -> select.history() || key.op() != Op.SHEET)
+            .allMatch(key ->
+                visitor.test(key, new MergedRows(select, new SeriesRecords(records, sheets, key))));
+  }
+
+  @Override
+  public Answer doubts(Query.Doubts asked) {
+    return new PageFiller(asked, records, sheets).answer();
   }
 
   private void add(Series key) {
@@ -44,7 +68,7 @@ final class PageFiller {
           case Query.Contested _, Query.Overruled _ -> op == Op.SET;
           case Query.Newest _, Query.Counts _ -> op == Op.ADD;
           case Query.Sheets _ -> op == Op.SHEET;
-          case Query.History _, Query.Unit _ -> true;
+          case Query.History _, Query.Unit _, Query.Select _ -> true;
         };
     if (!wanted) {
       return;
@@ -52,7 +76,7 @@ final class PageFiller {
     SeriesRecords series = new SeriesRecords(records, sheets, key);
     switch (query) {
       case Query.Values _, Query.Contested _, Query.Overruled _ -> addValue(series);
-      case Query.History _, Query.Unit _ -> list(series, series.all());
+      case Query.History _, Query.Unit _, Query.Select _ -> list(series, series.all());
       case Query.Requested asked -> list(series, series.standing().filter(one -> isOf(asked, one)));
       case Query.Newest asked -> addNewest(series, asked);
       case Query.Counts _ -> list(series, new MergedSum(series).openCounts());
@@ -132,7 +156,7 @@ final class PageFiller {
     }
     TreeMap<RecordId, Cause> causes = new TreeMap<>();
     finder.onRecords((cause, record) ->
-        keep(causes, record, cause, BinaryOperator.minBy(Comparator.naturalOrder())));
+        keep(page, causes, record, cause, BinaryOperator.minBy(Comparator.naturalOrder())));
     causes.forEach((id, cause) -> page.add(new Result.Doubt(cause, reportOf(series, id))));
   }
 
@@ -147,7 +171,7 @@ final class PageFiller {
       // One more, since the record at which the last page ended may be among them.
       for (long at = from; at < unit.sizeOf(branch) && at - from <= page.rowsWanted(); at++) {
         PlacedRecord record = Objects.requireNonNull(unit.at(branch, at));
-        keep(wanted, record, record.series(), (same, _) -> same);
+        keep(page, wanted, record, record.series(), (same, _) -> same);
       }
     }
     // One series is judged at a time, and no record is held, since either may be large.
@@ -171,16 +195,26 @@ final class PageFiller {
   }
 
   private void list(SeriesRecords series, Stream<PlacedRecord> some) {
+    list(page, some, id -> reportOf(series, id));
+  }
+
+  /** Adds the first of these records that the page wants. */
+  static void list(
+      PageBuilder page, Stream<PlacedRecord> some, Function<RecordId, Report> reportOf) {
     TreeMap<RecordId, Boolean> ids = new TreeMap<>();
-    some.forEach(record -> keep(ids, record, true, (same, _) -> same));
+    some.forEach(record -> keep(page, ids, record, true, (same, _) -> same));
     ids.keySet().stream()
         .takeWhile(_ -> !page.closed())
-        .forEach(id -> page.add(reportOf(series, id)));
+        .forEach(id -> page.add(reportOf.apply(id)));
   }
 
   /** Keeps the lowest ids that the page has room for, and one to close it. */
-  private <T> void keep(
-      NavigableMap<RecordId, T> kept, PlacedRecord record, T value, BinaryOperator<T> merge) {
+  private static <T> void keep(
+      PageBuilder page,
+      NavigableMap<RecordId, T> kept,
+      PlacedRecord record,
+      T value,
+      BinaryOperator<T> merge) {
     if (page.wants(page.placeOf(record.series(), record.id()))) {
       kept.merge(record.id(), value, merge);
       if (kept.size() > page.rowsWanted()) {

@@ -161,6 +161,30 @@ public sealed interface Query {
     }
   }
 
+  /**
+   * The rows of {@link Values} or of {@link History} that meet a filter, with a {@link RowSummary}.
+   *
+   * @param grouping null to list the rows; otherwise they are only counted, on one page
+   */
+  record Select(Keys keys, boolean history, Filter filter, @Nullable Grouping grouping, Page page)
+      implements Query {
+    public Select {
+      MalformedException.require(grouping == null || page.after() == null, "a count has one page");
+      MalformedException.require(
+          grouping == null || grouping.sum() == null || !history,
+          "a history has records that do not count, so it has no sum");
+    }
+
+    @Override
+    public Select with(Page other) {
+      return new Select(keys, history, filter, grouping, other);
+    }
+
+    public Select on(Keys other) {
+      return new Select(other, history, filter, grouping, page);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -206,6 +230,11 @@ public sealed interface Query {
                       }));
       case Sheets sheets -> sheets.keys().write(out.u8(10));
       case Counts counts -> counts.keys().write(out.u8(11));
+      case Select select -> {
+        select.keys().write(out.u8(12));
+        select.filter().write(out.bool(select.history()));
+        out.optional(select.grouping(), Grouping::write);
+      }
       case Requested one -> {
         one.keys().write(out.u8(8));
         out.i64(one.unit()).text(one.requestId());
@@ -235,6 +264,13 @@ public sealed interface Query {
       case 9 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.THIRD);
       case 10 -> new Sheets(Keys.read(in), Page.read(in));
       case 11 -> new Counts(Keys.read(in), Page.read(in));
+      case 12 ->
+          new Select(
+              Keys.read(in),
+              in.bool(),
+              Filter.read(in),
+              in.optional(Grouping::read),
+              Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

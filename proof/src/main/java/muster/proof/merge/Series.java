@@ -22,7 +22,7 @@ public record Series(String kind, String key, Op op) implements Comparable<Serie
   }
 
   /** UTF-8 sorts by code point; {@link String#compareTo} puts emoji before U+E000. */
-  private static int compareAsUtf8(String left, String right) {
+  static int compareAsUtf8(String left, String right) {
     for (int i = 0; i < Math.min(left.length(), right.length()); i++) {
       if (left.charAt(i) != right.charAt(i)) {
         return Integer.compare(left.codePointAt(i), right.codePointAt(i));

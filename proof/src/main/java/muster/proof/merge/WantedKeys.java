@@ -19,6 +19,9 @@ final class WantedKeys {
   /** By the folds of a key whose doubts are asked. */
   private final Map<DoubtRules, Map<Spelt, Set<Series>>> alike = new EnumMap<>(DoubtRules.class);
 
+  /** The folds of the kinds of which any key's doubts may be asked. */
+  private final Set<String> selectedKinds = new HashSet<>();
+
   private boolean everything;
 
   WantedKeys(Collection<Query> queries) {
@@ -27,6 +30,9 @@ final class WantedKeys {
       if (keys == null) {
         everything = true;
         continue;
+      }
+      if (query instanceof Query.Select select && !select.history()) {
+        selectedKinds.add(Spelling.fold(keys.kind()));
       }
       if (keys.exact()) {
         exact.add(new Spelt(keys.kind(), keys.text()));
@@ -51,7 +57,13 @@ final class WantedKeys {
         wanted = true;
       }
     }
-    return wanted || prefixes.stream().anyMatch(prefix -> prefix.contains(series));
+    return wanted
+        || isOfSelectedKind(series)
+        || prefixes.stream().anyMatch(prefix -> prefix.contains(series));
+  }
+
+  boolean isOfSelectedKind(Series series) {
+    return !selectedKinds.isEmpty() && selectedKinds.contains(Spelling.fold(series.kind()));
   }
 
   /** Those of the key and of its look-alikes, in order. */

@@ -1,10 +1,8 @@
-package muster.client.print;
+package muster.proof.field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import muster.client.read.ApiJson;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,9 +22,8 @@ class GeometryFinderTest {
         "{'type':'Polygon','coordinates':[[[1,2],[3,4],[1,2]]]} | | false",
         "{'type':'Polygon','coordinates':[[[1,2],[3,4],[5,2],[1.0,2]]]} | [[[1,2],[3,4],[5,2],[1.0,2]]] | false"
       })
-  void aPlaceIsFromAPairOfFieldsOrAWholeGeometry(String text, String place, boolean ambiguous)
-      throws IOException {
-    JsonNode value = ApiJson.MAPPER.readTree(text.replace('\'', '"'));
+  void aPlaceIsFromAPairOfFieldsOrAWholeGeometry(String text, String place, boolean ambiguous) {
+    JsonNode value = ValueFields.parse(text.replace('\'', '"'));
     JsonNode found = GeometryFinder.USUAL.in(value);
 
     assertThat(found == null ? null : found.path("coordinates").toString()).isEqualTo(place);

@@ -1,6 +1,7 @@
-package muster.client.print;
+package muster.proof.field;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import muster.client.read.ApiJson;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +47,14 @@ public record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
         : new GeometryFinder(List.of(new FieldPair(latitude, longitude)), false);
   }
 
-  @Nullable JsonNode in(JsonNode value) {
+  public @Nullable JsonNode in(JsonNode value) {
     return ownGeometry(value)
         .or(() -> points(value).findFirst().filter(GeometryFinder::isGeometry))
         .orElse(null);
   }
 
   /** Whether other fields than the chosen ones would put it somewhere else. */
-  boolean isAmbiguous(JsonNode value) {
+  public boolean isAmbiguous(JsonNode value) {
     return ownGeometry(value).isEmpty()
         && points(value).filter(GeometryFinder::isGeometry).distinct().count() > 1;
   }
@@ -83,7 +83,7 @@ public record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
   }
 
   private static JsonNode point(JsonNode latitude, JsonNode longitude) {
-    ObjectNode point = ApiJson.MAPPER.createObjectNode().put("type", "Point");
+    ObjectNode point = JsonNodeFactory.instance.objectNode().put("type", "Point");
     point.putArray("coordinates").add(degrees(longitude)).add(degrees(latitude));
     return point;
   }

@@ -1,0 +1,60 @@
+package muster.client.read;
+
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import muster.proof.field.Circle;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Query;
+import org.jspecify.annotations.Nullable;
+
+/** Spells a filter and a grouping as parameters, which are also the options of a command. */
+public final class SelectParameters {
+  private static final long LAST_DATED_MILLIS =
+      Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
+
+  private SelectParameters() {}
+
+  /** As {@code muster query} takes them, each with a space before it. */
+  public static String options(Query.Select query) {
+    StringBuilder text = new StringBuilder();
+    of(query.filter(), query.grouping())
+        .forEach((name, values) ->
+            values.forEach(
+                value -> text.append(" --" + name + (name.equals("count") ? "" : " " + value))));
+    return text.toString();
+  }
+
+  static Map<String, List<String>> of(Filter filter, @Nullable Grouping grouping) {
+    Map<String, List<String>> all = new LinkedHashMap<>();
+    all.put("where", filter.where().stream().map(Comparison::text).toList());
+    all.put("after", Stream.ofNullable(filter.afterMillis()).map(SelectParameters::time).toList());
+    all.put(
+        "before", Stream.ofNullable(filter.beforeMillis()).map(SelectParameters::time).toList());
+    all.put("near", Stream.ofNullable(filter.near()).map(Circle::text).toList());
+    if (grouping != null) {
+      all.put("count", List.of("true"));
+      all.put("sum", Stream.ofNullable(grouping.sum()).toList());
+      all.put(
+          "by",
+          grouping.by().stream()
+              .map(field ->
+                  field.contains(",") || !field.equals(field.strip()) ? '"' + field + '"' : field)
+              .reduce((some, next) -> some + "," + next)
+              .stream()
+              .toList());
+    }
+    return all;
+  }
+
+  private static String time(long millis) {
+    return millis >= 0 && millis < LAST_DATED_MILLIS
+        ? Instant.ofEpochMilli(millis).toString()
+        : String.format(Locale.ROOT, "%013d", millis);
+  }
+}

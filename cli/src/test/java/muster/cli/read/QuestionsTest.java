@@ -1,0 +1,204 @@
+package muster.cli.read;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import muster.client.read.ApiAccess;
+import muster.client.read.ApiJson;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.client.read.RowTotals;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Filters and counts at real hubs: as a command, over HTTP, in Java, and in a proof. */
+class QuestionsTest {
+  @TempDir static Path temp;
+  private static RunningCluster cluster;
+  private static Path hub;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new RunningCluster(temp);
+    hub = cluster.folder.hub(0);
+    cluster.save(
+        0,
+        record("road", "R1", "set", "{'state':'closed','lat':27.6,'lon':83.2}"),
+        record("road", "R2", "set", "{'state':'closed','lat':27.7,'lon':83.2}"),
+        record("road", "R3", "set", "{'state':'closed','lat':29,'lon':83.2}"),
+        record("road", "R4", "set", "{'state':'Closed','lat':27.6,'lon':83.2}"),
+        record("road", "R5", "set", "{'state':'closed'}"),
+        record("road", "R6", "set", "{'state':'open','lat':27.6,'lon':83.2}"),
+        record("bridge", "B1", "set", "{'state':'closed'},'time':'2026-05-02T00:00:00Z'"),
+        record("bridge", "B1", "set", "{'state':'open'},'time':'2026-05-01T00:00:00Z'"),
+        record("casualty", "c1", "log", "{'at':{'district':'Achham'},'severity':1,'litres':0.1}"),
+        record("casualty", "c2", "log", "{'at':{'district':'Achham'},'severity':'1','litres':0.2}"),
+        record("casualty", "c3", "log", "{'at':{'district':'Doti'}},'time':'2026-05-01T00:00:00Z'"),
+        record("supply", "d1/water", "add", "9007199254740993"),
+        record("supply", "d2/water", "add", "2"),
+        record("supply", "d2/rice", "add", "40"));
+    cluster.save(1, record("road", "R2", "set", "{'state':'open','lat':27.7,'lon':83.2}"));
+    cluster.awaitCurrent(0);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aFilterListsAContestedKeyByItsLosingReportAndCountsWhatItCannotJudge() {
+    Object[] closedNearby = {"--kind=road", "--where=state=closed", "--near=27.6,83.2,25km"};
+
+    assertThat(query(closedNearby).exitedWith(0).out())
+        .contains("R1 closed", "R2 CONTESTED", "Of 2 rows: 1 contested, 0 in doubt.")
+        .contains("no \"state\" that can be compared: 1 row.", "no place: 1 row.")
+        .doesNotContain("R3", "R4", "R5", "R6");
+  }
+
+  @Test
+  void aReportThatAWrongClockHidesStillBringsItsKeyUp() {
+    assertThat(query("--kind=bridge", "--where=state=closed").exitedWith(0).out())
+        .contains("B1 open", "IN DOUBT: B1", "1 in doubt");
+  }
+
+  @Test
+  void countsAndSumsAreExactAndRowsWithoutTheFieldAreApart() {
+    assertThat(query("--kind=casualty", "--sum=litres", "--by=at.district,severity").out())
+        .contains(
+            "Achham, 1: 0.3 in 2 rows\n", "Doti, (no severity): 0 in 1 row, 1 with no number");
+    assertThat(query("--kind=supply", "--total", "--by=@key.2").out())
+        .contains("rice: 40 in 1 row", "water: 9007199254740995 in 2 rows");
+    assertThat(
+            query("--kind=supply", "--prefix=d2/", "--total", "--json")
+                .json()
+                .at("/summary/sum")
+                .asText())
+        .isEqualTo("42");
+    assertThat(query("--kind=supply", "--prefix=d9/", "--count").exitedWith(0).out())
+        .startsWith("0 rows");
+    assertThat(query("--kind=road", "--by=state").out())
+        .contains("closed: 3 rows, 1 more by a CONTESTED report", "open: 2 rows, 1 CONTESTED");
+  }
+
+  @Test
+  void aCountIsSignedWithItsTimeAndAnAuditorRecomputesIt() {
+    Path proof = temp.resolve("sitrep.proof");
+    query("--kind=casualty", "--after=1h", "--count", "--by=at.district", "-o", proof)
+        .exitedWith(0);
+
+    String report =
+        muster(
+                "verify",
+                proof,
+                "--trust",
+                cluster.folder.path().resolve("trust.json"),
+                "--audit",
+                cluster.folder.hub(1),
+                "--full")
+            .exitedWith(0)
+            .out();
+
+    assertThat(report)
+        .contains("recomputed from the records", "Achham: 2 rows")
+        .containsPattern("--after 20..-.*Z --count --by at.district")
+        .doesNotContain("Doti");
+  }
+
+  @Test
+  void everyPageOverHttpIsSignedWithTheTimeThatTheFirstGaveAnAge() throws Exception {
+    String question =
+        "/v1/query?kind=casualty&after=1h&where=severity%3E0&where=litres%3C1&limit=1";
+    Reading first = get(question);
+    Thread.sleep(5);
+    Reading second = get(question + "&cursor=" + first.cursor());
+
+    assertThat(first.summary().count()).isEqualTo(2);
+    assertThat(second.results())
+        .singleElement()
+        .extracting(row -> row.path("key").asText())
+        .isEqualTo("c2");
+    assertThat(Query.decode(second.evidence().query()).with(Page.FIRST))
+        .isEqualTo(Query.decode(first.evidence().query()).with(Page.FIRST));
+  }
+
+  @Test
+  void aJavaProgramAsksWithTypes() throws IOException {
+    Question closed =
+        Question.ofPrefix("road", "")
+            .where(Filter.NONE.and("state", Comparison.Operator.EQUAL, "closed"))
+            .counted(Grouping.COUNT);
+
+    assertThat(cluster.client(0).query(closed, ReadOptions.RECENT).summary())
+        .isEqualTo(
+            new RowTotals(
+                "--where state=closed --count", 4, null, null, 1, 0, Map.of("state", 1L)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          --kind=raod --count                        | the kind "raod"
+          --kind=road --where=stat=closed --after=1ms | the field "stat". Their fields are: "lat", "lon", "state"
+          --kind=road --by=district                  | the field "district"
+          --kind=road --sum=length                   | the field "length"
+          --kind=casualty --near=1,2,3               | has a place
+          --kind=road --where=state==closed          | no operator '=='
+          --kind=road --where=state<>closed          | no operator '<>'
+          --kind=road --where=state~closed           | 'state~closed' has none of
+          --kind=road --where=state>closed           | needs a number after >
+          --kind=road --where=state=                 | after =
+          --kind=road --after=yesterday              | "yesterday" is not a time
+          --kind=road --after=1h --before=2h         | no time is after
+          --unit=u0 --where=state=closed             | go with a kind
+          --contested --where=state=closed           | --contested goes
+          --kind=supply --history --total            | has no sum
+          """)
+  void whatIsUnknownIsNamedAndIsNeverNothingFound(String options, String message) {
+    RunningCluster.Ran ran = query((Object[]) options.split(" ", -1)).exitedWith(2);
+
+    assertThat(ran.err()).contains(message);
+    assertThat(ran.out()).isEmpty();
+  }
+
+  private static Reading get(String path) throws IOException, InterruptedException {
+    ApiAccess access = ApiAccess.read(hub);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(access.url() + path))
+            .header("Authorization", "Bearer " + access.token())
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return ApiJson.MAPPER.readValue(
+          http.send(request, HttpResponse.BodyHandlers.ofString()).body(), Reading.class);
+    }
+  }
+
+  private static RunningCluster.Ran query(Object... options) {
+    return muster(Stream.concat(Stream.of("query", hub), Stream.of(options)).toArray());
+  }
+
+  private static String record(String kind, String key, String op, String value) {
+    return "{'kind':'%s','key':'%s','op':'%s','value':%s}".formatted(kind, key, op, value);
+  }
+}

@@ -1,0 +1,84 @@
+package muster.hub.read;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import muster.client.read.ApiException;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Words;
+import muster.hub.index.QueryIndex;
+import muster.proof.field.FieldName;
+import muster.proof.log.Frontier;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowGroup;
+import muster.proof.roster.Roster;
+
+/** Keeps a misspelt kind or field from passing for "nothing found". */
+final class UnknownNames {
+  private UnknownNames() {}
+
+  /** Refuses a question that names a kind with no record, or a field that no record of it has. */
+  static void refuse(
+      Query.Select query, Answer answer, QueryIndex index, Frontier frontier, Roster roster)
+      throws ApiException {
+    List<RowGroup> groups = Objects.requireNonNull(answer.summary()).groups();
+    Set<String> unseen = unseenFields(query, groups);
+    if (unseen.isEmpty() && hasRows(groups)) {
+      return;
+    }
+    String kind = query.keys().kind();
+    Set<String> known = index.fieldsOf(kind, unseen, frontier, roster);
+    if (known != null && known.containsAll(unseen)) {
+      return;
+    }
+    if (index.isOutOfReach()) {
+      throw new ApiException(503, "No answer yet: the query index is behind. Ask another hub.");
+    }
+    if (known == null) {
+      throw ApiException.badRequest(
+          "No record here has the kind %s. `muster kinds` lists those that there are."
+              .formatted(KeyDoubt.spelt(kind)));
+    }
+    unseen.removeAll(known);
+    throw ApiException.badRequest(
+        "No record of kind %s here has %s. Their fields are: %s."
+            .formatted(
+                KeyDoubt.spelt(kind),
+                unseen.stream().map(UnknownNames::describe).collect(Collectors.joining(" or ")),
+                Words.some(
+                    known.stream()
+                        .filter(one -> !one.equals(FieldName.PLACE))
+                        .sorted()
+                        .map(KeyDoubt::spelt)
+                        .toList())));
+  }
+
+  /** Those of which the answer itself does not show that they exist. */
+  private static Set<String> unseenFields(Query.Select query, List<RowGroup> groups) {
+    Set<String> unseen = new LinkedHashSet<>(hasRows(groups) ? List.of() : query.filter().fields());
+    Grouping grouping = Objects.requireNonNullElse(query.grouping(), Grouping.COUNT);
+    IntStream.range(0, grouping.by().size())
+        .filter(i -> groups.stream().allMatch(group -> group.by().get(i).isEmpty()))
+        .forEach(i -> unseen.add(grouping.by().get(i)));
+    if (grouping.sum() != null && groups.stream().allMatch(group -> group.summed() == 0)) {
+      unseen.add(grouping.sum());
+    }
+    unseen.removeIf(FieldName::isOfKey);
+    return unseen;
+  }
+
+  private static boolean hasRows(List<RowGroup> groups) {
+    return groups.stream().anyMatch(group -> group.count() > 0);
+  }
+
+  private static String describe(String field) {
+    return field.equals(FieldName.PLACE)
+        ? "a place (a geometry, or lat and lon)"
+        : "the field " + KeyDoubt.spelt(field);
+  }
+}

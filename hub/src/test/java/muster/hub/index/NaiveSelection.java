@@ -1,0 +1,175 @@
+package muster.hub.index;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.FrontierRecords;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.HeldLog;
+import muster.proof.merge.HeldRecords;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Merge;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.RowGroup;
+import muster.proof.merge.RowReport;
+import muster.proof.merge.RowSummary;
+import muster.proof.merge.Series;
+import muster.proof.scratch.Scratch;
+
+/** Answers a question as a script would: from all plain values, and each key's own doubts. */
+final class NaiveSelection {
+  /** {@code reports} has the highest first. */
+  private record Row(
+      Result shown, List<RowReport> reports, boolean contested, List<Report> behind) {}
+
+  private final Query.Select query;
+  private final Map<String, List<Result>> doubts = new TreeMap<>();
+  private final List<Row> rows = new ArrayList<>();
+
+  NaiveSelection(Query.Select query, RandomLogs.Cut at) {
+    this.query = query;
+    Page all = new Page(Page.MAX_LIMIT, query.page().blobs(), null);
+    List<Result> history = at.merge(new Query.History(query.keys(), all)).results();
+    List<Query> asked =
+        history.stream()
+            .filter(_ -> !query.history())
+            .<Query>map(
+                one -> new Query.Doubts(Keys.one(query.keys().kind(), one.series().key()), all))
+            .distinct()
+            .toList();
+    HeldRecords held = new HeldRecords(asked, Scratch.HEAP);
+    for (RandomLogs.Log log : at.logs()) {
+      HeldLog branch = held.begin(log.unit());
+      log.records().forEach(record -> held.add(branch, record));
+    }
+    FrontierRecords records = new FrontierRecords(held, at.frontier(), at.roster());
+    asked.forEach(one -> doubts.put(one.keys().text(), Merge.answer(one, records).results()));
+    (query.history() ? history : at.merge(new Query.Values(query.keys(), all)).results())
+        .forEach(this::add);
+  }
+
+  /** A log's entries are apart. */
+  List<Result> listed() {
+    return rows.stream().filter(this::matches).map(Row::shown).toList();
+  }
+
+  RowSummary summary() {
+    Grouping grouping = Objects.requireNonNullElse(query.grouping(), Grouping.COUNT);
+    List<Row> matching = rows.stream().filter(this::matches).toList();
+    Set<List<Optional<String>>> names =
+        new HashSet<>(grouping.by().isEmpty() ? Set.of(List.of()) : Set.of());
+    matching.forEach(row -> goingBy(row).forEach(report -> names.add(grouping.groupOf(report))));
+    return new RowSummary(
+        names.stream()
+            .sorted(
+                Comparator.comparing(name ->
+                    name.stream().map(one -> one.orElse("~")).collect(Collectors.joining("\0"))))
+            .map(name -> group(name, grouping, matching))
+            .toList(),
+        IntStream.range(0, query.filter().fields().size())
+            .mapToObj(i -> rows.stream().filter(row -> !matches(row) && lacks(row, i)).count())
+            .toList(),
+        doubts.keySet().stream()
+            .filter(key -> !doubts.get(key).isEmpty())
+            .filter(key ->
+                matching.stream().anyMatch(row -> keyOf(row).equals(key))
+                    || behind(key).map(RowReport::of).anyMatch(query.filter()::matches))
+            .limit(RowSummary.MAX_DOUBTED)
+            .toList());
+  }
+
+  private RowGroup group(List<Optional<String>> name, Grouping grouping, List<Row> matching) {
+    Predicate<RowReport> here = report -> grouping.groupOf(report).equals(name);
+    List<Row> own = matching.stream().filter(row -> here.test(goingBy(row).getFirst())).toList();
+    List<BigDecimal> amounts =
+        own.stream()
+            .map(row -> grouping.amountOf(goingBy(row).getFirst()))
+            .filter(Objects::nonNull)
+            .toList();
+    return new RowGroup(
+        name,
+        own.size(),
+        amounts.stream().reduce(BigDecimal.ZERO, BigDecimal::add),
+        amounts.size(),
+        own.stream().filter(Row::contested).count(),
+        own.stream().filter(row -> !doubts.getOrDefault(keyOf(row), List.of()).isEmpty()).count(),
+        matching.stream().filter(row -> goingBy(row).stream().anyMatch(here)).count() - own.size());
+  }
+
+  private void add(Result value) {
+    Series series = value.series();
+    List<Report> behind = behind(series.key()).filter(one -> one.series().equals(series)).toList();
+    switch (value) {
+      case Result.Sum sum -> rows.add(new Row(sum, List.of(RowReport.of(sum)), false, behind));
+      case Result.Latest set ->
+          rows.add(
+              new Row(
+                  set,
+                  set.candidates().stream()
+                      .sorted(Comparator.comparing(Candidate::mention, Mention.RANK.reversed()))
+                      .map(one -> RowReport.of(series, one.timeMillis(), one.content()))
+                      .toList(),
+                  set.contested(),
+                  behind));
+      case Result.Log log ->
+          log.reports().stream().filter(one -> !one.superseded()).forEach(this::add);
+      case Report record ->
+          rows.add(
+              new Row(
+                  record,
+                  List.of(RowReport.of(record)),
+                  false,
+                  behind.stream().filter(one -> areOneFact(one, record)).toList()));
+      case Result.Doubt _ -> throw new AssertionError(value);
+    }
+  }
+
+  private static boolean areOneFact(Report one, Report other) {
+    String name = one.details().name();
+    return one.sharesRequestId(other) || (!name.isEmpty() && name.equals(other.details().name()));
+  }
+
+  private Stream<Report> behind(String key) {
+    return doubts.getOrDefault(key, List.of()).stream()
+        .map(doubt -> ((Result.Doubt) doubt).subject())
+        .filter(one ->
+            one instanceof Report && Keys.one(query.keys().kind(), key).contains(one.series()))
+        .map(Report.class::cast);
+  }
+
+  private boolean matches(Row row) {
+    return Stream.concat(row.reports.stream(), row.behind.stream().map(RowReport::of))
+        .anyMatch(query.filter()::matches);
+  }
+
+  private boolean lacks(Row row, int condition) {
+    return row.reports.stream()
+        .mapToInt(query.filter()::lacked)
+        .anyMatch(bits -> bits > 0 && (bits >> condition) % 2 == 1);
+  }
+
+  private List<RowReport> goingBy(Row row) {
+    List<RowReport> matching = row.reports.stream().filter(query.filter()::matches).toList();
+    return matching.isEmpty() ? row.reports.subList(0, 1) : matching;
+  }
+
+  private static String keyOf(Row row) {
+    return row.shown.series().key();
+  }
+}

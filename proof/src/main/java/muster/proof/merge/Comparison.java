@@ -1,0 +1,200 @@
+package muster.proof.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.field.FieldName;
+import muster.proof.field.Scalars;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A test of one field, as {@code decide} requires it and as a question filters by it. What is
+ * absent or cannot be compared does not meet it.
+ */
+public record Comparison(String field, Operator operator, String expected) {
+  /** The version of a decision's record whose rules questions have too. */
+  public static final int RULES = 4;
+
+  public static final String PLAIN_FIELD = "[^:=!<>]*";
+
+  /** Quotes enclose only a name that cannot be written without them. */
+  public static final String QUOTED_FIELD = "\"[^\":=!<>]*+[:=!<>][^\"]*+\"";
+
+  private static final int MAX_EXPECTED_BYTES = 1024;
+  private static final Pattern QUOTED = Pattern.compile("^([\"'])(.*)\\1$");
+  private static final Pattern ASCII_NUMBER =
+      Pattern.compile("[+-]?([0-9]++\\.?[0-9]*+|\\.[0-9]++)([eE][+-]?[0-9]{1,9})?");
+
+  /** A number as any country or spreadsheet writes it: its whole part, and perhaps a fraction. */
+  private static final Pattern ANY_NUMBER =
+      Pattern.compile("([+-]?[0-9.,']{0,200}?)(?:[.,]([0-9]{0,100}))?");
+
+  /** In the order of their codes, with each beside its opposite. */
+  @SuppressWarnings("EnumOrdinal")
+  public enum Operator {
+    EQUAL("="),
+    UNEQUAL("!="),
+    LESS("<"),
+    AT_LEAST(">="),
+    GREATER(">"),
+    AT_MOST("<=");
+
+    private final String text;
+
+    Operator(String text) {
+      this.text = text;
+    }
+
+    public static Operator parse(String text) {
+      return Arrays.stream(values())
+          .filter(one -> one.text.equals(text))
+          .findAny()
+          .orElseThrow(() ->
+              new MalformedException(
+                  "there is no operator '" + text + "'; use =, !=, <, <=, > or >="));
+    }
+
+    public String text() {
+      return text;
+    }
+
+    public boolean isOrdering() {
+      return this != EQUAL && this != UNEQUAL;
+    }
+
+    private Operator opposite() {
+      return values()[ordinal() ^ 1];
+    }
+
+    private int code() {
+      return ordinal();
+    }
+  }
+
+  /** From the parts of its {@link #text}. */
+  public static Comparison written(String field, String operator, String expected) {
+    return new Comparison(
+        field.matches(QUOTED_FIELD) ? field.replace("\"", "") : field,
+        Operator.parse(operator),
+        expected);
+  }
+
+  public String text() {
+    String quoted = '"' + field + '"';
+    return (quoted.matches(QUOTED_FIELD) ? quoted : field) + operator.text + expected;
+  }
+
+  /**
+   * It fails only if its opposite is met, so "Closed" is neither taken for "closed" nor ignored.
+   */
+  public Match match(JsonNode found) {
+    if (isMetBy(found, RULES)) {
+      return Match.YES;
+    }
+    return new Comparison(field, operator.opposite(), expected).isMetBy(found, RULES)
+        ? Match.NO
+        : Match.LACKING;
+  }
+
+  /** By the rules of that version of a decision's record. */
+  public boolean isMetBy(JsonNode found, int rules) {
+    BigDecimal number = expectedNumber(rules);
+    boolean writtenNumber = rules > 1 && Scalars.isWrittenNumber(found);
+    int order;
+    if (found.isNumber() && number != null) {
+      order = found.decimalValue().compareTo(number);
+    } else if (writtenNumber && number != null) {
+      order = new BigDecimal(found.asText().strip()).compareTo(number);
+    } else if ((found.isTextual() || found.isBoolean()) && !operator.isOrdering()) {
+      order = found.asText().compareTo(expected);
+    } else {
+      return false;
+    }
+    return switch (operator) {
+      // The sector "3.1" is not the sector 3.10.
+      case EQUAL ->
+          order == 0 && (rules < 3 || !writtenNumber || found.asText().strip().equals(expected));
+      // Doubt means no: "Closed" is not surely "closed", and not surely something else.
+      case UNEQUAL ->
+          order != 0
+              && ((found.isNumber() && rules >= 3) || !looksLikeExpected(found.asText(), rules));
+      case GREATER -> order > 0;
+      case AT_LEAST -> order >= 0;
+      case LESS -> order < 0;
+      case AT_MOST -> order <= 0;
+    };
+  }
+
+  /** Null if it expects other text. Which other scripts have digits depends on the JDK. */
+  public @Nullable BigDecimal expectedNumber(int rules) {
+    try {
+      return rules < 4 || ASCII_NUMBER.matcher(expected).matches()
+          ? new BigDecimal(expected)
+          : null;
+    } catch (NumberFormatException e) {
+      return null;
+    }
+  }
+
+  void requireFitForAQuestion() {
+    FieldName.check(field);
+    byte[] bytes = expected.getBytes(UTF_8);
+    MalformedException.require(
+        bytes.length <= MAX_EXPECTED_BYTES
+            && new String(bytes, UTF_8).equals(expected)
+            && expected.matches(".+"),
+        "'%s' needs one line of 1 to %d bytes after %s"
+            .formatted(field, MAX_EXPECTED_BYTES, operator.text));
+    MalformedException.require(
+        !operator.isOrdering() || expectedNumber(RULES) != null,
+        "'%s' needs a number after %s".formatted(text(), operator.text));
+  }
+
+  void write(Encoder out) {
+    out.text(field).u8(operator.code()).text(expected);
+  }
+
+  static Comparison read(Decoder in) {
+    Operator[] all = Operator.values();
+    return new Comparison(
+        in.text(FieldName.MAX_BYTES), all[in.count(all.length - 1)], in.text(MAX_EXPECTED_BYTES));
+  }
+
+  private boolean looksLikeExpected(String text, int rules) {
+    if (rules == 1) {
+      return text.strip().equalsIgnoreCase(expected.strip());
+    }
+    DoubtRules folds = rules < 3 ? DoubtRules.FIRST : DoubtRules.SECOND;
+    String folded = folds.fold(text);
+    return folded.equals(folds.fold(expected))
+        || (rules >= 3
+            && (folded.isEmpty()
+                || folded.equals(folds.fold(QUOTED.matcher(expected).replaceFirst("$2")))
+                || !Collections.disjoint(readingsOf(folded), readingsOf(folds.fold(expected)))));
+  }
+
+  /** The numbers that text such as "1,200", "12,50" or "007" may mean. */
+  private static List<BigDecimal> readingsOf(String text) {
+    Matcher parts = ANY_NUMBER.matcher(text);
+    if (!parts.matches() || text.chars().noneMatch(Character::isDigit)) {
+      return List.of();
+    }
+    String whole = parts.group(1).replaceAll("[.,']", "");
+    String last = Objects.requireNonNullElse(parts.group(2), "");
+    Stream<String> asThousands = last.length() == 3 ? Stream.of(whole + last) : Stream.empty();
+    return Stream.concat(Stream.of(whole + "." + last + "0"), asThousands)
+        .map(number -> new BigDecimal(number).stripTrailingZeros())
+        .toList();
+  }
+}

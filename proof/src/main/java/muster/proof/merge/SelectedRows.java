@@ -1,0 +1,57 @@
+package muster.proof.merge;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The definition of the answer to a {@link Query.Select}. It visits every series of its keys. */
+public final class SelectedRows {
+  private SelectedRows() {}
+
+  /** Throws {@link RowCounter.TooManyGroupsException} if there is no answer. */
+  public static Answer answer(Query.Select query, RowSource source) {
+    return answer(query, source, counter -> count(query, source, counter));
+  }
+
+  /**
+   * The same with another way to count. The source may then pass over series that have no match.
+   */
+  public static Answer answer(Query.Select query, RowSource source, Consumer<RowCounter> counting) {
+    RowCounter counter = new RowCounter(query);
+    if (query.page().after() == null) {
+      counting.accept(counter);
+    }
+    if (query.grouping() != null) {
+      return new Answer(List.of(), null, counter.summary());
+    }
+    PageBuilder page = new PageBuilder(query);
+    source.visit(
+        query,
+        (series, rows) -> {
+          SelectedSeries selected = new SelectedSeries(query, source, series, rows);
+          int before = page.rows();
+          selected.list(page);
+          if (page.rows() > before && selected.inDoubt()) {
+            counter.noteDoubted(series.key());
+          }
+          return !page.closed();
+        });
+    Answer listed = page.build();
+    RowSummary summary = counter.summary();
+    return new Answer(
+        listed.results(),
+        listed.next(),
+        query.page().after() == null
+            ? summary
+            : new RowSummary(List.of(), List.of(), summary.doubted()));
+  }
+
+  /** Adds all of the query's rows to a count. */
+  public static void count(Query.Select query, RowSource source, RowCounter counter) {
+    source.visit(
+        query,
+        (series, rows) -> {
+          new SelectedSeries(query, source, series, rows).count(counter);
+          return true;
+        });
+  }
+}
