@@ -22,7 +22,7 @@ Plain HTTP with Digest would need no domain name, but would put casualty reports
 ## Decisions
 
 - **The rules are a JSON file beside the form.** Attributes inside the XForm would have to survive each export from a form designer.
-- **The phone's name is in the request id.** An `add` has no room for it in its value, and in a `set`'s value or blob it would make equal reports contest each other.
+- **The phone's name is in the request id,** and a `set` also has [its number](phones-contest-keys.md). An `add` has no room for it in its value, and in a `set`'s value or blob it would make equal reports contest each other.
 - **The road form writes two records,** for the same reason: the state is set, and the place, remark and photo are logged.
 - **A note for each submission, and not only request ids.** Ids make a retry harmless, but each retry would add permanent repeats and send the photos again.
   An edit also needs the ids of the records that it replaces. A note written after the append could be lost in a crash, and the retry would then note the repeats.
@@ -30,6 +30,10 @@ Plain HTTP with Digest would need no domain name, but would put casualty reports
 - **A missing photo.** Refusing the form would hold up a closure for a file that may be gone. Accepting it would let the phone delete a photo that was never saved.
   The records are written and the phone gets an error. If the file comes later, the submission is an edit of itself.
 - **An edit at another unit is refused.** It could take the original's name there, but one that changed the key would then count twice, with no doubt.
+- **Each request compares the sizes and times of the forms' files,** and reads them again if any differs. That needs no thread, and no change is missed between two looks.
+  A form is two files, so the folder is often wrong for a moment. The last good forms then serve.
+- **Only a `required` that always holds is checked.** Anything else needs an XPath engine, and a refusal by mistake would hold up a report for good.
+  Before this, a line of goods with no amount was left out, and the phone was told "Saved".
 - **The local API's server is reused,** with TLS below it. It already bounds memory and connections that show no password.
   Parts go to disk, and eight submissions are parsed at once.
 
@@ -58,4 +62,4 @@ and misspelt questions. The tenth, `.XML`, was tried beside the original, and wa
 
 ## Not done
 
-Forms or lists for some phones only; Collect's entities; a waybill number as the name, so that two forms for one delivery count once; deleting old notes.
+Forms or lists for some phones only; Collect's entities; deleting old notes.

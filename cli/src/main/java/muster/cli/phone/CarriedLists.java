@@ -32,7 +32,7 @@ final class CarriedLists implements Closeable {
   private static final Duration PHONE_WAIT = Duration.ofSeconds(10);
 
   private final Path folder;
-  private final Set<String> kinds;
+  private final CurrentForms forms;
   private final @Nullable Path hub;
   private final KeptClient client = new KeptClient();
   private final Consumer<String> log;
@@ -40,16 +40,15 @@ final class CarriedLists implements Closeable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("phone-lists").factory());
   private @Nullable Future<?> asked;
   private long askedNanos;
+  private Set<String> askedKinds = Set.of();
 
-  CarriedLists(Path folder, FormFolder forms, @Nullable Path hub, Consumer<String> log)
+  CarriedLists(Path folder, CurrentForms forms, @Nullable Path hub, Consumer<String> log)
       throws IOException {
     this.folder = Files.createDirectories(folder);
-    this.kinds =
-        forms.offered().stream()
-            .flatMap(form -> form.rules().kindsByFile().values().stream())
-            .collect(Collectors.toSet());
+    this.forms = forms;
     this.hub = hub;
     this.log = log;
+    Set<String> kinds = kinds();
     if (hub == null && !kinds.isEmpty()) {
       log.accept(
           "warning: With no --hub, phones get no new list of " + String.join(" or ", kinds) + ".");
@@ -60,7 +59,7 @@ final class CarriedLists implements Closeable {
   /** Asks the hub first, unless another phone has just had that done. */
   ServedFile latest(String kind) throws IOException {
     try {
-      recentRead().get(PHONE_WAIT.toSeconds(), TimeUnit.SECONDS);
+      recentRead(kind).get(PHONE_WAIT.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException _) {
       // The last list says how old it is.
     } catch (InterruptedException _) {
@@ -78,19 +77,28 @@ final class CarriedLists implements Closeable {
     reader.shutdownNow();
   }
 
-  private synchronized Future<?> recentRead() {
-    if (asked == null || (asked.isDone() && System.nanoTime() - askedNanos > ASKED_GAP.toNanos())) {
+  private synchronized Future<?> recentRead(String kind) {
+    if (asked == null
+        || !askedKinds.contains(kind)
+        || (asked.isDone() && System.nanoTime() - askedNanos > ASKED_GAP.toNanos())) {
       askedNanos = System.nanoTime();
+      askedKinds = kinds();
       asked = reader.submit(this::read);
     }
     return asked;
+  }
+
+  private Set<String> kinds() {
+    return forms.get().offered().stream()
+        .flatMap(form -> form.rules().kindsByFile().values().stream())
+        .collect(Collectors.toSet());
   }
 
   private void read() {
     if (hub == null) {
       return;
     }
-    for (String kind : kinds) {
+    for (String kind : kinds()) {
       try (NewFile file = new NewFile(fileOf(kind))) {
         ChoiceList.write(client.of(hub), kind, file.out());
         file.commit();

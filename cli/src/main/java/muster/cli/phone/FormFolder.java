@@ -69,6 +69,10 @@ record FormFolder(List<Form> offered, List<Form> old) {
             () -> new PhoneRefusal(404, "This unit has no form with the id \"" + id + "\"."));
   }
 
+  static boolean isListed(Path file) {
+    return Files.isRegularFile(file) && !file.toFile().isHidden();
+  }
+
   private static List<Form> formsIn(Path folder) throws IOException {
     List<Form> forms = new ArrayList<>();
     for (Path file : filesIn(folder)) {
@@ -103,9 +107,7 @@ record FormFolder(List<Form> offered, List<Form> old) {
       return List.of();
     }
     try (Stream<Path> all = Files.list(folder)) {
-      return all.filter(file -> Files.isRegularFile(file) && !file.toFile().isHidden())
-          .sorted()
-          .toList();
+      return all.filter(FormFolder::isListed).sorted().toList();
     }
   }
 }

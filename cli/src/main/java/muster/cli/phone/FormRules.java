@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.client.input.Times;
 import muster.client.read.ApiJson;
 import muster.client.table.Table;
@@ -29,16 +32,38 @@ import org.w3c.dom.Element;
 final class FormRules {
   private static final int MAX_RECORDS = 1000;
   private static final int MAX_VALUE_CHARS = 4 << 20;
+  private static final Pattern WHOLE = Pattern.compile("-?\\d{1,100}");
   private static final Pattern QUESTION = Pattern.compile("\\$?\\{([^{}]+)}");
 
-  /** What one record is to say. {@code files} has the names that the phone gave them. */
-  record Fact(String kind, String key, Op op, long timeMillis, String value, List<String> files) {
+  /**
+   * What one record is to say.
+   *
+   * @param name empty unless the answers identify it, as a waybill does
+   * @param files by the names that the phone gave them
+   */
+  record Fact(
+      String kind,
+      String key,
+      Op op,
+      String name,
+      long timeMillis,
+      String value,
+      List<String> files) {
     Target target() {
       return new Target(kind, key, op);
     }
 
     Fact at(long millis) {
-      return new Fact(kind, key, op, millis, value, files);
+      return new Fact(kind, key, op, name, millis, value, files);
+    }
+
+    private Fact plus(Fact other) {
+      require(
+          WHOLE.matcher(value).matches() && WHOLE.matcher(other.value).matches(),
+          "an amount for " + key + " is not a whole number");
+      String sum = new BigInteger(value).add(new BigInteger(other.value)).toString();
+      List<String> all = Stream.concat(files.stream(), other.files.stream()).distinct().toList();
+      return new Fact(kind, key, op, name, Math.min(timeMillis, other.timeMillis), sum, all);
     }
   }
 
@@ -50,6 +75,7 @@ final class FormRules {
       String kind,
       String key,
       Op op,
+      String name,
       JsonNode value,
       String each,
       @Nullable String time,
@@ -134,8 +160,9 @@ final class FormRules {
           facts.add(
               new Fact(
                   rule.kind,
-                  key(rule, turn),
+                  label(rule.key, turn),
                   rule.op,
+                  name(rule, turn),
                   timeMillis(rule.time, turn, nowMillis),
                   CanonicalJson.of(json),
                   files));
@@ -148,11 +175,27 @@ final class FormRules {
     require(
         form.fileNames(filled).allMatch(attached::contains),
         "it has a file, but not the answers for that file's record");
-    return facts;
+    // A form of an earlier version cannot be held to what is required today.
+    if (filled.getAttribute("version").equals(form.version())) {
+      form.requireAnswers(filled);
+    }
+    return addedUp(facts);
+  }
+
+  /** A name counts once on a key, so the amounts that share one become a single record. */
+  private static List<Fact> addedUp(List<Fact> facts) {
+    Map<List<?>, Fact> merged = new LinkedHashMap<>();
+    for (Fact fact : facts) {
+      merged.merge(
+          List.of(fact.target(), fact.name.isEmpty() ? merged.size() : fact.name),
+          fact,
+          Fact::plus);
+    }
+    return List.copyOf(merged.values());
   }
 
   private Rule rule(JsonNode json) {
-    requireOnly(json, List.of("kind", "key", "op", "value", "each", "time", "attach"));
+    requireOnly(json, List.of("kind", "key", "op", "name", "value", "each", "time", "attach"));
     String each = json.has("each") ? form.pathNamed(text(json, "each")) : "";
     require(each.isEmpty() || form.repeats().contains(each), "\"each\" must name a repeat");
     require(
@@ -162,12 +205,15 @@ final class FormRules {
     require(
         op != Op.ADD || json.path("value").isValueNode(),
         "an add needs one \"value\", such as \"{amount}\"");
+    require(op == Op.ADD || !json.has("name"), "only an add can have a \"name\"");
     requireQuestions(json.path("key"), each);
+    requireQuestions(json.path("name"), each);
     requireQuestions(json.path("value"), each);
     return new Rule(
         text(json, "kind"),
         text(json, "key"),
         op,
+        json.has("name") ? text(json, "name") : "",
         json.path("value"),
         each,
         json.has("time") ? singlePath(text(json, "time"), each) : form.endTime(),
@@ -213,9 +259,18 @@ final class FormRules {
             questions.replaceAll(found -> Matcher.quoteReplacement(typed(found.group(1), turn))));
   }
 
-  private String key(Rule rule, Element turn) {
+  private String name(Rule rule, Element turn) {
+    boolean blank =
+        QUESTION
+            .matcher(rule.name)
+            .results()
+            .anyMatch(found -> Table.tidy(typed(found.group(1), turn)).isEmpty());
+    return blank ? "" : label(rule.name, turn);
+  }
+
+  private String label(String template, Element turn) {
     return QUESTION
-        .matcher(rule.key)
+        .matcher(template)
         .replaceAll(found -> {
           String part = Table.tidy(typed(found.group(1), turn));
           require(!part.isEmpty(), "\"" + found.group(1) + "\" is blank, and a key needs it");

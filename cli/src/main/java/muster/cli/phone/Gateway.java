@@ -48,7 +48,7 @@ public final class Gateway implements Closeable {
       FormFolder.create(options.forms);
       log.accept("Made " + options.forms + ", with forms for a road, a delivery and a casualty.");
     }
-    FormFolder forms = FormFolder.read(options.forms);
+    CurrentForms forms = new CurrentForms(options.forms, log);
     Submissions submissions = new Submissions(unit, forms, folder);
     lists = new CarriedLists(folder.resolve("lists"), forms, hub, log);
     var routes =

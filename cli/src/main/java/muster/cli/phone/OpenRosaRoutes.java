@@ -38,7 +38,7 @@ import org.w3c.dom.Element;
 /** OpenRosa's requests: the list of forms, a form, its manifest and media, and a submission. */
 record OpenRosaRoutes(
     Devices devices,
-    FormFolder forms,
+    CurrentForms forms,
     CarriedLists lists,
     Submissions submissions,
     Duration saveWait,
@@ -101,14 +101,14 @@ record OpenRosaRoutes(
     String base = "https://" + request.headers().get(HttpHeaderNames.HOST, "");
     switch (request.method() + " " + uri.path()) {
       case "GET /formList", "HEAD /formList" -> send(app, 200, formList(base, id));
-      case "GET /form.xml" -> send(app, 200, XML, forms.find(id, null).xml().content());
-      case "GET /manifest" -> send(app, 200, manifest(base, forms.find(id, null)));
+      case "GET /form.xml" -> send(app, 200, XML, forms.get().find(id, null).xml().content());
+      case "GET /manifest" -> send(app, 200, manifest(base, forms.get().find(id, null)));
       case "GET /media" ->
           send(
               app,
               200,
               Attachment.UNKNOWN_TYPE,
-              media(forms.find(id, null), parameter.apply("name")).content());
+              media(forms.get().find(id, null), parameter.apply("name")).content());
       case "HEAD /submission", "GET /submission" ->
           send(app, 204, XML, InputStream::nullInputStream);
       case "POST /submission" -> {
@@ -123,7 +123,7 @@ record OpenRosaRoutes(
 
   private Element formList(String base, String onlyId) {
     Element list = Xml.root("http://openrosa.org/xforms/xformsList", "xforms");
-    for (FormFolder.Form form : forms.offered()) {
+    for (FormFolder.Form form : forms.get().offered()) {
       if (onlyId.isEmpty() || onlyId.equals(form.blank().id())) {
         Element entry = Xml.add(list, "xform");
         Xml.add(entry, "formID", form.blank().id());

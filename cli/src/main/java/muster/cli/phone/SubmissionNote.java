@@ -75,7 +75,7 @@ record SubmissionNote(
     }
 
     FormRules.Fact fact() {
-      return new FormRules.Fact(kind, key, op, timeMillis, value, List.of());
+      return new FormRules.Fact(kind, key, op, "", timeMillis, value, List.of());
     }
   }
 

@@ -52,7 +52,7 @@ final class SubmissionRecords {
       String name = fact.op() == Op.SET ? setName : original.id();
       // Two turns of a repeat on one key would count once if they had one name.
       int turn = turns.merge(fact.target(), 1, Integer::sum);
-      names.add(turn == 1 ? name : name + "/" + turn);
+      names.add(fact.name().isEmpty() ? name + (turn == 1 ? "" : "/" + turn) : fact.name());
     }
     Map<Integer, List<RecordId>> supersedes = new HashMap<>();
     for (SubmissionNote.Written old : note.replaced()) {
@@ -67,7 +67,7 @@ final class SubmissionRecords {
         heir = all.size();
         all.add(
             new FormRules.Fact(
-                old.kind(), old.key(), Op.ADD, facts.getFirst().timeMillis(), "0", List.of()));
+                old.kind(), old.key(), Op.ADD, "", facts.getFirst().timeMillis(), "0", List.of()));
         names.add(old.name());
       }
       supersedes

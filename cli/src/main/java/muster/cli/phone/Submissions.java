@@ -59,14 +59,14 @@ final class Submissions {
       List<FormRules.Fact> facts) {}
 
   private final Unit unit;
-  private final FormFolder forms;
+  private final CurrentForms forms;
   private final SubmissionNotes notes;
   private final Path scratch;
   private final DeviceNumbers numbers;
   private final Semaphore inMemory = new Semaphore(AT_ONCE, true);
   private final List<ReentrantLock> locks = Stream.generate(ReentrantLock::new).limit(256).toList();
 
-  Submissions(Unit unit, FormFolder forms, Path folder) throws IOException {
+  Submissions(Unit unit, CurrentForms forms, Path folder) throws IOException {
     this.unit = unit;
     this.forms = forms;
     notes = new SubmissionNotes(unit, folder.resolve("submissions"));
@@ -119,7 +119,8 @@ final class Submissions {
 
   private Filled parse(String phone, byte[] xml) {
     Element data = Xml.parse(xml);
-    FormRules rules = forms.find(data.getAttribute("id"), data.getAttribute("version")).rules();
+    FormRules rules =
+        forms.get().find(data.getAttribute("id"), data.getAttribute("version")).rules();
     String id = Xml.text(Xml.at(data, "meta/instanceID"));
     require(
         INSTANCE_ID.matcher(id).matches(),

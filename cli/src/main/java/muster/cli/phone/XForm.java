@@ -9,10 +9,12 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import org.w3c.dom.Element;
  * /items/amount}, and that of the whole form is empty.
  *
  * @param types the type at each path
+ * @param required the questions that are always asked, and must always be answered
  * @param endTime the path at which the phone notes when the form was finished, if any
  */
 record XForm(
@@ -33,6 +36,7 @@ record XForm(
     String title,
     Map<String, String> types,
     Set<String> repeats,
+    Set<String> required,
     @Nullable String endTime) {
   private static final Pattern NUMBER =
       Pattern.compile("-?\\d{1,100}(\\.\\d{1,100})?([eE]-?\\d{1,2})?");
@@ -54,15 +58,29 @@ record XForm(
             .noneMatch(each -> each.hasAttribute("base64RsaPublicKey")),
         "it is encrypted, so the unit could not read its answers");
     String endTime = null;
+    Set<String> required = new TreeSet<>();
+    Set<String> conditional = new TreeSet<>();
     for (Element bind : Xml.at(html, "head/model/bind")) {
       String path = nodeset(bind);
       if (bind.hasAttribute("type")) {
         types.replace(path, bind.getAttribute("type").replaceFirst(".*:", ""));
       }
+      if (bind.getAttribute("required").strip().equals("true()") && types.containsKey(path)) {
+        required.add(path);
+      }
+      if (bind.hasAttribute("relevant")) {
+        conditional.add(path);
+      }
       if (bind.getAttributeNS("http://openrosa.org/javarosa", "preloadParams").equals("end")) {
         endTime = path;
       }
     }
+    required.removeIf(path -> conditional.stream().anyMatch(outer -> isWithin(path, outer)));
+    // A group has no answer of its own.
+    Xml.tree(data)
+        .filter(each -> !Xml.children(each).isEmpty())
+        .map(XForm::pathOf)
+        .forEach(required::remove);
     Set<String> repeats =
         Xml.tree(html)
             .filter(each -> each.getLocalName().equals("repeat") && each.hasAttribute("nodeset"))
@@ -71,7 +89,13 @@ record XForm(
     require(types.keySet().containsAll(repeats), "a repeat's nodeset is not a full path");
     String title = Xml.text(Xml.at(html, "head/title"));
     return new XForm(
-        data.getAttribute("id"), data.getAttribute("version"), title, types, repeats, endTime);
+        data.getAttribute("id"),
+        data.getAttribute("version"),
+        title,
+        types,
+        repeats,
+        required,
+        endTime);
   }
 
   static String pathOf(Element element) {
@@ -102,6 +126,20 @@ record XForm(
     require(
         paths.size() == 1, "\"" + name + "\" could be any of " + paths + ", so write one of those");
     return paths.getFirst();
+  }
+
+  /** Refuses a filled form that lacks a required answer, in any turn of a repeat that it has. */
+  void requireAnswers(Element filled) {
+    for (String path : required) {
+      String repeat =
+          repeats.stream()
+              .filter(outer -> isWithin(path, outer))
+              .max(Comparator.comparingInt(String::length))
+              .orElse("");
+      require(
+          find(filled, repeat).stream().noneMatch(turn -> Xml.text(find(turn, path)).isEmpty()),
+          "\"" + path.substring(1) + "\" is blank, and the form requires an answer");
+    }
   }
 
   boolean isFile(String path) {

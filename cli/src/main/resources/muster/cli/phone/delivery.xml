@@ -25,7 +25,10 @@
   </h:head>
   <h:body>
     <input ref="/data/depot"><label>Depot that received it, such as depot-3</label></input>
-    <input ref="/data/waybill"><label>Waybill number</label></input>
+    <input ref="/data/waybill">
+      <label>Waybill number</label>
+      <hint>Exactly as printed, so that the delivery counts once. Leave it blank if there is none.</hint>
+    </input>
     <group ref="/data/goods">
       <label>Goods</label>
       <repeat nodeset="/data/goods">

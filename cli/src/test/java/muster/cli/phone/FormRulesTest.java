@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import muster.cli.CommandFailure;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,38 @@ class FormRulesTest {
     FormFolder forms = FormFolder.read(folder);
     assertThat(forms.find("survey", "1")).isSameAs(forms.old().getFirst());
     assertThat(forms.offered()).containsExactly(forms.find("survey", "0"));
+  }
+
+  @Test
+  void aRequiredAnswerMayBeBlankOnlyIfItsQuestionMayNotHaveBeenAsked() throws IOException {
+    String strict = FORM.replace("type=\"xsd:decimal\"", "required=\"true()\"");
+    var filled = Xml.parse(FILLED.replace("<s ", "<s version=\"2\" ").getBytes(UTF_8));
+    write(folder, strict, WHOLE);
+    FormRules rules = FormFolder.read(folder).find("survey", null).rules();
+    assertThatThrownBy(() -> rules.facts(filled, 0))
+        .hasMessageContaining("\"house/room/beds\" is blank");
+    assertThat(rules.facts(Xml.parse(FILLED.getBytes(UTF_8)), 0)).as("another version").hasSize(1);
+
+    write(
+        folder,
+        strict.replace("</model>", "<bind nodeset=\"/s/house\" relevant=\"name = 'b'\"/></model>"),
+        WHOLE);
+    assertThat(FormFolder.read(folder).find("survey", null).rules().facts(filled, 0)).hasSize(1);
+  }
+
+  @Test
+  void aChangedFormIsReadAgainAndABrokenOneIsNamedOnceWhileTheLastServes() throws IOException {
+    write(folder, FORM, WHOLE);
+    List<String> log = new ArrayList<>();
+    CurrentForms forms = new CurrentForms(folder, log::add);
+    FormFolder first = forms.get();
+
+    write(folder, FORM.substring(0, 200), WHOLE);
+    assertThat(List.of(forms.get(), forms.get())).containsOnly(first);
+    assertThat(log).singleElement().asString().contains("survey.xml");
+
+    write(folder, FORM.replace("\"2\"", "\"10\""), WHOLE);
+    assertThat(forms.get().find("survey", null).blank().version()).isEqualTo("10");
   }
 
   private List<FormRules.Fact> facts(String records, long nowMillis) throws IOException {

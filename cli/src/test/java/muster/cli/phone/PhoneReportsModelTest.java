@@ -148,7 +148,7 @@ class PhoneReportsModelTest {
       List<FormRules.Fact> facts =
           Stream.of(Op.SET, Op.LOG)
               .map(op ->
-                  new FormRules.Fact("road", sent.road, op, sent.clock, sent.state, List.of()))
+                  new FormRules.Fact("road", sent.road, op, "", sent.clock, sent.state, List.of()))
               .toList();
       var given = new SubmissionNote.Original(id, Math.min(sent.clock, now), sent.clock);
       SubmissionNote note = SubmissionNote.after(of.notes, id, given, "", Map.of(), facts);

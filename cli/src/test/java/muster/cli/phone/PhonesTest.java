@@ -171,6 +171,62 @@ class PhonesTest {
   }
 
   @Test
+  void twoFormsForOneWaybillCountOnceOrAreInDoubt() throws Exception {
+    start(0);
+    start(1);
+    Phone driver = phone(0, "driver");
+    Phone keeper = phone(1, "keeper");
+    String whole =
+        fill(driver, "delivery", "depot=d", "waybill=WB-7", "item=water", "amount=80").xml();
+    String split =
+        fill(
+                keeper,
+                "delivery",
+                "depot=d",
+                "waybill=WB-7 ",
+                "item=water",
+                "amount=50",
+                "another",
+                "item=water",
+                "amount=30")
+            .xml();
+    driver.send(whole).is(201, "Saved");
+    keeper.send(split).is(201, "Saved");
+    assertThat(value("supply", "d/water").asInt()).isEqualTo(80);
+
+    driver.send(edit(whole).replace(">80<", ">70<")).is(201, "Saved");
+    assertThat(query("supply", "d/water").path("doubts").toString()).contains("name_conflict");
+    keeper.send(edit(split).replace(">30<", ">20<")).is(201, "Saved");
+    assertThat(value("supply", "d/water").asInt()).isEqualTo(70);
+
+    driver
+        .send(fill(driver, "delivery", "depot=d", "waybill=wb-7", "item=water", "amount=70").xml())
+        .is(201, "Saved");
+    assertThat(query("supply", "d/water").path("doubts").toString()).contains("entered_twice");
+  }
+
+  @Test
+  void aFormThatIsAddedIsServedWithItsListAndNoRestart() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    phone.download("road", temp);
+    phone.send(fill(phone, "delivery", "depot=d", "item=rice", "amount=7").xml()).is(201, "Saved");
+    cluster.awaitCurrent(0);
+    Path forms = temp.resolve("forms");
+    Files.writeString(
+        forms.resolve("new.xml"),
+        Files.readString(forms.resolve("road.xml")).replace("id=\"road\"", "id=\"new\""));
+    phone.send(fill(phone, "road", "unlisted=R1", "state=open").xml()).is(201, "Saved");
+    Files.writeString(
+        forms.resolve("new.json"),
+        Files.readString(forms.resolve("road.json")).replace("csv\": \"road", "csv\": \"supply"));
+
+    FilledForm added = fill(phone, "new", "listed=d/rice", "state=closed");
+    assertThat(added.shown()).contains("d/rice: 7");
+    phone.send(added.xml()).is(201, "Saved");
+  }
+
+  @Test
   void aSplitSubmissionIsNotSentUntilEveryFileIsSaved() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path form = temp.resolve("forms/casualty.xml");
@@ -362,6 +418,7 @@ class PhonesTest {
     phone.send(xml.replace("</data>", ""), files).is(400, "bad XML on line 1");
     phone.send(xml.replace("\"delivery\"", "\"../other\""), files).is(404, "no form");
     phone.send(xml.replace(">40<", ">1e999999999<"), files).is(400, "not a number");
+    phone.send(xml.replace(">40<", "><"), files).is(400, "\"goods/amount\" is blank");
     phone.send(xml.replace(">40<", ">1.5<"), files).is(400, "Nothing was written");
     phone.send(xml.replace(">d<", "> <"), files).is(400, "\"depot\" is blank");
     phone.send(xml.replace("<depot>", "<new>1</new><depot>"), files).is(400, "no question /new");

@@ -1,0 +1,61 @@
+package muster.cli.phone;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.cli.CommandFailure;
+
+/**
+ * A folder's forms, read again when a file changes. While any is wrong, the last good ones serve.
+ */
+final class CurrentForms {
+  private record Stamp(Path file, long bytes, long modifiedMillis) {}
+
+  private final Path folder;
+  private final Consumer<String> log;
+  private Set<Stamp> stamps;
+  private FormFolder forms;
+
+  CurrentForms(Path folder, Consumer<String> log) throws IOException {
+    this.folder = folder;
+    this.log = log;
+    stamps = stampsIn(folder);
+    forms = FormFolder.read(folder);
+  }
+
+  synchronized FormFolder get() {
+    try {
+      Set<Stamp> now = stampsIn(folder);
+      if (!now.equals(stamps)) {
+        try {
+          forms = FormFolder.read(folder);
+          log.accept("Read the forms in " + folder + " again.");
+        } catch (CommandFailure wrongUntilChanged) {
+          warn(wrongUntilChanged);
+        }
+        stamps = now;
+      }
+    } catch (IOException | UncheckedIOException e) {
+      warn(e);
+    }
+    return forms;
+  }
+
+  private void warn(Exception problem) {
+    log.accept("warning: Phones keep the last good forms. " + problem.getMessage());
+  }
+
+  private static Set<Stamp> stampsIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
+      return all.filter(FormFolder::isListed)
+          .map(file -> new Stamp(file, file.toFile().length(), file.toFile().lastModified()))
+          .collect(Collectors.toSet());
+    }
+  }
+}
