@@ -15,7 +15,6 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.log.Head;
-import muster.proof.merge.Query;
 import muster.protocol.Moment;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.HubView;
@@ -71,9 +70,7 @@ final class Attester {
         page == null || page.doubts().isEmpty() ? null : page.doubts(),
         page == null ? null : page.summary(),
         page == null ? List.of() : page.results(),
-        page == null || page.next() == null
-            ? null
-            : Cursor.after(basis.proof().name(), page.next(), Query.decode(page.query())).text(),
+        page == null ? null : Cursor.after(basis.proof().name(), page),
         evidence);
   }
 

@@ -18,9 +18,15 @@ record Cursor(
     SharedProof.Name proof, Place after, @Nullable Long afterMillis, @Nullable Long beforeMillis) {
   private static final int VERSION = 2;
 
-  static Cursor after(SharedProof.Name proof, Place last, Query asked) {
-    Filter filter = asked instanceof Query.Select select ? select.filter() : Filter.NONE;
-    return new Cursor(proof, last, filter.afterMillis(), filter.beforeMillis());
+  /** The text that asks for the next page, if there is one. */
+  static @Nullable String after(SharedProof.Name proof, Answered page) {
+    Place last = page.next();
+    if (last == null) {
+      return null;
+    }
+    Filter filter =
+        Query.decode(page.query()) instanceof Query.Select select ? select.filter() : Filter.NONE;
+    return new Cursor(proof, last, filter.afterMillis(), filter.beforeMillis()).text();
   }
 
   static Cursor parse(String text) throws ApiException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import muster.client.read.Question;
 import muster.client.read.Reading;
+import muster.client.read.RowTotals;
 import muster.client.read.Words;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
@@ -84,8 +85,10 @@ public final class ExportReads implements AutoCloseable {
     try {
       Answered page = answerer.answer(question, cursor, point);
       var at = new SharedProof.Name(point.frontier().root(), true);
-      String next = page.next() == null ? null : new Cursor(at, page.next()).text();
-      return WrittenJson.readable(label().withDoubts(page.doubts()).withPage(page.results(), next));
+      return WrittenJson.readable(
+          label(page.summary())
+              .withDoubts(page.doubts())
+              .withPage(page.results(), Cursor.after(at, page)));
     } catch (IndexBehindException | DamagedException e) {
       throw new IOException("No answer, since " + e.getMessage() + ".", e);
     }
@@ -96,6 +99,10 @@ public final class ExportReads implements AutoCloseable {
   }
 
   public Reading label() {
+    return label(null);
+  }
+
+  private Reading label(@Nullable RowTotals summary) {
     return new Reading(
         gaps.isEmpty() ? Reading.HISTORICAL : Reading.PROVISIONAL,
         name,
@@ -112,6 +119,7 @@ public final class ExportReads implements AutoCloseable {
         Words.declaredLoss(point.roster()),
         null,
         null,
+        summary,
         List.of(),
         null,
         null);
