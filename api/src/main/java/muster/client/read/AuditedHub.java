@@ -96,12 +96,25 @@ public final class AuditedHub implements AuditSource, Closeable {
     parameters.put(
         "entry", Long.toHexString(entry.unit()) + "-" + entry.size() + "-" + entry.root().hex());
     try {
-      return connection.open("/v1/audit/" + what, parameters, null, Duration.ZERO);
+      return connection.openAlike(hub -> openAt(hub, "/v1/audit/" + what, parameters));
     } catch (ApiException e) {
       if (e.httpStatus() == HttpURLConnection.HTTP_NOT_FOUND) {
         return null;
       }
       throw e;
+    }
+  }
+
+  /** With a cluster token, the hub that answers need not be the one that signed for the records. */
+  private InputStream openAt(
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters) throws IOException {
+    try {
+      return hub.open(path, parameters, null, Duration.ZERO);
+    } catch (ApiException e) {
+      throw (e.httpStatus() == HttpURLConnection.HTTP_NOT_FOUND
+              && connection instanceof ClusterConnection)
+          ? new ApiException(HttpURLConnection.HTTP_UNAVAILABLE, String.valueOf(e.getMessage()))
+          : e;
     }
   }
 

@@ -50,6 +50,7 @@ final class ClusterConnection implements ReadConnection {
   private final BoundedCache<String, HubConnection> makers = new BoundedCache<>(REMEMBERED);
   private final BoundedCache<String, Paging> pagings =
       new BoundedCache<>(REMEMBERED, Paging::weight);
+  private final BoundedCache<String, Frontier> lastFrontier = new BoundedCache<>(1);
   private volatile ReadSoFar shown = ReadSoFar.NONE;
   private volatile @Nullable HubConnection lastRead;
   private volatile long movedNanos;
@@ -69,6 +70,11 @@ final class ClusterConnection implements ReadConnection {
       String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
       throws IOException {
     return anyAnswer(null, hub -> hub.open(path, parameters, body, wait)).answer();
+  }
+
+  @Override
+  public InputStream openAlike(Call<InputStream> call) throws IOException {
+    return new ResumedReply(() -> anyAnswer(null, call).answer());
   }
 
   @Override
@@ -170,8 +176,9 @@ final class ClusterConnection implements ReadConnection {
     if (evidence == null || evidence.proof() == null) {
       return remember(won, null);
     }
-    Proof proof = Proof.fromBytes(evidence.proof());
-    Frontier frontier = proof.frontier();
+    byte[] proof = evidence.proof();
+    Frontier frontier =
+        lastFrontier.get(evidence.proofHash(), () -> Proof.fromBytes(proof).frontier());
     synchronized (this) {
       shown = shown.with(frontier);
     }
@@ -183,7 +190,9 @@ final class ClusterConnection implements ReadConnection {
                 frontier,
                 () ->
                     Roster.governing(
-                        proof.parse().rosterBranches().stream().map(Roster::of).toList(),
+                        Proof.fromBytes(proof).parse().rosterBranches().stream()
+                            .map(Roster::of)
+                            .toList(),
                         frontier));
     if (!lacking.isEmpty()) {
       reading = ReadSoFar.label(reading, lacking, Duration.ofNanos(System.nanoTime() - movedNanos));

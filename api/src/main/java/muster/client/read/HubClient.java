@@ -328,7 +328,8 @@ public final class HubClient implements HubReads {
     RunningHash seen = new RunningHash();
     long size;
     try (InputStream in =
-        connection.open("/v1/attachments/" + hash.hex(), Map.of(), null, Duration.ofMinutes(2))) {
+        connection.openAlike(hub ->
+            hub.open("/v1/attachments/" + hash.hex(), Map.of(), null, Duration.ofMinutes(2)))) {
       size = seen.copy(in, out, Attachment.MAX_BYTES);
     }
     if (!seen.finish().equals(hash)) {

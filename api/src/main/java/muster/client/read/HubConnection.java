@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.ByteArrayInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -108,6 +107,11 @@ final class HubConnection implements ReadConnection {
   /** See {@link ClusterHubs#HEADER}. */
   @Nullable String hubsDigest() {
     return hubsDigest;
+  }
+
+  @Override
+  public InputStream openAlike(Call<InputStream> call) throws IOException {
+    return call.at(this);
   }
 
   @Override
@@ -292,15 +296,9 @@ final class HubConnection implements ReadConnection {
   }
 
   /** Names the hub when a reply stops part-way. */
-  private final class Body extends FilterInputStream {
+  private final class Body extends ReplyStream {
     Body(InputStream reply) {
       super(reply);
-    }
-
-    @Override
-    public int read() throws IOException {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
     }
 
     @Override
@@ -310,7 +308,7 @@ final class HubConnection implements ReadConnection {
         heardNanos = System.nanoTime();
         return count;
       } catch (IOException e) {
-        throw new IOException(
+        throw new BrokenReplyException(
             "The reply from the hub at %s broke off (%s). Try again, or ask another hub."
                 .formatted(access.url(), Objects.requireNonNullElse(e.getMessage(), "closed")),
             e);

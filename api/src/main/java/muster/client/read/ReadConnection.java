@@ -23,6 +23,9 @@ sealed interface ReadConnection permits HubConnection, ClusterConnection {
       String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
       throws IOException;
 
+  /** For a reply that has the same bytes at every hub. */
+  InputStream openAlike(Call<InputStream> call) throws IOException;
+
   /** Asks the hub that made a proof. */
   <T> T atMakerOf(String proofHash, Call<T> call) throws IOException;
 

@@ -84,21 +84,21 @@ public final class ExportCommand implements Callable<Integer> {
     }
     Frontier known = since == null ? null : TransferFiles.frontierOf(since);
     boolean chained = since != null && TransferFiles.isOne(since);
-    Exported done;
-    try (NewFile target = new NewFile(file)) {
-      done =
-          Hubs.use(
-              hub,
-              client -> {
-                Frontier proved = Hubs.currentFrontier(client);
-                Frontier from = known;
-                if (known != null && chained) {
-                  from = comparable(known, proved == null ? client.frontier() : proved);
-                }
-                return copy(client.export(from), target.out(), replaced, proved);
-              });
-      target.commit();
-    }
+    Exported done =
+        Hubs.useUntilWhole(
+            hub,
+            client -> {
+              Frontier proved = Hubs.currentFrontier(client);
+              Frontier from = known;
+              if (known != null && chained) {
+                from = comparable(known, proved == null ? client.frontier() : proved);
+              }
+              try (NewFile target = new NewFile(file)) {
+                Exported copied = copy(client.export(from), target.out(), replaced, proved);
+                target.commit();
+                return copied;
+              }
+            });
     ExportedAttachments beside = new ExportedAttachments(file);
     namesAttachments |= since != null && new ExportedAttachments(since).hasFolder();
     ExportedAttachments.Moved moved =
@@ -204,9 +204,12 @@ public final class ExportCommand implements Callable<Integer> {
           complete,
           null);
     } catch (IOException | MalformedException e) {
-      throw CommandFailure.failed(
-          "The export broke off (" + e.getMessage() + "), so " + file + " was not written.",
-          "Check the free space here and the hub's status. Then run it again, or use another hub.");
+      CommandFailure failure =
+          CommandFailure.failed(
+              "The export broke off (" + e.getMessage() + "), so " + file + " was not written.",
+              "Check the free space here and the hub's status. Then run it again, or use another hub.");
+      failure.initCause(e);
+      throw failure;
     }
   }
 }

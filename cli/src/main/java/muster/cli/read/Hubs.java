@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import muster.cli.CommandFailure;
 import muster.client.read.ApiException;
+import muster.client.read.BrokenReplyException;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
@@ -27,6 +28,22 @@ public final class Hubs {
 
   public static <T> T use(Path hub, Use<T> use) throws IOException {
     return use(open(hub), use);
+  }
+
+  /** For work that can start again, as it does at another hub if a reply breaks off. */
+  public static <T> T useUntilWhole(Path hub, Use<T> use) throws IOException {
+    HubClient client = open(hub);
+    for (int retries = 0; ; retries++) {
+      try {
+        return use(client, use);
+      } catch (BrokenReplyException | CommandFailure e) {
+        boolean brokeOff =
+            e instanceof BrokenReplyException || e.getCause() instanceof BrokenReplyException;
+        if (!brokeOff || !client.moves() || retries == BrokenReplyException.MAX_RETRIES) {
+          throw e;
+        }
+      }
+    }
   }
 
   static <T> T use(HubClient hub, Use<T> use) throws IOException {

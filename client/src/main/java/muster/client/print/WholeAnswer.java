@@ -31,7 +31,7 @@ public final class WholeAnswer {
     }
     Reading page =
         cursor == null ? first : source.query(question.withCursor(cursor), ReadOptions.RECENT);
-    if (!Objects.equals(proofOf(first), proofOf(page))) {
+    if (!Objects.equals(rootOf(first), rootOf(page))) {
       throw new ApiException(
           HttpURLConnection.HTTP_CONFLICT,
           "The hub withdrew its proof part-way through the answer. Ask again, or ask another hub.");
@@ -50,7 +50,8 @@ public final class WholeAnswer {
     return result;
   }
 
-  private static @Nullable String proofOf(Reading page) {
-    return page.evidence() == null ? null : page.evidence().proofHash();
+  /** Not the proof, since another hub may go on at the same frontier. */
+  private static @Nullable String rootOf(Reading page) {
+    return page.evidence() == null ? null : page.root();
   }
 }
