@@ -76,11 +76,11 @@ sealed interface Frame {
     @Override
     public void write(Encoder out) {
       marks.write(out);
-      out.bool(endsAppend).list(records, FieldRecord::write);
+      out.bool(endsAppend).list(records, FieldRecord::writeWithKey);
     }
 
     static Body read(Decoder in) {
-      return new Body(Marks.read(in), in.bool(), in.list(1 << 16, FieldRecord::read));
+      return new Body(Marks.read(in), in.bool(), in.list(1 << 16, FieldRecord::readWithKey));
     }
   }
 }

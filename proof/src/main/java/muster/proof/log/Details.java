@@ -23,10 +23,11 @@ public record Details(
     @Nullable SheetVersion sheet,
     @Nullable Count count,
     List<Attachment> attachments,
-    @Nullable Device device) {
+    @Nullable Device device,
+    @Nullable Protection protection) {
   public static final int MAX_NAME_BYTES = 256;
   public static final Details NONE =
-      new Details("", null, null, RecordRole.PLAIN, null, null, List.of(), null);
+      new Details("", null, null, RecordRole.PLAIN, null, null, List.of(), null, null);
 
   private static final int END = 0;
   private static final int NAME = 1;
@@ -37,6 +38,7 @@ public record Details(
   private static final int COUNT = 6;
   private static final int ATTACHMENTS = 7;
   private static final int DEVICE = 8;
+  private static final int PROTECTION = 9;
 
   public Details {
     FieldRecord.utf8("name", name, MAX_NAME_BYTES);
@@ -47,35 +49,39 @@ public record Details(
   }
 
   public Details withName(String other) {
-    return new Details(other, row, origin, role, sheet, count, attachments, device);
+    return new Details(other, row, origin, role, sheet, count, attachments, device, protection);
   }
 
   public Details withRow(SheetRow other) {
-    return new Details(name, other, origin, role, sheet, count, attachments, device);
+    return new Details(name, other, origin, role, sheet, count, attachments, device, protection);
   }
 
   public Details withOrigin(RecordId other) {
-    return new Details(name, row, other, role, sheet, count, attachments, device);
+    return new Details(name, row, other, role, sheet, count, attachments, device, protection);
   }
 
   public Details withRole(RecordRole other) {
-    return new Details(name, row, origin, other, sheet, count, attachments, device);
+    return new Details(name, row, origin, other, sheet, count, attachments, device, protection);
   }
 
   public Details withSheet(SheetVersion other) {
-    return new Details(name, row, origin, role, other, count, attachments, device);
+    return new Details(name, row, origin, role, other, count, attachments, device, protection);
   }
 
   public Details withCount(Count other) {
-    return new Details(name, row, origin, role, sheet, other, attachments, device);
+    return new Details(name, row, origin, role, sheet, other, attachments, device, protection);
   }
 
   public Details withAttachments(List<Attachment> other) {
-    return new Details(name, row, origin, role, sheet, count, other, device);
+    return new Details(name, row, origin, role, sheet, count, other, device, protection);
   }
 
   public Details withDevice(Device other) {
-    return new Details(name, row, origin, role, sheet, count, attachments, other);
+    return new Details(name, row, origin, role, sheet, count, attachments, other, protection);
+  }
+
+  public Details withProtection(@Nullable Protection other) {
+    return new Details(name, row, origin, role, sheet, count, attachments, device, other);
   }
 
   public static Details read(Decoder in) {
@@ -94,6 +100,7 @@ public record Details(
             case ATTACHMENTS ->
                 details.withAttachments(in.list(Attachment.MAX_IN_A_RECORD, Attachment::read));
             case DEVICE -> details.withDevice(Device.read(in));
+            case PROTECTION -> details.withProtection(Protection.read(in));
             default -> throw new MalformedException("unknown field " + tag + " in a record");
           };
       MalformedException.require(!details.equals(before), "a record has an empty field");
@@ -125,6 +132,9 @@ public record Details(
     }
     if (device != null) {
       device.write(out.u8(DEVICE));
+    }
+    if (protection != null) {
+      protection.write(out.u8(PROTECTION));
     }
     out.u8(END);
   }

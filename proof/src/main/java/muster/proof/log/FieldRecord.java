@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The value of an {@code add} or a {@code count} is a checked integer. Any other value is JSON
  * text as its author wrote it, which a reader must parse before trusting its shape.
+ *
+ * <p>A protected record may have its {@link RecordKey} beside it. That is no part of its encoding
+ * or its equality, and only the methods that say so write it.
  */
 public final class FieldRecord {
   private static final int MEBIBYTE = 1 << 20;
@@ -47,7 +51,24 @@ public final class FieldRecord {
   private final Details details;
   private final int bodyStart;
   private final int blobStart;
+  private final @Nullable RecordKey recordKey;
   private volatile @Nullable Hash leafHash;
+
+  private FieldRecord(FieldRecord same, @Nullable RecordKey recordKey) {
+    encoded = same.encoded;
+    start = same.start;
+    end = same.end;
+    op = same.op;
+    keyStart = same.keyStart;
+    timeMillis = same.timeMillis;
+    requestIdStart = same.requestIdStart;
+    listedIds = same.listedIds;
+    details = same.details;
+    bodyStart = same.bodyStart;
+    blobStart = same.blobStart;
+    leafHash = same.leafHash;
+    this.recordKey = recordKey;
+  }
 
   private FieldRecord(byte[] encoded) {
     this(encoded, 0, encoded.length);
@@ -57,6 +78,7 @@ public final class FieldRecord {
     this.encoded = encoded;
     this.start = start;
     this.end = start + length;
+    recordKey = null;
     Decoder in = new Decoder(encoded, start, length);
     in.version(length > 0 && encoded[start] == 1 ? 1 : 2, "a record");
     op = Op.read(in);
@@ -153,7 +175,60 @@ public final class FieldRecord {
 
   /** The same record in an array of its own. */
   public FieldRecord detached() {
-    return encodedSize() == encoded.length ? this : new FieldRecord(toArray());
+    return encodedSize() == encoded.length
+        ? this
+        : new FieldRecord(toArray()).withRecordKey(recordKey);
+  }
+
+  /** Reads what {@link #writeWithKey} writes. */
+  public static FieldRecord readWithKey(Decoder in) {
+    return read(in).withKeyFrom(in);
+  }
+
+  /** This record with the key in the {@link KeySlot} that comes next, if it is protected. */
+  public FieldRecord withKeyFrom(Decoder in) {
+    return isProtected() ? withRecordKey(KeySlot.read(in)) : this;
+  }
+
+  /**
+   * As {@link #write}, and then a {@link KeySlot} if it is protected. Whoever stores that must wipe
+   * it on an order.
+   */
+  public void writeWithKey(Encoder out) {
+    write(out);
+    if (isProtected()) {
+      out.raw(KeySlot.of(recordKey));
+    }
+  }
+
+  /** Its {@link #encodedSize}, and that of its {@link KeySlot} if it is protected. */
+  public int sizeWithKey() {
+    return encodedSize() + (isProtected() ? KeySlot.BYTES : 0);
+  }
+
+  public boolean isProtected() {
+    return details.protection() != null;
+  }
+
+  /** Null if it is plain or erased, or has come from where no keys are kept. */
+  public @Nullable RecordKey recordKey() {
+    return recordKey;
+  }
+
+  /**
+   * The same record with its key beside it, or with none.
+   *
+   * @throws MalformedException if it is not the key that the header names
+   */
+  public FieldRecord withRecordKey(@Nullable RecordKey key) {
+    if (Objects.equals(key, recordKey)) {
+      return this;
+    }
+    Protection protection = details.protection();
+    MalformedException.require(
+        key == null || (protection != null && protection.keyHash().equals(key.hash())),
+        "a record has come with a key that is not its own");
+    return new FieldRecord(this, key);
   }
 
   /** Writes {@link #encodedSize} as a varint, then the record. */
@@ -306,7 +381,8 @@ public final class FieldRecord {
   }
 
   private FieldRecord rewritten(List<RecordId> ids, @Nullable Details other) {
-    return of(kind(), key(), op, timeMillis, requestId(), ids, value(), blob(), other);
+    return of(kind(), key(), op, timeMillis, requestId(), ids, value(), blob(), other)
+        .withRecordKey(other == null || other.protection() == null ? null : recordKey);
   }
 
   private Decoder from(int offset) {

@@ -21,7 +21,7 @@ public final class RecordRange extends AbstractList<FieldRecord> implements Rand
     this.records = List.copyOf(records);
     int bytes = 0;
     for (FieldRecord record : this.records) {
-      bytes += record.encodedSize();
+      bytes += record.sizeWithKey();
     }
     this.recordBytes = bytes;
   }

@@ -34,12 +34,12 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
   }
 
   public static Run read(Decoder in) {
-    return read(in, FieldRecord::read);
+    return read(in, FieldRecord::readWithKey);
   }
 
   /** See {@link FieldRecord#readInPlace}. */
   public static Run readInPlace(Decoder in) {
-    return read(in, FieldRecord::readInPlace);
+    return read(in, from -> FieldRecord.readInPlace(from).withKeyFrom(from));
   }
 
   private static Run read(Decoder in, Function<Decoder, FieldRecord> record) {
@@ -51,7 +51,7 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
 
   public void write(Encoder out) {
     seal.write(out);
-    out.optional(before, Peaks::write).list(records, FieldRecord::write);
+    out.optional(before, Peaks::write).list(records, FieldRecord::writeWithKey);
   }
 
   public long unit() {

@@ -158,7 +158,8 @@ final class Transcript {
                 each(fields.get("records"), label -> written(label).id()),
                 each(fields.get("checked"), entry)),
         List.of(),
-        device(each(fields.get("device"), Long::valueOf)));
+        device(each(fields.get("device"), Long::valueOf)),
+        null);
   }
 
   private static @Nullable Device device(List<Long> given) {
