@@ -3,10 +3,20 @@ import { bytes, demand, i64, join, list, parse, sha256, varint } from '../codec.
 import { OPS, recordId } from '../record.mjs';
 import { agree, highest, idOrder } from './order.mjs';
 import { rowsOf } from './rows.mjs';
+import { groupsOf, select } from './select.mjs';
 
 const MIB = 2 ** 20;
 const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void'];
-export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts'];
+export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts', 'select'];
+
+function selectionOf(r) {
+  const field = () => r.text(256);
+  const history = r.bool();
+  const where = r.list(16, () => ({ field: field(), operator: r.upTo(5), expected: r.text(1024) }));
+  const [from, until] = [r.optional(r.i64), r.optional(r.i64)];
+  const near = r.optional(() => ({ latitude: r.i64(), longitude: r.i64(), metres: r.upTo(20_000_000) }));
+  return { history, filter: { where, from, until, near }, grouping: r.optional(() => ({ by: r.list(8, field), sum: r.optional(field) })) };
+}
 
 function queryOf(r) {
   r.version();
@@ -15,6 +25,7 @@ function queryOf(r) {
   const about = type === 'unit' ? { unit: r.unit(), from: r.varint() } : { keys: { kind: r.text(128), key: r.text(1024), exact: r.bool() } };
   if (type === 'newest') Object.assign(about, { until: r.i64(), anyChange: r.bool() });
   if (type === 'requested') Object.assign(about, { unit: r.unit(), requestId: r.text(256) });
+  if (type === 'select') Object.assign(about, selectionOf(r));
   const [limit, flags] = [r.upTo(10_000), r.u8()];
   demand(limit > 0 && flags <= 3, 'a page has no rows, or unknown flags');
   const series = () => ({ kind: r.text(128), key: r.text(1024), op: OPS[r.u8()] });
@@ -72,22 +83,39 @@ const placeOrder = (a, b) => absentFirst(a.series, b.series, seriesOrder) || abs
 
 /** The rows of one page, and the place after which the next starts if a row is left. */
 export function pageOf(records, query) {
-  const rows = rowsOf(records, query)
+  const selected = query.type === 'select' ? select(records, query) : null;
+  const rows = (query.grouping ? [] : selected?.rows ?? rowsOf(records, query))
     .map((row) => ({ ...row, place: { series: query.type === 'unit' ? null : row.series, id: row.record?.id } }))
     .filter(({ place }) => !query.after || placeOrder(place, query.after) > 0)
     .sort((a, b) => placeOrder(a.place, b.place));
   let taken = 0;
   for (let size = 0; taken < Math.min(rows.length, query.limit) && size < MIB; taken++) size += rowBytes(rows[taken], query).length;
-  return { rows: rows.slice(0, taken), next: taken < rows.length ? rows[taken - 1].place : null };
+  return { rows: rows.slice(0, taken), next: taken < rows.length ? rows[taken - 1].place : null, selected };
+}
+
+const lackingLast = (a, b) => (a === null || b === null ? (a === null) - (b === null) : textOrder(a, b));
+const groupOrder = (a, b) => a.labels.map((label, i) => lackingLast(label, b.labels[i])).find(Boolean) ?? 0;
+
+function groupBytes({ labels, count, sum, summed, contested, inDoubt, alsoReported }) {
+  const by = list(labels.map((label) => optional(label !== null, () => bytes(label))));
+  return join(by, varint(count), bytes(sum.text()), ...[summed, contested, inDoubt, alsoReported].map(varint));
+}
+
+function summaryBytes(selected, onPage, { after, grouping }) {
+  const { rows, lacking, doubted } = after ? { rows: onPage, lacking: [], doubted: [] } : selected;
+  const groups = after ? [] : groupsOf(rows, grouping ?? { by: [], sum: null });
+  const keys = new Set([...doubted, ...rows.filter(({ inDoubt }) => inDoubt).map(({ series }) => series.key)]);
+  return join(list([...keys].sort(textOrder).slice(0, 101).map(bytes)), list(lacking.map(varint)), list(groups.sort(groupOrder).map(groupBytes)));
 }
 
 export function answerBytes(records, query) {
-  const { rows, next } = pageOf(records, query);
+  const { rows, next, selected } = pageOf(records, query);
   const results = rows.flatMap((row, i) => {
     if (!row.inLog) return row.candidates?.length === 0 ? [] : [rowBytes(row, query)];
     if (rows[i - 1]?.series === row.series) return [];
     const entries = rows.filter(({ series }) => series === row.series);
     return [join([0], seriesBytes(row.series), list(entries.map(({ record }) => reportBytes(record, query.blobs))))];
   });
-  return join([1], list(results), optional(next, placeBytes));
+  const page = join(list(results), optional(next, placeBytes));
+  return selected ? join([2], summaryBytes(selected, rows, query), page) : join([1], page);
 }

@@ -36,7 +36,7 @@ export function fold(text) {
     else runs.push([code]);
   }
   const sorted = runs.flatMap((run) => run.sort((a, b) => classes.get(a)[0] - classes.get(b)[0]));
-  return String.fromCodePoint(...sorted.flatMap((code) => common.get(code) ?? [code])).replace(/i\u0307+/g, 'i');
+  return sorted.flatMap((code) => common.get(code) ?? [code]).map((code) => String.fromCodePoint(code)).join('').replace(/i\u0307+/g, 'i');
 }
 
 /** That of a record's name or request id. */

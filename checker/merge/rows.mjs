@@ -1,8 +1,8 @@
 // The rows of each query at the top of docs/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
-import { looksLike } from './fold.mjs';
-import { agree, byId, highest } from './order.mjs';
+import { fold } from './fold.mjs';
+import { agree, byId, groupBy, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
 
 const listed = (record) => ({ series: record.series, record });
@@ -46,10 +46,13 @@ function requestedRows(_, series, { unit, requestId }) {
   return series.standing.filter((record) => record.id.unit === unit && matches(record)).map(listed);
 }
 
+const foldsOf = ({ kind, key }) => JSON.stringify([fold(kind), fold(key)]);
+
 function doubtRows(records, { keys }) {
-  return [...records.series.values()].filter(({ op }) => op !== 'sheet').flatMap((series) => {
-    const isLookAlike = !selects(keys, series) && keys.exact && looksLike(keys, series);
-    const found = selects(keys, series) ? doubtsOn(records, series, keys.exact) : isLookAlike ? doubtsOnLookAlike(records, series) : [];
+  const byFolds = (records.byFolds ??= groupBy(records.series.values(), foldsOf));
+  const some = keys.exact ? byFolds.get(foldsOf(keys)) ?? [] : [...records.series.values()];
+  return some.filter(({ op }) => op !== 'sheet').flatMap((series) => {
+    const found = selects(keys, series) ? doubtsOn(records, series, keys.exact) : keys.exact ? doubtsOnLookAlike(records, series) : [];
     return [...found].map(([row, cause]) => ({ ...(row === VALUE ? valueRows(records, series)[0] : listed(row)), cause }));
   });
 }

@@ -10,6 +10,7 @@ import { idText } from '../record.mjs';
 import { EMPTY_ROOT } from '../trees.mjs';
 import { rename, revoke } from './forge.mjs';
 import { HANG_GUARD } from './hang.mjs';
+import { randomSelection, randomValue } from './questions.mjs';
 import { Story } from './story.mjs';
 
 const SEEDS = Number(process.env.SEEDS ?? 600);
@@ -28,7 +29,7 @@ function revokeIn(story, label, byFirstRule, heir, play) {
   if (heir) story.changes.push(rename(heir, `u${(unit >> 32n) - 1n}`));
 }
 
-/** Each seed favours a few kinds of line, so that rare combinations come up. */
+/** Each seed favours a few kinds of line, so that rare combinations come up. The last third have values with fields. */
 function history(seed) {
   let draws = 0;
   const below = (n) => sha256(`${seed}/${draws++}`).readUInt32BE() % n;
@@ -40,7 +41,7 @@ function history(seed) {
   const labels = () => [...new Set([label(), label(), label()].slice(below(3)))].join(',');
   const key = () => (below(4) > 0 ? KEYS[0] : any(KEYS.slice(0, 2 + below(KEYS.length - 1))));
   const log = () => any([...story.logs.keys()]);
-  const value = () => any(['"open"', '"closed"', '5']);
+  const value = () => (seed >= SEEDS ? randomValue(any) : any(['"open"', '"closed"', '5']));
   const amount = () => any([0, 5, 5, 7, -5, -300]);
   const id = () => maybe(3, () => `id=${any(['1', '2', 'WB1', 'wb1'])}`);
   const name = () => maybe(2, () => `name=${any(['WB1', 'WB2', 'WB1', 'WB2', '\uff57b1'])}`);
@@ -82,10 +83,10 @@ function history(seed) {
   const cutOff = below(3) === 0 && label();
   if (cutOff) revokeIn(story, cutOff, below(3) === 0, below(2) === 0 && story.logs.get(log()).unit, play);
   if (below(3) === 0) play(`lack ${any([cutOff || label(), label()])}`);
-  return { story, lines, below };
+  return { story, lines, below, selections: seed >= SEEDS ? 12 : 2 };
 }
 
-function queriesOn({ story, below }, records) {
+function queriesOn({ story, below, selections }, records) {
   const keys = (key, exact) => join(bytes('k'), bytes(key), [Number(exact)]);
   const { unit } = story.logs.get('A');
   const subjects = [
@@ -94,6 +95,7 @@ function queriesOn({ story, below }, records) {
     ...[0, 1].map((anyChange) => ['newest', keys(KEYS[0], true), i64(50 + below(300)), [anyChange]]),
     ...['1', `${TAKE}:`].map((id) => ['requested', keys('', false), i64(unit), bytes(id)]),
     ['unit', i64(unit), [below(3)]],
+    ...Array.from({ length: selections }, (_, i) => ['select', keys(i > 0 ? '' : KEYS[0], i === 0), randomSelection((choices) => choices[below(choices.length)])]),
   ];
   return subjects.flatMap(([type, ...fields]) => {
     const page = (limit, flags, after) => join([1, QUERY_TYPES.indexOf(type)], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
@@ -114,7 +116,7 @@ function forJava(story, queries) {
 
 test('both merges give the same bytes', () => {
   execFileSync(here('../../muster'), ['--version'], HANG_GUARD);
-  const cases = Array.from({ length: SEEDS }, (_, seed) => {
+  const cases = Array.from({ length: 1.5 * SEEDS }, (_, seed) => {
     const made = history(seed);
     const records = made.story.merged();
     return { ...made, records, queries: queriesOn(made, records) };

@@ -1,6 +1,7 @@
 package muster.client.read;
 
 import java.util.Map;
+import muster.proof.merge.Filter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key needs a kind, as {@code prefix} does
  * @param limit the most records on a page; 0 leaves it to the hub
+ * @param rows needs a kind too
  */
 public record ChangeFilter(
     @Nullable String kind,
@@ -15,16 +17,32 @@ public record ChangeFilter(
     @Nullable String prefix,
     @Nullable String unit,
     int limit,
-    boolean blobs) {
+    boolean blobs,
+    Filter rows) {
   /** Every kind that the token may read. */
   public static final ChangeFilter ALL = new ChangeFilter(null, null, null, null, 0, false);
+
+  public ChangeFilter(
+      @Nullable String kind,
+      @Nullable String key,
+      @Nullable String prefix,
+      @Nullable String unit,
+      int limit,
+      boolean blobs) {
+    this(kind, key, prefix, unit, limit, blobs, Filter.NONE);
+  }
 
   public static ChangeFilter ofKind(String kind) {
     return new ChangeFilter(kind, null, null, null, 0, false);
   }
 
   public ChangeFilter withLimit(int records) {
-    return new ChangeFilter(kind, key, prefix, unit, records, blobs);
+    return new ChangeFilter(kind, key, prefix, unit, records, blobs, rows);
+  }
+
+  /** Only the records that meet a filter, or may change a row that does. */
+  public ChangeFilter where(Filter filter) {
+    return new ChangeFilter(kind, key, prefix, unit, limit, blobs, filter);
   }
 
   /** Whether it narrows the keys of its kind. */
@@ -41,6 +59,7 @@ public record ChangeFilter(
     parameters.put("key", key);
     parameters.put("prefix", prefix);
     parameters.put("unit", unit);
+    parameters.putAll(SelectParameters.of(rows, null));
     parameters.put("limit", limit == 0 ? null : limit);
     parameters.put("blobs", blobs ? "true" : null);
   }

@@ -70,10 +70,22 @@ public final class ResultJson {
 
   /** Written straight out, since a hot key has a thousand parts and a tree of them is slow. */
   public byte[] utf8(Result result) {
+    return written(result, true);
+  }
+
+  /** A change that is listed although it does not meet the follower's filter. */
+  public byte[] unmatched(Report change) {
+    return written(change, false);
+  }
+
+  private byte[] written(Result result, boolean matches) {
     ByteArrayBuilder bytes = new ByteArrayBuilder();
     try (JsonGenerator json = ApiJson.MAPPER.createGenerator(bytes)) {
       json.writeStartObject();
       put(json, result);
+      if (!matches) {
+        json.writeBooleanField("matches", false);
+      }
       json.writeEndObject();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -18,6 +18,7 @@ import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.Words;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the records beyond a cursor: up to now, or for as long as the command runs. */
@@ -100,6 +101,12 @@ final class ChangeFollower {
     if (!output.json()) {
       ResultText text = new ResultText(Instant.now());
       records.forEach(record -> text.lines(record).forEach(output::line));
+      if (page.lacking() != null) {
+        output.line(
+            "Left out, since the filter cannot judge them: "
+                + Words.count(page.lacking(), "record")
+                + ".");
+      }
       if (readAgain) {
         output.line(
             "The roster has changed, or records were withdrawn, replaced or counted. Some that were shown may no longer count.");
@@ -109,11 +116,14 @@ final class ChangeFollower {
       } else {
         AnswerLabel.doubts(reading).forEach(output::line);
       }
-    } else if (relabelled || readAgain || !records.isEmpty()) {
+    } else if (relabelled || readAgain || !records.isEmpty() || page.lacking() != null) {
       ObjectNode line =
           AnswerLabel.json(reading)
               .put("more", page.more())
               .put("roster_changed", page.rosterChanged());
+      if (page.lacking() != null) {
+        line.put("lacking", page.lacking());
+      }
       line.putArray("results").addAll(records);
       output.printJson(line);
     }

@@ -26,6 +26,7 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.UnitListing;
+import muster.client.read.Words;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
@@ -157,6 +158,9 @@ public final class QueryCommand implements Callable<Integer> {
             Reading page = about.equals(subjects.getFirst()) ? first : reads.query(question);
             print((next, _) -> reads.query(next), question, page, label, printer);
           }
+          if (foundNothing(first)) {
+            warnUnlessKnown(reads.kinds());
+          }
           printer.finish();
           return ReadingText.exitCode(first);
         });
@@ -197,6 +201,9 @@ public final class QueryCommand implements Callable<Integer> {
       AnswerPrinter printer = printing.with(label);
       print(client::query, question, first, label, printer);
       printer.finish();
+      if (first.evidence() != null && foundNothing(first)) {
+        warnUnlessKnown(client.allKinds(client.kinds(null, ReadOptions.RECENT)));
+      }
       if (file != null && first.evidence() != null) {
         ReadOptions same = atProofOf(first.evidence(), options);
         for (Question doubts : doubtsBehind(label.reading(), question.subject())) {
@@ -219,6 +226,25 @@ public final class QueryCommand implements Callable<Integer> {
     }
     printer.finish();
     return first;
+  }
+
+  private boolean foundNothing(Reading first) {
+    return subject.kind() != null
+        && first.results().isEmpty()
+        && first.cursor() == null
+        && first.summary() == null;
+  }
+
+  /** It is no error, since a script may wait for a kind's first record. */
+  private void warnUnlessKnown(List<String> kinds) {
+    String kind = Objects.requireNonNull(subject.kind());
+    if (!kinds.contains(kind)) {
+      output.progress(
+          "warning: No record has the kind %s.%s"
+              .formatted(
+                  KeyDoubt.spelt(kind),
+                  kinds.isEmpty() ? "" : " There are: " + Words.some(kinds) + "."));
+    }
   }
 
   /** The questions whose signed answers show an answer's doubts to an outsider. */

@@ -84,6 +84,7 @@ final class ResultText {
             .map(Output::plain)
             .collect(Collectors.joining())
         + details(record)
+        + (record.has("matches") ? " [outside the filter, but may change a row in it]" : "")
         + (record.path("superseded").asBoolean() ? " [superseded]" : "")
         + (state.equals("counted") ? "" : " [" + state + "]");
   }

@@ -82,15 +82,21 @@ final class SubjectOptions {
 
   /** The same records, as changes. */
   ChangeFilter filter(boolean blobs) {
-    if (contested || candidate != null || to != null || !narrowing.text().isEmpty()) {
+    if (contested || candidate != null || to != null) {
       throw CommandFailure.badInput(
-          "Changes are records, so --contested, --candidate, --to and counts cannot be followed.",
+          "Changes are records, so --contested, --candidate and --to cannot be followed.",
           "Leave them out.");
     }
-    if (!isEmpty()) {
-      subject(false);
+    ChangeFilter all = new ChangeFilter(kind, key, prefix, unit, Page.MAX_LIMIT, blobs);
+    if (isEmpty() || !(subject(false) instanceof Question.Selected some)) {
+      return all;
     }
-    return new ChangeFilter(kind, key, prefix, unit, Page.MAX_LIMIT, blobs);
+    if (some.grouping() != null) {
+      throw CommandFailure.badInput(
+          "Changes are records, so a count cannot be followed.",
+          "Ask for it again whenever you need it.");
+    }
+    return all.where(some.filter());
   }
 
   private boolean namesNothing() {

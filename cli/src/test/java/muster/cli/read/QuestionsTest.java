@@ -3,6 +3,7 @@ package muster.cli.read;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -153,6 +154,50 @@ class QuestionsTest {
                 "--where state=closed --count", 4, null, null, 1, 0, Map.of("state", 1L)));
   }
 
+  @Test
+  void aFollowerOfClosedFordsHearsOfOneThatOpensAndOfNoOther() throws IOException {
+    Object[] closed = {
+      "--kind=ford", "--where=state=closed", "--fresh=60s", "--cursor", temp.resolve("cursor")
+    };
+    cluster.save(
+        2,
+        record("ford", "F1", "set", "{'state':'closed'}"),
+        record("ford", "F2", "set", "{'state':'closed'}"));
+    assertThat(query(closed).exitedWith(0).out()).contains("F1 closed", "F2 closed");
+    cluster.save(
+        2,
+        record("ford", "F1", "set", "{'state':'open'}"),
+        record("ford", "F3", "set", "{'state':'open'}"),
+        record("ford", "F4", "set", "{'state':'closed'}"),
+        record("ford", "F5", "set", "{}"));
+    cluster.save(3, record("ford", "F2", "set", "{'state':'open'}"));
+
+    assertThat(query(closed).exitedWith(0).out())
+        .containsPattern("F1 set open.*outside the filter")
+        .containsPattern("F2 set open.*outside the filter")
+        .contains("F4 set closed", "cannot judge them: 1 record")
+        .doesNotContain("F3", "F5");
+  }
+
+  @Test
+  void anExportGivesTheSameCountAsTheHub() {
+    Path export = temp.resolve("all.export");
+    muster("export", hub, "-o", export).exitedWith(0);
+    JsonNode read =
+        muster("query", export, "--kind=road", "--by=state", "--json").exitedWith(0).json();
+    JsonNode live = query("--kind=road", "--by=state", "--json").json();
+
+    assertThat(read.path("results")).isNotEmpty().isEqualTo(live.path("results"));
+    assertThat(read.path("summary")).isEqualTo(live.path("summary"));
+  }
+
+  @Test
+  void aPlainQueryOfAnUnknownKindSaysSo() {
+    assertThat(query("--kind=raod", "--key=R1").err())
+        .contains("No record has the kind \"raod\"", "road");
+    assertThat(query("--kind=road", "--key=R0").err()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -173,6 +218,7 @@ class QuestionsTest {
           --kind=road --after=1h --before=2h         | no time is after
           --unit=u0 --where=state=closed             | go with a kind
           --contested --where=state=closed           | --contested goes
+          --kind=road --count --follow               | cannot be followed
           --kind=supply --history --total            | has no sum
           """)
   void whatIsUnknownIsNamedAndIsNeverNothingFound(String options, String message) {

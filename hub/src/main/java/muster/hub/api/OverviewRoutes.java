@@ -12,6 +12,7 @@ import muster.hub.read.Overview;
 import muster.hub.read.Overview.Start;
 import muster.hub.read.Subscription;
 import muster.proof.codec.MalformedException;
+import muster.proof.merge.Filter;
 
 /** Changes, as pages and as a stream, and the list of kinds. */
 public final class OverviewRoutes {
@@ -21,6 +22,10 @@ public final class OverviewRoutes {
           "key",
           "prefix",
           "unit",
+          "where",
+          "after",
+          "before",
+          "near",
           "limit",
           "blobs",
           "cursor",
@@ -85,13 +90,18 @@ public final class OverviewRoutes {
     if ((key != null && prefix != null) || (kind == null && (key != null || prefix != null))) {
       throw ApiException.badRequest("Give at most one of key and prefix, and a kind with it.");
     }
+    Filter rows = ReadParameters.filter(request);
+    if (kind == null && !rows.equals(Filter.NONE)) {
+      throw ApiException.badRequest("A filter needs a kind.");
+    }
     return new ChangeFilter(
         kind,
         key,
         prefix,
         request.text("unit"),
         ReadParameters.limit(request),
-        request.flag("blobs"));
+        request.flag("blobs"),
+        rows);
   }
 
   /** A client that reconnects repeats its first request, and adds the id of its last event. */

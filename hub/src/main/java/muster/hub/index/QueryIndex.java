@@ -24,8 +24,8 @@ import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Filter;
 import muster.proof.merge.Query;
-import muster.proof.merge.Report;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
@@ -173,13 +173,15 @@ public final class QueryIndex implements AutoCloseable {
    * Those records of a frontier as an answer lists them. It throws as {@link #answer} does, at
    * once.
    */
-  public List<Report> reports(
-      List<HeldRecord> records, boolean blobs, Frontier frontier, Roster roster) {
+  public FilteredChanges reports(
+      List<HeldRecord> records, Filter filter, boolean blobs, Frontier frontier, Roster roster) {
     return read(
         frontier,
         roster,
         Duration.ZERO,
-        source -> records.stream().map(held -> source.report(held, blobs)).toList());
+        source ->
+            FilteredChanges.of(
+                records.stream().map(held -> source.report(held, blobs)).toList(), filter, source));
   }
 
   /**

@@ -59,7 +59,7 @@ final class Answerer {
       Query abridging = query.with(query.page().abridging());
       Answer answer = ask(abridging, proof);
       if (query instanceof Query.Select select && select.page().after() == null) {
-        UnknownNames.refuse(select, answer, index, proof.frontier(), proof.roster());
+        UnknownNames.refuse(select, answer, index, proof);
       }
       // With nothing left out, this is also the answer to the query as it was asked.
       boolean abridged = answer.results().stream().anyMatch(Result::abridged);

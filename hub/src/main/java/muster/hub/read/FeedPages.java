@@ -15,6 +15,7 @@ import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.ResultJson;
 import muster.hub.index.ChangeScan;
+import muster.hub.index.FilteredChanges;
 import muster.hub.index.Interest;
 import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
@@ -49,11 +50,12 @@ final class FeedPages {
       String cursor,
       boolean more,
       boolean readAgain,
+      int lacking,
       Map<Long, Long> heldBack,
       boolean slow,
       long heldBytes) {
     Made withCursor(String other) {
-      return new Made(results, doubts, other, more, readAgain, heldBack, slow, heldBytes);
+      return new Made(results, doubts, other, more, readAgain, lacking, heldBack, slow, heldBytes);
     }
 
     /** Whether it goes all the way to its frontier. */
@@ -68,7 +70,7 @@ final class FeedPages {
   private record Salted(String token, Hash frontier) {}
 
   private static final Made NOTHING =
-      new Made(List.of(), List.of(), "", false, false, Map.of(), false, 0);
+      new Made(List.of(), List.of(), "", false, false, 0, Map.of(), false, 0);
 
   private final BoundedCache<Asked, Made> made = new BoundedCache<>(12 << 20, Made::heldBytes);
   private final BoundedCache<Salted, String> cursors = new BoundedCache<>(2 << 20, String::length);
@@ -171,9 +173,15 @@ final class FeedPages {
     Roster roster = proof.claim().roster();
     ChangeFilter filter = asked.subscription.filter();
     String cursor = found.more() || !found.heldBack().isEmpty() ? found.next().text() : "";
-    List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
+    FilteredChanges changes =
+        index.reports(found.records(), filter.rows(), filter.blobs(), frontier, roster);
+    List<Report> reports = changes.listed();
     ResultJson json = new ResultJson(roster, true);
-    List<byte[]> rows = reports.stream().map(json::utf8).toList();
+    List<byte[]> rows =
+        reports.stream()
+            .map(one ->
+                changes.unmatched().contains(one.id()) ? json.unmatched(one) : json.utf8(one))
+            .toList();
     List<KeyDoubt> doubts =
         reports.isEmpty() ? List.of() : new PageDoubts(index, proof).ofChanges(reports);
     return new Made(
@@ -182,6 +190,7 @@ final class FeedPages {
         cursor,
         found.more(),
         found.readAgain(),
+        changes.lacking(),
         found.heldBack(),
         work.isSlow(),
         1024L * (1 + doubts.size())

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
+import muster.client.read.ChangeFilter;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.Names;
@@ -25,6 +26,7 @@ import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Filter;
 import muster.protocol.Moment;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -121,12 +123,7 @@ public final class Overview implements AutoCloseable {
       slow = start instanceof Start.Beginning || Boolean.TRUE.equals(lastWasSlow.get(subscription));
       Changes page =
           turns.take(
-              slow,
-              () ->
-                  service.asFarAsIndexed(
-                      options,
-                      asked,
-                      basis -> after(cursorOf(start, basis.proof()).text(), basis, null)));
+              slow, () -> service.asFarAsIndexed(options, asked, basis -> first(start, basis)));
       lastWasSlow.put(subscription, slow);
       return page;
     }
@@ -143,6 +140,15 @@ public final class Overview implements AutoCloseable {
                       basis ->
                           after(cursor, basis, basis.proof().equals(call.proof()) ? call : null))
                   : service.asFarAsIndexed(options, asked, basis -> after(cursor, basis, null)));
+    }
+
+    private Changes first(Start start, Basis basis) throws ApiException {
+      ChangeFilter filter = subscription.filter();
+      if (filter.kind() != null && !filter.rows().equals(Filter.NONE)) {
+        answerer.requireIndexed(basis.proof());
+        UnknownNames.refuse(filter.kind(), filter.rows().fields(), index, basis.proof());
+      }
+      return after(cursorOf(start, basis.proof()).text(), basis, null);
     }
 
     private Optional<FeedWatch.Call> awaitNews(ReadOptions options) throws InterruptedException {
@@ -190,7 +196,10 @@ public final class Overview implements AutoCloseable {
               ? new FeedWatch.Reached(proof, look, !page.results().isEmpty())
               : null;
       return new Changes(
-          label.withPage(page.results(), cursor).withDoubts(page.doubts()), more, page.readAgain());
+          label.withPage(page.results(), cursor).withDoubts(page.doubts()),
+          more,
+          page.readAgain(),
+          page.lacking() == 0 ? null : page.lacking());
     }
   }
 

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,28 +12,30 @@ import muster.client.read.KeyDoubt;
 import muster.client.read.Words;
 import muster.hub.index.QueryIndex;
 import muster.proof.field.FieldName;
-import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Grouping;
 import muster.proof.merge.Query;
 import muster.proof.merge.RowGroup;
-import muster.proof.roster.Roster;
 
 /** Keeps a misspelt kind or field from passing for "nothing found". */
 final class UnknownNames {
   private UnknownNames() {}
 
   /** Refuses a question that names a kind with no record, or a field that no record of it has. */
-  static void refuse(
-      Query.Select query, Answer answer, QueryIndex index, Frontier frontier, Roster roster)
+  static void refuse(Query.Select query, Answer answer, QueryIndex index, ReadPoint point)
       throws ApiException {
     List<RowGroup> groups = Objects.requireNonNull(answer.summary()).groups();
     Set<String> unseen = unseenFields(query, groups);
-    if (unseen.isEmpty() && hasRows(groups)) {
-      return;
+    if (!unseen.isEmpty() || !hasRows(groups)) {
+      refuse(query.keys().kind(), unseen, index, point);
     }
-    String kind = query.keys().kind();
-    Set<String> known = index.fieldsOf(kind, unseen, frontier, roster);
+  }
+
+  static void refuse(String kind, Collection<String> fields, QueryIndex index, ReadPoint point)
+      throws ApiException {
+    Set<String> unseen = new LinkedHashSet<>(fields);
+    unseen.removeIf(FieldName::isOfKey);
+    Set<String> known = index.fieldsOf(kind, unseen, point.frontier(), point.roster());
     if (known != null && known.containsAll(unseen)) {
       return;
     }
@@ -68,7 +71,6 @@ final class UnknownNames {
     if (grouping.sum() != null && groups.stream().allMatch(group -> group.summed() == 0)) {
       unseen.add(grouping.sum());
     }
-    unseen.removeIf(FieldName::isOfKey);
     return unseen;
   }
 

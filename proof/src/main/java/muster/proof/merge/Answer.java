@@ -43,10 +43,10 @@ public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSu
 
   public void write(Encoder out) {
     out.u8(summary == null ? VERSION : WITH_SUMMARY);
-    out.list(results, Result::write).optional(next, Place::write);
     if (summary != null) {
       summary.write(out);
     }
+    out.list(results, Result::write).optional(next, Place::write);
   }
 
   public static Answer read(Decoder in) {
@@ -55,9 +55,7 @@ public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSu
       throw new MalformedException(
           "an answer has format version " + version + ", and this program reads versions 1 and 2");
     }
-    return new Answer(
-        in.list(Page.MAX_LIMIT, Result::read),
-        in.optional(Place::read),
-        version == VERSION ? null : RowSummary.read(in));
+    RowSummary summary = version == VERSION ? null : RowSummary.read(in);
+    return new Answer(in.list(Page.MAX_LIMIT, Result::read), in.optional(Place::read), summary);
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import muster.proof.field.FieldName;
 import muster.proof.field.GeometryFinder;
 import muster.proof.field.ValueFields;
+import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public record RowReport(String key, long timeMillis, JsonNode value) {
   public static RowReport of(Series series, long timeMillis, Content content) {
     return new RowReport(series.key(), timeMillis, ValueFields.visible(content.value().toArray()));
+  }
+
+  public static RowReport of(FieldRecord record) {
+    return new RowReport(record.key(), record.timeMillis(), ValueFields.visible(record.value()));
   }
 
   public static RowReport of(Report report) {

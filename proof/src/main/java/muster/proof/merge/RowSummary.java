@@ -24,15 +24,14 @@ public record RowSummary(List<RowGroup> groups, List<Long> lacking, List<String>
   }
 
   void write(Encoder out) {
-    out.list(groups, RowGroup::write)
+    out.list(doubted, (key, to) -> to.text(key))
         .list(lacking, (rows, to) -> to.varint(rows))
-        .list(doubted, (key, to) -> to.text(key));
+        .list(groups, RowGroup::write);
   }
 
   static RowSummary read(Decoder in) {
-    return new RowSummary(
-        in.list(RowCounter.MAX_GROUPS, RowGroup::read),
-        in.list(Integer.SIZE, Decoder::varint),
-        in.list(MAX_DOUBTED, from -> from.text(FieldRecord.MAX_KEY_BYTES)));
+    List<String> doubted = in.list(MAX_DOUBTED, from -> from.text(FieldRecord.MAX_KEY_BYTES));
+    List<Long> lacking = in.list(Integer.SIZE, Decoder::varint);
+    return new RowSummary(in.list(RowCounter.MAX_GROUPS, RowGroup::read), lacking, doubted);
   }
 }

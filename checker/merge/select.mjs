@@ -1,0 +1,66 @@
+// "Filters and counts" in docs/queries.md.
+import { Decimal, amountOf, fieldOf, labelOf, meets, visible } from './fields.mjs';
+import { agree, byRank } from './order.mjs';
+import { isNear } from './places.mjs';
+import { rowsOf } from './rows.mjs';
+
+const reportOf = ({ series, time, value }) => ({ key: series.key, time, value: visible(value) });
+
+/** The highest first. */
+function ownReports({ series, record, candidates, parts }) {
+  if (!parts) return (record ? [record] : candidates.toSorted(byRank).reverse()).map(reportOf);
+  const time = parts.map((part) => part.time).reduce((a, b) => (a > b ? a : b));
+  return [{ key: series.key, time, value: new Decimal(parts.reduce((total, { sum }) => total + sum, 0n)) }];
+}
+
+/** One for each comparison, then for the place if it is asked, and last for the time. */
+function verdictsOn(report, { where, near, from, until }) {
+  const inTime = (from === null || report.time >= from) && (until === null || report.time < until);
+  return [...where.map((one) => meets(fieldOf(report, one.field), one)), ...(near ? [isNear(report.value, near)] : []), inTime];
+}
+
+const areOneFact = (a, b) => (a.name && a.name === b.name) || (a.requestId && a.requestId === b.requestId && a.id.unit === b.id.unit);
+
+/** The rows that match, the conditions that each other row lacks, and the keys with a matching record behind a doubt. */
+export function select(records, query) {
+  const { keys, history, filter } = query;
+  const matches = (report) => verdictsOn(report, filter).every(Boolean);
+  const doubts = new Map();
+  for (const key of new Set(history ? [] : rowsOf(records, { type: 'history', keys }).map(({ series }) => series.key))) {
+    const rows = rowsOf(records, { type: 'doubts', keys: { kind: keys.kind, key, exact: true } });
+    const own = rows.filter(({ record, series }) => record && series.kind === keys.kind && series.key === key);
+    if (rows.length > 0) doubts.set(key, own.map(({ record }) => record).filter((record) => matches(reportOf(record))));
+  }
+  const [rows, lacked] = [[], []];
+  for (const row of rowsOf(records, { type: history ? 'history' : 'values', keys })) {
+    const reports = row.inLog && row.record.superseded ? [] : ownReports(row);
+    const standsForAMatch = doubts.get(row.series.key)?.some((one) => one.series === row.series && (!row.inLog || areOneFact(one, row.record)));
+    const matching = reports.some(matches) ? reports.filter(matches) : reports.slice(0, standsForAMatch ? 1 : 0);
+    if (matching.length > 0) rows.push({ ...row, matching, inDoubt: doubts.has(row.series.key) });
+    else lacked.push(reports.map((report) => verdictsOn(report, filter)).filter((verdicts) => !verdicts.includes(false)));
+  }
+  const lacking = [...filter.where, ...(filter.near ? [filter.near] : [])].map((_, i) => lacked.filter((row) => row.some((verdicts) => !verdicts[i])).length);
+  return { rows, lacking, doubted: [...doubts.keys()].filter((key) => doubts.get(key).length > 0) };
+}
+
+/** In no order. */
+export function groupsOf(rows, { by, sum }) {
+  const groups = new Map();
+  const groupOf = (report) => {
+    const labels = by.map((field) => labelOf(fieldOf(report, field)));
+    const name = JSON.stringify(labels);
+    if (!groups.has(name)) groups.set(name, { labels, count: 0, sum: new Decimal(0n), summed: 0, contested: 0, inDoubt: 0, alsoReported: 0 });
+    return groups.get(name);
+  };
+  if (by.length === 0) groupOf();
+  for (const { matching, inDoubt, candidates = [] } of rows) {
+    const [group, ...others] = new Set(matching.map(groupOf));
+    const amount = sum === null ? undefined : amountOf(fieldOf(matching[0], sum));
+    group.count++;
+    if (amount) Object.assign(group, { sum: group.sum.plus(amount), summed: group.summed + 1 });
+    if (candidates.some((one) => !agree(one, candidates[0]))) group.contested++;
+    if (inDoubt) group.inDoubt++;
+    others.forEach((other) => other.alsoReported++);
+  }
+  return [...groups.values()];
+}
