@@ -15,11 +15,17 @@ const PATIENCE_MILLIS = Number(process.env.PATIENCE_MILLIS ?? 120_000);
 
 export const muster = async (...args) => (await promisify(execFile)(MUSTER, args, HANG_GUARD)).stdout;
 
-export async function startCluster() {
+export const set = (kind, key, value, more) => ({ kind, key, op: 'set', value, ...more });
+export const numbered = (length, make) => Array.from({ length }, (_, index) => make(index));
+export const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+export const textOf = (page, selector) => page.locator(selector).textContent();
+
+/** Test files run side by side, so each gives a `lowestPort` of its own. */
+export async function startCluster(lowestPort = 16_900) {
   const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
   const path = `${folder}/cluster`;
   const shape = ['--hubs', '3', '--units', '5', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
-  await muster('init', path, ...shape, '--base-port', `${await freePorts(16_900)}`);
+  await muster('init', path, ...shape, '--base-port', `${await freePorts(lowestPort)}`);
   const browser = await chromium.launch({
     executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
     args: ['--disable-gpu', '--disable-quic'],

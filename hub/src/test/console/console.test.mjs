@@ -2,17 +2,13 @@
 import assert from 'node:assert/strict';
 import { cpSync, writeFileSync } from 'node:fs';
 import { after, before, describe, test } from 'node:test';
-import { muster, startCluster } from './cluster.mjs';
+import { muster, numbered, set, shows, startCluster, textOf } from './cluster.mjs';
 
 const PHONE = { viewport: { width: 360, height: 640 }, isMobile: true };
 const HOUR_MILLIS = 3_600_000;
-const set = (kind, key, value, more) => ({ kind, key, op: 'set', value, ...more });
-const numbered = (length, make) => Array.from({ length }, (_, index) => make(index));
 
 let cluster;
 const open = (t, link, options) => cluster.open(t, { token: cluster.token, ...link }, options);
-const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
-const textOf = (page, selector) => page.locator(selector).textContent();
 
 async function search(t, link, options) {
   const page = await open(t, link, options);
@@ -483,13 +479,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('sampling shows its verdict and each stripe', async (t) => {
     const page = await open(t, { sample: 'u1' });
-    const verdict = page.locator('#sample-verdict', { hasText: /\S/, hasNotText: 'Sampling…' });
-    // Hubs answer samples last of all, so on a busy machine the page may say to try again.
-    for (let tries = 1; tries < 5 && /^At risk.*try again/.test(await verdict.textContent()); tries++) {
-      t.diagnostic(await verdict.textContent());
-      await page.press('#sample-unit', 'Enter');
-    }
-    assert.match(await verdict.textContent(), /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
+    await shows(page, '#sample-verdict', /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
     await shows(page, '#stripes', 'Available u1, records 0');
   });
 

@@ -97,6 +97,7 @@ public final class ApiServer implements AutoCloseable {
               : new ServedCertificate(listener.tls(), InstantSource.system());
       certificate = served;
       List<Route> routes = new ArrayList<>(routes(reads, served));
+      routes.addAll(new BaseMapRoutes(hubFolder).routes());
       routes.addAll(more);
       router = new Router(routes, tokens);
       strangers = new Strangers(router::hasToken);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What a route answers. */
 public sealed interface Reply {
   String JSON = "application/json";
+  String GEO_JSON = "application/geo+json";
   String BINARY = "application/octet-stream";
 
   /** A reply that is in memory. Sending it releases the body. */

@@ -8,13 +8,15 @@ import java.util.Set;
 /** The console's files, which hold no data and so need no token, and the API's description. */
 final class StaticRoutes {
   private static final String SCRIPT = "text/javascript; charset=utf-8";
+  private static final String STYLE = "text/css; charset=utf-8";
+  private static final String LEAFLET = "/META-INF/resources/webjars/leaflet/1.9.4/dist/";
 
   private StaticRoutes() {}
 
   static List<Route> routes() {
     return List.of(
         file("/", Role.ANYONE, "console/index.html", "text/html; charset=utf-8"),
-        consoleFile("console.css", "text/css; charset=utf-8"),
+        consoleFile("console.css", STYLE),
         consoleFile("icon.svg", "image/svg+xml"),
         consoleFile("main.js", SCRIPT),
         consoleFile("hub.js", SCRIPT),
@@ -32,6 +34,11 @@ final class StaticRoutes {
         consoleFile("results.js", SCRIPT),
         consoleFile("roll-call.js", SCRIPT),
         consoleFile("value.js", SCRIPT),
+        consoleFile("question.js", SCRIPT),
+        consoleFile("counts.js", SCRIPT),
+        consoleFile("map.js", SCRIPT),
+        file("/console/leaflet.js", Role.ANYONE, LEAFLET + "leaflet.js", SCRIPT),
+        file("/console/leaflet.css", Role.ANYONE, LEAFLET + "leaflet.css", STYLE),
         file("/v1/openapi.json", Role.READ, "openapi.json", Reply.JSON));
   }
 

@@ -40,7 +40,6 @@ import muster.proof.merge.Page;
  */
 final class TableReplies {
   private static final String CSV = "text/csv; charset=utf-8";
-  private static final String GEO_JSON = "application/geo+json";
 
   /** Of tables with several pages. Each holds up to three, which is about 10 MB. */
   private static final int MAX_AT_ONCE = 6;
@@ -91,7 +90,7 @@ final class TableReplies {
     }
     GeometryFinder geometries = GeometryFinder.ofFields(request.text("lat"), request.text("lon"));
     return new Reply.Streamed(
-        GEO_JSON,
+        Reply.GEO_JSON,
         file + ".geojson",
         out -> {
           Writer text = new OutputStreamWriter(out, UTF_8);

@@ -425,6 +425,7 @@ class ApiServerTest {
     AttachmentLoop attachments = new AttachmentLoop(() -> new Moment(0, 0), () -> null);
     routes.add(
         SampleRoute.of(new Sampler(() -> new Moment(0, 0)), new AttachmentSampler(attachments)));
+    routes.addAll(new BaseMapRoutes(folder).routes());
     routes.addAll(new AttachmentRoutes(attachments).routes());
     for (Route route : routes) {
       if (!route.path().equals("/") && !route.path().startsWith("/console/")) {

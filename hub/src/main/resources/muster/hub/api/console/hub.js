@@ -53,6 +53,9 @@ export const NUMBER_MARK = `${crypto.getRandomValues(new Uint32Array(2)).join("-
 export const parseExactly = (json) =>
   JSON.parse(json.replace(STRING_OR_NUMBER, (token) => (token[0] === '"' || String(Number(token)) === token ? token : `"${NUMBER_MARK}${token}"`)));
 
+/** The text of a number that `parseExactly` gave. */
+export const numberText = (number) => String(number).replace(NUMBER_MARK, "");
+
 async function get(path, parameters, timeoutMillis, read, dropped) {
   try {
     const reply = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {

@@ -25,7 +25,7 @@ function showSignIn(needed) {
 }
 
 function openLink() {
-  if (link?.has("kind")) searchFor(link.get("kind"), link.get("key") ?? "", link.get("show") ?? "values", link.has("whole"));
+  if (link?.has("kind")) searchFor(link);
   if (link?.has("sample")) sampleUnit(link.get("sample"));
   link = null;
 }

@@ -30,9 +30,9 @@ function paintAge(age) {
   setText(age, elapsed < -60_000 ? " (in the future)" : ` (${elapsed < 60_000 ? "just now" : ago(elapsed)})`);
 }
 
-keepPainting(() => byId("results").querySelectorAll(".age").forEach(paintAge));
+keepPainting(() => byId("look-up").querySelectorAll(".age").forEach(paintAge));
 
-function report(item, lead = "from ") {
+export function report(item, lead = "from ") {
   const marks = [item.superseded && "superseded", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
@@ -71,15 +71,16 @@ function body(results, list) {
   return [report(first)];
 }
 
+/** Not a tab stop: there can be thousands, and the key can be typed. */
+export const keyLink = ({ kind, key }) =>
+  Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
+
 function draw(results, before) {
   const content = JSON.stringify(results);
   if (before?.content === content) return before;
-  const [{ kind, key }] = results;
-  // Not a tab stop: there can be thousands, and the key can be typed.
-  const link = Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
   const opened = before?.row.querySelectorAll("details.rest[open]:not(.report *)").length;
   const kept = before?.kept ?? new Map();
-  const row = element("li", "", element("strong", "", link), element("div", "", ...body(results, (items) => reports(items, kept, opened))));
+  const row = element("li", "", element("strong", "", keyLink(results[0])), element("div", "", ...body(results, (items) => reports(items, kept, opened))));
   return { content, row, kept };
 }
 

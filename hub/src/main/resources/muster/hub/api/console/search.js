@@ -1,9 +1,12 @@
 // Key search. It reads fresh, takes all pages at once, and reads again for as long as it is shown.
 
-import { keepPainting, now, repaint, sleep } from "./clock.js";
+import { keepPainting, millisSince, now, repaint, sleep } from "./clock.js";
+import { cautionsOn, showCounts, totalOf } from "./counts.js";
 import { explainNothing } from "./hints.js";
-import { getJson, getText, parseExactly } from "./hub.js";
+import { getText, parseExactly } from "./hub.js";
 import { answerLabel } from "./label.js";
+import { clearMap, loadMap, showMap } from "./map.js";
+import { fillForm, readForm } from "./question.js";
 import { showResults } from "./results.js";
 import { byId, count, say, setAgedText, setText, showLines, some } from "./text.js";
 
@@ -17,6 +20,7 @@ const MAX_CHECKED_KEYS = 10;
 
 /** For each page, so that a long list costs the hub no more than a short one. */
 const REFRESH_MILLIS = 1000;
+const MAX_REST_MILLIS = 10_000;
 
 /** The search on the page: its question, its last answer, and why the last read failed if it did. */
 let shown = null;
@@ -24,7 +28,8 @@ let shown = null;
 /** A browser has only a few connections, so a search that is replaced must give up its own. */
 let requests = new AbortController();
 
-const query = async (parameters) => parseExactly(await getText("query", { ...parameters, abridged: true }, PATIENCE_MILLIS, requests.signal));
+const query = async (parameters, narrowing = []) =>
+  parseExactly(await getText("query", [...Object.entries({ ...parameters, abridged: true }), ...narrowing], PATIENCE_MILLIS, requests.signal));
 
 /**
  * The hub finds all look-alike keys and hidden reports, and lists all the reports of a contested key,
@@ -40,49 +45,78 @@ async function readWholeKeys({ kind, prefix, key: wholeKey }, pages) {
   return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], allChecked, wholeRows: exact.flatMap((reading) => reading.results) };
 }
 
-async function read(question) {
-  const asked = now();
-  const page = (which) => query({ ...question, limit: PAGE_ROWS, ...which });
+async function readPages({ keys, narrowing }) {
+  const page = (which) => query({ ...keys, limit: PAGE_ROWS, ...which }, narrowing);
   const pages = [await page({ fresh_ms: FRESH_MILLIS })];
   while (pages.at(-1).cursor && pages.length < MAX_PAGES && pages.flatMap((one) => one.results).length < PAGE_ROWS) {
     pages.push(await page({ cursor: pages.at(-1).cursor }));
   }
-  const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
+  return pages;
+}
+
+async function listIn(pages, keys) {
   const partial = Boolean(pages.at(-1).cursor);
-  const { wholeRows, ...checks } = await readWholeKeys(question, pages);
+  const { wholeRows, ...checks } = await readWholeKeys(keys, pages);
   const whole = (row) => wholeRows.find(({ key, op }) => key === row.key && op === row.op) ?? { ...row, onlyTwo: true };
-  const results = pages.flatMap((one) => one.results).map((row) => (question.contested ? whole(row) : row));
-  const { known, hint } = results.length || partial ? { known: true } : await explainNothing(question.kind, question.prefix ?? question.key);
+  const results = pages.flatMap((one) => one.results).map((row) => (keys.contested ? whole(row) : row));
+  const { known, hint } = results.length || partial ? { known: true } : await explainNothing(keys.kind, keys.prefix ?? keys.key);
   // Among keys that exist, an empty list of contested ones is good news.
-  const unknown = !known || (!results.length && !partial && !question.contested);
-  return { asked, pages, results, partial, unknown, hint, complete: weakest.status === "complete", reasons: weakest.reasons, ...checks };
+  const unknown = !known || (!results.length && !partial && !keys.contested);
+  return { results, partial, unknown, hint, ...checks };
+}
+
+const countsIn = ([{ results, summary, doubts = [] }]) =>
+  ({ results: [], groups: results, unknown: summary.count === 0, contested: summary.contested > 0, doubts: doubts.map((doubt) => doubt.text) });
+
+/** The hub says where each row is, at the list's own proof. It is asked again only when the list has changed. */
+async function readPlaces({ keys, narrowing }, { pages, results, doubts, partial }, before) {
+  const proof = pages[0].evidence?.proof_hash;
+  if (partial || !proof) return null;
+  const content = JSON.stringify([results, doubts]);
+  return before?.content === content ? before : { content, features: (await query({ ...keys, proof, format: "geojson" }, narrowing)).features };
+}
+
+async function read(question, before) {
+  const asked = now();
+  const pages = await readPages(question);
+  const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
+  const found = question.view === "counts" ? countsIn(pages) : await listIn(pages, question.keys);
+  const answer = { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons, ...found };
+  if (question.view !== "map") return answer;
+  const [places] = await Promise.all([readPlaces(question, answer, before?.places), loadMap()]);
+  return { ...answer, places };
 }
 
 /** What a dispatcher should know even of a complete answer. */
 function cautions(pages) {
-  const [{ declared_loss: declaredLoss, refusals = [], silent, silent_count: silentCount, unoffered }] = pages;
+  const [{ declared_loss: declaredLoss, refusals = [], silent, silent_count: silentCount, unoffered, summary }] = pages;
   return [
     declaredLoss,
     ...refusals,
+    ...(summary ? cautionsOn(summary) : []),
     pages.at(-1).cursor && "The list is too long, and is cut short: later keys, and the newest entries of the last one, may be missing. Type more of the key.",
     silent.length && `Silent, and may know more: ${some(silent, silentCount)}.`,
     unoffered.length && `Wrote reports that have reached no hub: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,
   ].filter(Boolean);
 }
 
-function show({ pages, results, doubts, allChecked, hint }, isFirst) {
+function show({ pages, results, groups, places, doubts, allChecked, hint }, isFirst) {
   const keys = showResults(results);
   if (isFirst) byId("results").scrollTop = 0;
   const advice = allChecked ? "" : " Open a key before you dispatch on it, to check for look-alike keys and hidden reports.";
-  setText(byId("search-count"), keys ? `${count(keys)} found.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.");
+  const listed = keys ? `${count(keys)} found.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.";
+  setText(byId("search-count"), groups ? totalOf(pages[0].summary) : listed);
+  showCounts(groups ?? []);
+  if (places !== undefined) showMap(places?.features);
   showLines(byId("search-doubts"), doubts);
   showLines(byId("search-cautions"), [...(hint ? [hint] : []), ...cautions(pages)]);
 }
 
 async function follow(search) {
   while (shown === search) {
+    const began = now();
     if (!document.hidden) {
-      const outcome = await read(search.question).then((answer) => ({ answer, problem: null }), (problem) => ({ problem }));
+      const outcome = await read(search.question, search.answer).then((answer) => ({ answer, problem: null }), (problem) => ({ problem }));
       if (shown !== search) return;
       const isFirst = !search.answer;
       Object.assign(search, outcome);
@@ -90,7 +124,9 @@ async function follow(search) {
       else if ([400, 403].includes(outcome.problem.status)) return refuse(outcome.problem);
       repaint();
     }
-    await sleep(REFRESH_MILLIS * (search.answer?.pages.length ?? 1));
+    // A count or a filter may read a whole kind for one short page.
+    const workMillis = search.question.narrowing.length ? Math.min(2 * millisSince(began), MAX_REST_MILLIS) : 0;
+    await sleep(Math.max(workMillis, REFRESH_MILLIS * (search.answer?.pages.length ?? 1)));
   }
 }
 
@@ -108,7 +144,9 @@ keepPainting(() => {
   byId("search-label").className = tone;
   setAgedText(byId("search-label"), text);
   showLines(byId("search-reasons"), reasons);
-  byId("results").className = `label-${tone}`;
+  for (const id of ["results", "counts", "map"]) {
+    for (const each of ["good", "wait", "bad"]) byId(id).classList.toggle(`label-${each}`, each === tone);
+  }
 });
 
 export function clearSearch() {
@@ -116,47 +154,23 @@ export function clearSearch() {
   requests.abort();
   requests = new AbortController();
   showResults([]);
+  showCounts([]);
+  clearMap();
   delete byId("search-label").dataset.widest;
   for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }
 
-/** By field, a link's text and what the field made of it: a field drops line breaks. */
-const linked = {};
-
-function fill(id, text) {
-  byId(id).value = text;
-  linked[id] = { text, inField: byId(id).value };
-}
-
-const unedited = (id) => (linked[id]?.inField === byId(id).value ? linked[id].text : null);
-
-/** A phone's keyboard adds a space to a word, but a kind that the hub has suggested is exact. */
-function typedKind() {
-  const { value } = byId("kind");
-  return [...byId("kinds").options].some((kind) => kind.value === value) ? value : value.trim();
-}
-
-export function searchFor(kind, key, view, whole) {
-  byId("whole").checked = whole;
-  fill("kind", kind);
-  fill("key", key);
-  byId("view").value = view === "history" || view === "contested" ? view : "values";
+export function searchFor(link) {
+  fillForm(link);
   byId("search").requestSubmit();
 }
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const [kind, key, view] = [unedited("kind") ?? typedKind(), unedited("key") ?? byId("key").value, byId("view").value];
-  const whole = byId("whole").checked && key !== "" && view !== "contested";
-  history.replaceState(null, "", `#${new URLSearchParams({ kind, ...(whole && { whole }), key, ...(view !== "values" && { show: view }) })}`);
+  const question = readForm();
+  history.replaceState(null, "", `#${question.link}`);
   clearSearch();
-  shown = { question: { kind, [whole ? "key" : "prefix"]: key, history: view === "history", contested: view === "contested" }, answer: null, problem: null };
+  shown = { question, answer: null, problem: null };
   repaint();
   follow(shown);
-});
-
-// Only suggestions: if the hub cannot list its kinds, a search will say what is wrong.
-byId("kind").addEventListener("focus", async () => {
-  const { results } = await getJson("kinds", {}, PATIENCE_MILLIS).catch(() => ({ results: [] }));
-  byId("kinds").replaceChildren(...results.map(({ kind }) => new Option("", kind)));
 });

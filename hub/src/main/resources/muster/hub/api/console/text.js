@@ -54,6 +54,8 @@ export const some = (names, total = names.length) =>
 
 export const count = (number) => Math.round(number).toLocaleString("en");
 
+export const rows = (number) => `${count(number)} ${number === 1 ? "row" : "rows"}`;
+
 export function duration(millis) {
   if (millis < 1000) return `${Math.round(millis)} ms`;
   if (millis < 120_000) return `${Math.round(millis / 1000)} s`;

@@ -1,0 +1,119 @@
+// Draws an answer's rows on a map, over whatever base layer this hub has. Nothing comes from elsewhere.
+
+import { getFile, getJson, numberText, Refusal } from "./hub.js";
+import { keyLink, report } from "./results.js";
+import { byId, count, element, rows, setText, userText } from "./text.js";
+
+const PATIENCE_MILLIS = 120_000;
+const FIRST_MAX_ZOOM = 13;
+const FIELD = "value.";
+const PLAIN = { color: "#1f6fb2", weight: 3, fillOpacity: 0.5, radius: 5 };
+const TROUBLED = { color: "#d92d20", weight: 4, fillOpacity: 0.5, radius: 9, dashArray: "4 6" };
+const OUTLINE = { color: "#8696a4", weight: 1, fillOpacity: 0.12, radius: 2, interactive: false };
+
+/** Leaflet, and what is made with it, come only once someone asks for a map. */
+let leaflet = null;
+let map = null;
+let failedLoads = 0;
+let drawn = null;
+
+/** A browser remembers a module that it failed to load, so each try has an address of its own. */
+export async function loadMap() {
+  if (leaflet) return;
+  const style = Object.assign(element("link", ""), { rel: "stylesheet", href: "console/leaflet.css" });
+  const styled = new Promise((onload, onerror) => document.head.prepend(Object.assign(style, { onload, onerror })));
+  try {
+    await Promise.all([import(`./leaflet.js#${failedLoads}`), styled]);
+    leaflet = globalThis.L;
+  } catch {
+    failedLoads++;
+    style.remove();
+    throw new Refusal(0);
+  }
+}
+
+/** An image cannot send the token, so each tile is fetched. One that is missing stays blank. */
+function createTile({ x, y, z }, done) {
+  const tile = element("img", "");
+  getFile("map/tile", { z, x, y }, PATIENCE_MILLIS)
+    .then((file) => Object.assign(tile, { src: URL.createObjectURL(file) }).decode())
+    .then(() => done(null, tile), (problem) => done(problem, tile))
+    .finally(() => URL.revokeObjectURL(tile.src));
+  return tile;
+}
+
+async function addBaseLayers() {
+  const { outlines, zooms, credit } = await getJson("map", {}, PATIENCE_MILLIS);
+  byId("map-credit").replaceChildren(outlines || zooms.length ? userText(credit) : "This hub has no base map. Whoever runs it can add one.");
+  if (zooms.length) {
+    // Each level further out takes four times the tiles.
+    const levels = { minZoom: zooms[0] - 1, minNativeZoom: zooms[0], maxNativeZoom: zooms.at(-1) };
+    Object.assign(leaflet.gridLayer(levels), { createTile }).addTo(map);
+  }
+  if (outlines) {
+    map.createPane("outlines").style.zIndex = 300;
+    const style = { ...OUTLINE, renderer: leaflet.canvas({ pane: "outlines" }) };
+    const shapes = await getJson("map/outlines", {}, PATIENCE_MILLIS);
+    leaflet.geoJSON(shapes, { ...style, pointToLayer: (_, place) => leaflet.circleMarker(place, style) }).addTo(map);
+  }
+}
+
+function makeMap() {
+  map = leaflet.map("map", { renderer: leaflet.canvas({ tolerance: 6 }), attributionControl: false, minZoom: 0, maxZoom: 19 });
+  map.fitWorld();
+  leaflet.control.scale({ imperial: false }).addTo(map);
+  addBaseLayers().catch(() => setText(byId("map-credit"), "The base map could not be read. Reload the page to try again."));
+}
+
+const isInDoubt = ({ warning = "" }) => /IN DOUBT|this one may be too/.test(warning);
+const isTroubled = ({ properties }) => Boolean(properties.contested) || isInDoubt(properties);
+
+function reportOf({ properties }) {
+  const fields = Object.entries(properties).filter(([name]) => name.startsWith(FIELD));
+  const value = "value" in properties ? properties.value : Object.fromEntries(fields.map(([name, field]) => [name.slice(FIELD.length), field]));
+  return report({ ...properties, value });
+}
+
+/** The reports of a contested key may lie on one spot, so each shows them all. */
+function popup(feature, all) {
+  const own = feature.properties;
+  const reports = own.contested ? all.filter(({ properties }) => properties.contested && properties.key === own.key) : [feature];
+  const trouble = [own.contested && "CONTESTED", isInDoubt(own) && "IN DOUBT"].filter(Boolean);
+  return element("div", "", element("strong", "", keyLink(own), " ", element("span", "bad", trouble.join(", "))), ...reports.map(reportOf));
+}
+
+export function clearMap() {
+  drawn?.layer.remove();
+  drawn = null;
+  byId("map").hidden = true;
+  setText(byId("map-note"), "");
+}
+
+/** With no features, the answer was not whole, and a map of a part would mislead. */
+export function showMap(features) {
+  if (!features) {
+    clearMap();
+    setText(byId("map-note"), "A map needs the whole list. Narrow it with a filter, or type more of the key.");
+    return;
+  }
+  if (drawn?.features === features) return;
+  byId("map").hidden = false;
+  if (map) map.invalidateSize();
+  else makeMap();
+  const placed = features.filter((feature) => feature.geometry).sort((a, b) => isTroubled(a) - isTroubled(b));
+  const layer = leaflet.geoJSON(placed, {
+    coordsToLatLng: ([lon, lat]) => leaflet.latLng(Number(numberText(lat)), Number(numberText(lon))),
+    pointToLayer: (_, place) => leaflet.circleMarker(place),
+    style: (feature) => (isTroubled(feature) ? TROUBLED : PLAIN),
+    onEachFeature: (feature, shape) => shape.bindPopup(() => popup(feature, features), { maxHeight: 240, minWidth: 200, maxWidth: 240 }),
+  });
+  if (placed.length && !drawn?.fitted) map.fitBounds(layer.getBounds(), { maxZoom: FIRST_MAX_ZOOM, padding: [20, 20], animate: false });
+  drawn?.layer.remove();
+  drawn = { features, layer: layer.addTo(map), fitted: drawn?.fitted || placed.length > 0 };
+  const [troubled, unplaced] = [placed.filter(isTroubled).length, features.length - placed.length];
+  setText(byId("map-note"), [
+    `${rows(placed.length)} on the map.`,
+    troubled && `Contested or in doubt, in dashed red: ${count(troubled)}.`,
+    unplaced && `NOT ON THE MAP, for lack of a place: ${rows(unplaced)}. The list below has them.`,
+  ].filter(Boolean).join(" "));
+}

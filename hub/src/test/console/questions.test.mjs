@@ -1,0 +1,114 @@
+// The console's filters, counts and map in Chromium, on real hubs.
+import assert from 'node:assert/strict';
+import { cpSync, mkdirSync, writeFileSync } from 'node:fs';
+import { after, before, describe, test } from 'node:test';
+import { numbered, set, shows, startCluster, textOf } from './cluster.mjs';
+
+const MARKUP = '<img src=x onerror="top.ran=1">';
+
+let cluster;
+const open = (t, link) => cluster.open(t, `token=${encodeURIComponent(cluster.token)}&${link}`);
+const keysOn = (page) => page.locator('#results > li > strong').allTextContents();
+const tableOn = (page) => page.locator('#counts tr').evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
+
+before(async () => {
+  cluster = await startCluster(17_300);
+  await cluster.save('u0',
+    set('road', 'R1', { state: 'closed', tons: 5, lat: 27.5, lon: 85 }, { time: '2024-01-01T00:00:00Z' }),
+    set('road', 'R12', { state: 'closed', tons: 20, lat: 28.5, lon: 84 }),
+    set('road', 'R2', { state: 'closed', tons: 1, lat: 27.6, lon: 85.1 }, { time: '2024-01-01T00:00:00Z' }),
+    set('road', 'R3', { tons: 2 }),
+    `{"kind": "site", "key": "<b>k", "op": "set", "value": {"lat": 27.50, "lon": 85.0, "note": ${JSON.stringify(MARKUP)}}}`,
+    '{"kind": "supply", "key": "d1/water", "op": "add", "value": 9007199254740993}',
+    '{"kind": "supply", "key": "d2/water", "op": "add", "value": 2}');
+  await cluster.save('u1', set('road', 'R2', { state: 'open', tons: 1, lat: 27.6, lon: 85.1 }));
+});
+after(() => cluster.stop());
+
+describe('questions', { concurrency: 3 }, () => {
+  test('filters narrow a list, hide no contested key, and stay in its link', async (t) => {
+    const page = await open(t, 'kind=road');
+    await shows(page, '#search-count', '4 found');
+    await page.click('#filters summary');
+    await page.getByLabel('Where').fill('state=closed ');
+    await page.keyboard.press('Enter');
+    await shows(page, '#search-count', '3 found');
+    assert.deepEqual(await keysOn(page), ['R1', 'R12', 'R2']);
+    assert.match(await textOf(page, '#search-cautions'), /1 contested.*Left out, with no "state".*1 row/);
+    await page.locator('#conditions input').last().fill('tons>2');
+    await page.fill('#after', '1h');
+    await page.keyboard.press('Enter');
+    await shows(page, '#search-count', '1 found');
+    await page.reload();
+    await shows(page, '#search-count', '1 found');
+    assert.deepEqual(await keysOn(page), ['R12']);
+    assert.equal(await textOf(page, '#filters summary'), 'Filters: 3 set');
+  });
+
+  test('a key that is opened from a filtered list is shown whole and alone', async (t) => {
+    const page = await open(t, 'kind=road&near=27.5,85,30');
+    await shows(page, '#search-count', '2 found');
+    await page.getByRole('link', { name: 'R1' }).click();
+    await shows(page, '#search-count', '1 found');
+    assert.equal(await page.inputValue('#near'), '');
+  });
+
+  test('a misspelt field is named, and is not green', async (t) => {
+    await shows(await open(t, 'kind=road&where=stat%3Dclosed'), '#search-label.bad', '"stat"');
+  });
+
+  test('a count shows its groups, and is not green while it rests on a contest', async (t) => {
+    const page = await open(t, 'kind=road&show=counts&by=state&sum=tons');
+    await shows(page, '#search-label.wait', 'CONTESTED rows');
+    assert.deepEqual((await tableOn(page)).sort(), [
+      ['closed', '2', '25', '', '1'],
+      ['not given', '1', '2', '', ''],
+      ['open', '1', '1', '1', ''],
+      ['state', 'Rows', 'Sum', 'Contested', 'More by a contested report']]);
+  });
+
+  test('a total keeps every digit, and a group that is named in markup stays text', async (t) => {
+    await shows(await open(t, 'kind=supply&show=counts&sum=value'), '#search-count', '2 rows in all, which add up to 9,007,199,254,740,995.');
+    await shows(await open(t, 'kind=site&show=counts&by=note'), '#counts td', MARKUP);
+  });
+
+  test('the map says what it leaves out, and shows both sides of a contest', async (t) => {
+    await shows(await open(t, 'kind=road&show=map'), '#map-note', /4 rows on the map.*red: 2.*NOT ON THE MAP.*1 row/);
+    const page = await open(t, 'kind=road&key=R2&show=map');
+    await shows(page, '#map-note', '2 rows');
+    await page.click('#map');
+    await shows(page, '.leaflet-popup', /R2 CONTESTED.*closed.*open/);
+  });
+
+  test("the map has the operator's base layers, runs no text, and loads nothing from elsewhere", async (t) => {
+    const folder = `${cluster.hub}/map`;
+    mkdirSync(folder);
+    cpSync(`${import.meta.dirname}/../../../../docs/console.png`, `${folder}/tiles/8/188/107.png`);
+    writeFileSync(`${folder}/outlines.geojson`, JSON.stringify({ type: 'LineString', coordinates: [[84, 27.5], [86, 27.5]] }));
+    writeFileSync(`${folder}/credit.txt`, MARKUP);
+    const page = await open(t, 'kind=site');
+    const origins = new Set();
+    page.on('request', (request) => origins.add(new URL(request.url()).origin));
+    await shows(page, '#search-count', '1 found');
+    await page.route('**/leaflet.js*', (route) => route.abort(), { times: 1 });
+    await page.selectOption('#view', 'map');
+    await page.press('#kind', 'Enter');
+    await page.locator('#map .leaflet-tile-loaded').waitFor();
+    await page.locator('.leaflet-outlines-pane canvas').waitFor();
+    await page.click('#map');
+    await shows(page, '.leaflet-popup', MARKUP);
+    await shows(page, '.leaflet-popup a', '<b>k');
+    assert.equal(await textOf(page, '#map-credit'), MARKUP);
+    assert.equal(await page.evaluate(() => window.ran), undefined);
+    assert.deepEqual([...origins], [cluster.url]);
+  });
+
+  test('the roll call counts 15,000 units, and finds the last', async (t) => {
+    const page = await open(t, '');
+    const units = numbered(15_000, (index) => ({ name: `tablet-${index}`, region: `r${index % 77}`, records: 1, accounted: true, silent: index < 5000 }));
+    await page.route('**/v1/status?units=true', (route) => route.fulfill({ json: { units } }));
+    await shows(page, '#legend', /5,000 silent.*10,000 heard/);
+    await page.fill('#unit-filter', 'tablet-14999');
+    assert.equal(await page.locator('#units tr').count(), 1);
+  });
+});
