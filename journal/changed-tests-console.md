@@ -1,6 +1,7 @@
-# A changed test of the console
+# A changed test of the console, and its return
 
-`sampling shows its verdict and each stripe` timed out in three of five runs on a machine with a load of 150 to 250, and passes alone. It sampled once, just after other tests had saved
-12,000 records, and then waited for `Available`. Peers get 4 s to answer a sample, on a thread of least priority, so the test had a wall-clock threshold in it.
+`sampling shows its verdict and each stripe` timed out in three of five runs on a machine with a load of 150 to 250. The guess was that peers had answered too late, so the test was made to ask up to five times while the page said "At risk".
 
-It now asks up to five times while the page says to try again, and then makes the same assertions. It prints each such verdict. The old test never showed what the page said, so the cause is inferred.
+Nothing supported that guess. Peers get 30 s, not the 4 s that it assumed, and no run had shown what the page said. Sampling a log in a loop while it grew gave no `at_risk` in over 800 tries. Nearly all of them
+gave a count such as "1 of 15 stripes", on which the test also waits for ever. That was [a fault of the sampler](bugs/sample-draws-an-outgrown-tail.md). It is fixed, and the test is again as it first was. The pages of the failed runs were not kept, so
+they cannot be checked against this.

@@ -63,7 +63,7 @@ A dispatcher of 0.3 gets a no-go on a key whose `set` has an attachment.
 
 Every line that was removed from a test since 41d5450c was read, up to 779e2d37. No numeric bound was loosened, and no seed was changed.
 
-One test is weaker. [The console's sampling test](changed-tests-console.md) now tries five times, so it would pass if sound hubs were called at risk four times in five.
+One test is weaker. [The console's sampling test](changed-tests-console.md) now tries five times, so it would pass if sound hubs were called at risk four times in five. It has since been restored.
 That its failures came from load is inferred, and was not shown.
 
 These changes were in no list of changed tests:

@@ -26,6 +26,25 @@ class VerdictsTest {
   private final List<RigHub> others = rig.hubs.subList(1, 5);
 
   @Test
+  void recordsPastACodedTailAreSampledToo() {
+    MadeLog log = rig.preload(0, 10_000, rig.hubs);
+    rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.runUntil(() -> rig.hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
+    MadeLog longer = MadeLog.of(rig.plan, 0, 50_000);
+    rig.hubs.forEach(hub -> hub.ingest(longer.run()));
+    rig.run(10_000);
+    assertThat(asker.shelf.last(log).stripe().to()).isEqualTo(log.entry().size());
+
+    Survey.Result result = survey(longer, 4);
+
+    assertThat(result.stripes()).isEqualTo(1);
+    assertThat(result.findings())
+        .singleElement()
+        .matches(found -> covers(found, 0) && covers(found, longer.entry().size() - 1))
+        .matches(found -> found.verdict() == Finding.Verdict.AVAILABLE);
+  }
+
+  @Test
   void aRecordIsNotLostWhileAHubWithDamageElsewhereInItsLogHasIt() {
     List<RigHub> up = rig.hubs.subList(0, 3);
     MadeLog log = rig.preload(0, 10_000, rig.hubs);

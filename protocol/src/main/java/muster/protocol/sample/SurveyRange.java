@@ -60,7 +60,10 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
   @Nullable Target draw(long place, List<Finding> findings, Holdings held) {
     if (coded != null && place < coded.codedStripes()) {
       Stripe stripe = coded.codedStripe((int) place);
-      return new Target(unit, stripe.from(), to, false, true, stripe.entry());
+      // A tail that the log has outgrown gives its place to the stripe that will replace it.
+      if (stripe.isFull() || stripe.to() >= Math.min(to, coded.branch().size())) {
+        return new Target(unit, stripe.from(), to, false, true, stripe.entry());
+      }
     }
     long position = Math.max(from, coded == null ? 0 : coded.codedTo());
     for (Finding finding : own(findings, held)) {
