@@ -151,7 +151,7 @@ public final class QueryCommand implements Callable<Integer> {
                   : List.of(subject.subject(false));
           Reading first =
               subjects.isEmpty() ? reads.label() : reads.query(question(subjects.getFirst()));
-          AnswerLabel label = new AnswerLabel(first);
+          AnswerLabel label = new AnswerLabel(first, subjects.isEmpty() ? null : subjects.getFirst());
           AnswerPrinter printer = printing.with(label);
           for (Question.Subject about : subjects) {
             Question question = question(about);
@@ -197,7 +197,7 @@ public final class QueryCommand implements Callable<Integer> {
     if (!subject.contestedOfEveryKind()) {
       Question question = question(subject.subject(file != null));
       Reading first = client.query(question, options);
-      AnswerLabel label = new AnswerLabel(first);
+      AnswerLabel label = new AnswerLabel(first, question.subject());
       AnswerPrinter printer = printing.with(label);
       print(client::query, question, first, label, printer);
       printer.finish();

@@ -31,6 +31,8 @@ class ExportReadingTest {
           "--kind=road",
           "--kind=road --key=R1 --history",
           "--kind=radio",
+          "--kind=radio --where=value>=100 --after=1d",
+ "--kind=road --count --by=state",
           "--kind=supply",
           "--unit=u1 --from=1",
           "--contested");
@@ -91,6 +93,7 @@ class ExportReadingTest {
       JsonNode answer = query(question, day(11), day(9), day(10)).exitedWith(0).json();
       assertThat(answer.path("status").asText()).isEqualTo("historical");
       assertThat(answer.path("results")).as(question).isNotEmpty();
+      assertThat(answer.at("/summary/count")).isEqualTo(expected.at("/summary/count"));
       for (String field : List.of("root", "results", "doubts")) {
         assertThat(answer.get(field))
             .as("%s of %s", field, question)

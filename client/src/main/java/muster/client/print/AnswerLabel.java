@@ -1,5 +1,7 @@
 package muster.client.print;
 
+import org.jspecify.annotations.Nullable;
+import muster.client.read.Question;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,9 +19,16 @@ public final class AnswerLabel {
   private final Reading first;
   private final Set<KeyDoubt> doubts = new LinkedHashSet<>();
   private final Map<String, List<KeyDoubt>> byFoldedKey = new HashMap<>();
+  private final boolean ofACount;
   private boolean cutShort;
 
+  /** Of a list of rows. */
   public AnswerLabel(Reading first) {
+    this(first, null);
+  }
+
+  public AnswerLabel(Reading first, Question.@Nullable Subject asked) {
+    this.ofACount = asked instanceof Question.Selected some && some.grouping() != null;
     this.first = first.withPage(List.of(), null);
   }
 
@@ -34,6 +43,19 @@ public final class AnswerLabel {
 
   public Reading reading() {
     return first.withDoubts(List.copyOf(doubts));
+  }
+
+  boolean isOfACount() {
+    return ofACount;
+  }
+
+  /** With only a word of the doubts, since their texts would be repeated for each group. */
+  List<String> warningsOnGroups() {
+    List<String> warnings = warnings(first.withDoubts(List.of()));
+    if (!doubts.isEmpty()) {
+      warnings.add("Some keys are IN DOUBT.");
+    }
+    return warnings;
   }
 
   /** What must stay with a row of that key: its own doubts, and only a word of any others. */

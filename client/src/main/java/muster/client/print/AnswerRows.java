@@ -33,15 +33,18 @@ public final class AnswerRows {
           "sheet",
           "blob_bytes",
           "blob");
+  private static final List<String> FIGURES = List.of("count", "sum", "unsummed", "contested", "in_doubt", "also_reported");
   private static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
 
   private final ObjectNode common = ApiJson.MAPPER.createObjectNode();
   private final AnswerLabel label;
+  private final boolean counted;
   private long leftOut;
 
   /** {@code asked} is a moment before the hub measured the answer's age. */
   public AnswerRows(AnswerLabel label, Instant asked) {
     this.label = label;
+    this.counted = label.isOfACount();
     Reading first = label.reading();
     common.put("status", first.status()).put("hub", first.hub()).put("root", first.root());
     if (first.complete() && first.ageMillis() != null) {
@@ -52,11 +55,11 @@ public final class AnswerRows {
 
   /** The columns before those of a value's fields. */
   List<String> leadingColumns() {
-    return Stream.concat(SERIES.stream(), Stream.of(VALUE)).toList();
+    return counted ? List.of() : Stream.concat(SERIES.stream(), Stream.of(VALUE)).toList();
   }
 
   List<String> trailingColumns() {
-    return Stream.concat(REPORT.stream(), LABEL.stream()).toList();
+    return Stream.concat((counted ? FIGURES : REPORT).stream(), LABEL.stream()).toList();
   }
 
   /** A row with the label and nothing else. */
@@ -74,6 +77,9 @@ public final class AnswerRows {
    * superseded entries are left out, and a record of a history that does not count says so.
    */
   public List<ObjectNode> of(JsonNode result) {
+    if (counted) {
+      return List.of(ofGroup(result));
+    }
     List<ObjectNode> rows = new ArrayList<>();
     List<String> warnings = label.warningsOn(result.path("key").asText());
     String uncounted = whyUncounted(result);
@@ -94,6 +100,16 @@ public final class AnswerRows {
       rows.add(row.setAll(own));
     }
     return rows;
+  }
+
+  /** What it is grouped by stands where a value would. Any doubt may bear on any group. */
+  private ObjectNode ofGroup(JsonNode group) {
+    ObjectNode row = ApiJson.MAPPER.createObjectNode();
+    if (!group.path("by").isEmpty()) {
+      row.set(VALUE, group.path("by"));
+    }
+    copy(FIGURES, group, row);
+    return row.setAll(labelWith(label.warningsOnGroups()));
   }
 
   List<String> notes() {
@@ -121,7 +137,7 @@ public final class AnswerRows {
 
   /** The column of one field of a value. The prefix keeps it from posing as the label. */
   String columnOf(String field) {
-    return VALUE + "." + field;
+    return (counted ? "by" : VALUE) + "." + field;
   }
 
   private static Iterable<JsonNode> reportsIn(JsonNode result) {

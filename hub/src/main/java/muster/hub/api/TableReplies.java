@@ -94,7 +94,7 @@ final class TableReplies {
         file + ".geojson",
         out -> {
           Writer text = new OutputStreamWriter(out, UTF_8);
-          AnswerLabel label = new AnswerLabel(first);
+          AnswerLabel label = new AnswerLabel(first, question.subject());
           TablePrinter printer = new GeoJsonPrinter(label, asked, geometries, text);
           printPages(question, first, label, printer, () -> {});
           printer.finish();
@@ -104,7 +104,7 @@ final class TableReplies {
 
   private void writeCsv(Question question, Reading first, Instant asked, OutputStream out)
       throws IOException, InterruptedException {
-    AnswerLabel label = new AnswerLabel(first);
+    AnswerLabel label = new AnswerLabel(first, question.subject());
     RowBuffer spool =
         new RowBuffer(SPOOL_MEMORY_BYTES, List.of(Path.of(System.getProperty("java.io.tmpdir"))));
     try (var printer = new CsvPrinter(label, asked, spool, new OutputStreamWriter(out, UTF_8))) {
