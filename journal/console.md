@@ -40,3 +40,16 @@ A proof file is binary, and the hub labels it as it serves it. The console asks 
 ## Tests
 
 Playwright drives Debian's Chromium against three real hubs. Hubs are killed for real, and hours pass by moving the page's clock. Against the console of 5585499, 15 of the first 17 tests failed; the two that passed were the download of a complete proof and sampling.
+
+## Filters, counts and the map
+
+The map is Leaflet, from its WebJar. It needs no WebGL or workers, so the page's content policy stays as it was, and it is loaded only when someone asks for a map. Leaflet takes strings as HTML, so popups are given
+elements, and its own line of credit is off.
+
+The page does not decide where a row is. It asks the hub for the same question as GeoJSON, at the list's own proof, so the map, `--near` and QGIS agree. A list that is cut short gets no map, since a map with
+missing closures looks like open roads. A count that rests on a contested row is not green, because its figure hides which side won.
+
+Tiles are fetched with the token and shown as blobs. Serving them to anyone would have been simpler, but an operator's own imagery may be sensitive.
+
+With 15,000 units enrolled and silent, on three real hubs, the roll call showed in 1.5 s and no task took over 100 ms. But the status, which the page asks for each second, named every silent unit: 126 kB, or
+36 kB compressed, which is more than a 256 kbit/s link carries. The page never used those names, and now asks for a status without them. The roll call is 93 kB compressed, where it was 1.7 MB.

@@ -73,9 +73,9 @@ describe('questions', { concurrency: 3 }, () => {
   });
 
   test('the map says what it leaves out, and shows both sides of a contest', async (t) => {
-    await shows(await open(t, 'kind=road&show=map'), '#map-note', /4 rows on the map.*red: 2.*NOT ON THE MAP.*1 row/);
+    await shows(await open(t, 'kind=road&show=map'), '#map-note', /4 on the map.*red: 2.*NOT ON THE MAP.*1 row/);
     const page = await open(t, 'kind=road&key=R2&show=map');
-    await shows(page, '#map-note', '2 rows');
+    await shows(page, '#map-note', '2 on the map');
     await page.click('#map');
     await shows(page, '.leaflet-popup', /R2 CONTESTED.*closed.*open/);
   });
@@ -108,6 +108,8 @@ describe('questions', { concurrency: 3 }, () => {
     const units = numbered(15_000, (index) => ({ name: `tablet-${index}`, region: `r${index % 77}`, records: 1, accounted: true, silent: index < 5000 }));
     await page.route('**/v1/status?units=true', (route) => route.fulfill({ json: { units } }));
     await shows(page, '#legend', /5,000 silent.*10,000 heard/);
+    const polled = await page.waitForResponse('**/v1/status?units=false*');
+    assert.deepEqual((await polled.json()).silent, []);
     await page.fill('#unit-filter', 'tablet-14999');
     assert.equal(await page.locator('#units tr').count(), 1);
   });

@@ -151,7 +151,8 @@ public final class QueryCommand implements Callable<Integer> {
                   : List.of(subject.subject(false));
           Reading first =
               subjects.isEmpty() ? reads.label() : reads.query(question(subjects.getFirst()));
-          AnswerLabel label = new AnswerLabel(first, subjects.isEmpty() ? null : subjects.getFirst());
+          AnswerLabel label =
+              new AnswerLabel(first, subjects.isEmpty() ? null : subjects.getFirst());
           AnswerPrinter printer = printing.with(label);
           for (Question.Subject about : subjects) {
             Question question = question(about);

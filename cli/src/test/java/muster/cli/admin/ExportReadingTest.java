@@ -32,7 +32,7 @@ class ExportReadingTest {
           "--kind=road --key=R1 --history",
           "--kind=radio",
           "--kind=radio --where=value>=100 --after=1d",
- "--kind=road --count --by=state",
+          "--kind=road --count --by=state",
           "--kind=supply",
           "--unit=u1 --from=1",
           "--contested");

@@ -77,10 +77,18 @@ class HttpTablesTest {
 
   @Test
   void aCountHasAColumnForEachOfItsFieldsAndItsTroubles() throws Exception {
-    List<String> lines = text(get(0, "kind=site&by=note&sum=lon&format=csv", "gzip")).replace("\"", "").lines().toList();
+    List<String> lines =
+        text(get(0, "kind=site&by=note&sum=lon&format=csv", "gzip"))
+            .replace("\"", "")
+            .lines()
+            .toList();
 
-    assertThat(lines.getFirst()).endsWith("by.note,count,sum,unsummed,contested,in_doubt,also_reported,status,as_of,hub,root,warning");
-    assertThat(lines).anyMatch(line -> line.matches("'=1\\+1,11999,1019915,0,0,1,1,complete,.*1 contested.*IN DOUBT.*"));
+    assertThat(lines.getFirst())
+        .endsWith(
+            "by.note,count,sum,unsummed,contested,in_doubt,also_reported,status,as_of,hub,root,warning");
+    assertThat(lines)
+        .anyMatch(line ->
+            line.matches("'=1\\+1,11999,1019915,0,0,1,1,complete,.*1 contested.*IN DOUBT.*"));
     assertThat(text(get(0, "kind=site&where=lon=86&format=csv", "gzip")).lines()).hasSize(3);
   }
 

@@ -1,7 +1,5 @@
 package muster.client.print;
 
-import org.jspecify.annotations.Nullable;
-import muster.client.read.Question;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import muster.client.read.ApiJson;
 import muster.client.read.KeyDoubt;
+import muster.client.read.Question;
 import muster.client.read.Reading;
 import muster.proof.merge.Spelling;
+import org.jspecify.annotations.Nullable;
 
 /** The label of an answer: that of its first page, with the doubts of all pages so far. */
 public final class AnswerLabel {

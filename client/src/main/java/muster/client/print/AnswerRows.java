@@ -33,7 +33,8 @@ public final class AnswerRows {
           "sheet",
           "blob_bytes",
           "blob");
-  private static final List<String> FIGURES = List.of("count", "sum", "unsummed", "contested", "in_doubt", "also_reported");
+  private static final List<String> FIGURES =
+      List.of("count", "sum", "unsummed", "contested", "in_doubt", "also_reported");
   private static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
 
   private final ObjectNode common = ApiJson.MAPPER.createObjectNode();

@@ -1,15 +1,17 @@
 package muster.hub.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.io.disk.BoundedFile;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The base layer of the console's map, which an operator may put in the hub's {@code map/}. */
 final class BaseMapRoutes {
   private static final int MAX_ZOOM = 22;
@@ -57,7 +59,8 @@ final class BaseMapRoutes {
             + request.requiredNumber("y", 1 << MAX_ZOOM);
     boolean png = Files.exists(tiles.resolve(name + ".png"));
     Path tile = existing(tiles.resolve(name + (png ? ".png" : ".jpg")));
-    return new Reply.Whole(200, png ? "image/png" : "image/jpeg", BoundedFile.read(tile, BoundedFile.SMALL_BYTES));
+    return new Reply.Whole(
+        200, png ? "image/png" : "image/jpeg", BoundedFile.read(tile, BoundedFile.SMALL_BYTES));
   }
 
   private static Reply file(Path file, String type) throws ApiException {

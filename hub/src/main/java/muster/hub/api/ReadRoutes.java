@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import muster.client.read.ApiException;
+import muster.client.read.ApiJson;
 import muster.client.read.Evidence;
+import muster.client.read.HubStatus;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.ReadLimiter;
@@ -70,7 +73,7 @@ final class ReadRoutes {
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
-        Route.get("/v1/status", Role.READ, Set.of("units"), this::status)
+        Route.get("/v1/status", Role.READ, Set.of("units", "omit_silent"), this::status)
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/metrics", Role.READ, Set.of(), _ -> Metrics.of(reads.status(false)))
             .disclosing(Disclosure.NO_RECORDS));
@@ -168,8 +171,17 @@ final class ReadRoutes {
   /** The roll call has a line for each unit, so it costs as much as a page does. */
   private Reply status(Request request) throws IOException, InterruptedException {
     return request.flag("units")
-        ? turns.take(() -> Reply.json(reads.status(true)))
-        : Reply.json(reads.status(false));
+        ? turns.take(() -> status(reads.status(true), request))
+        : status(reads.status(false), request);
+  }
+
+  private static Reply status(HubStatus status, Request request) throws ApiException {
+    if (!request.flag("omit_silent")) {
+      return Reply.json(status);
+    }
+    ObjectNode brief = ApiJson.MAPPER.valueToTree(status);
+    brief.putArray("silent");
+    return Reply.json(brief);
   }
 
   private Reply proof(Request request) throws ApiException {

@@ -33,7 +33,7 @@ function openLink() {
 async function poll() {
   const asked = now();
   try {
-    const status = await getJson("status", { units: false }, PATIENCE_MILLIS);
+    const status = await getJson("status", { units: false, omit_silent: true }, PATIENCE_MILLIS);
     hubAnswered(status, asked);
     showSignIn(false);
     showStatus(status);

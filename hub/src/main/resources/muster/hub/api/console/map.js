@@ -112,7 +112,7 @@ export function showMap(features) {
   drawn = { features, layer: layer.addTo(map), fitted: drawn?.fitted || placed.length > 0 };
   const [troubled, unplaced] = [placed.filter(isTroubled).length, features.length - placed.length];
   setText(byId("map-note"), [
-    `${rows(placed.length)} on the map.`,
+    `${count(placed.length)} on the map.`,
     troubled && `Contested or in doubt, in dashed red: ${count(troubled)}.`,
     unplaced && `NOT ON THE MAP, for lack of a place: ${rows(unplaced)}. The list below has them.`,
   ].filter(Boolean).join(" "));

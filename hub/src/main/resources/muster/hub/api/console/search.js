@@ -12,6 +12,7 @@ import { byId, count, say, setAgedText, setText, showLines, some } from "./text.
 
 const FRESH_MILLIS = 5000;
 const PATIENCE_MILLIS = 30_000;
+const FILTER_PATIENCE_MILLIS = 90_000;
 
 /** As many as `muster query` asks for, since the hub compares the keys of one page for look-alikes. */
 const PAGE_ROWS = 10_000;
@@ -29,7 +30,8 @@ let shown = null;
 let requests = new AbortController();
 
 const query = async (parameters, narrowing = []) =>
-  parseExactly(await getText("query", [...Object.entries({ ...parameters, abridged: true }), ...narrowing], PATIENCE_MILLIS, requests.signal));
+  parseExactly(await getText("query", [...Object.entries({ ...parameters, abridged: true }), ...narrowing],
+    narrowing.length ? FILTER_PATIENCE_MILLIS : PATIENCE_MILLIS, requests.signal));
 
 /**
  * The hub finds all look-alike keys and hidden reports, and lists all the reports of a contested key,
