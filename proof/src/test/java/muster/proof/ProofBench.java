@@ -1,5 +1,8 @@
 package muster.proof;
 
+import static java.util.Objects.requireNonNull;
+import muster.proof.file.ProofPatch;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,15 +33,33 @@ import muster.proof.tree.Peaks;
 import muster.proof.tree.TreeNodes;
 
 /**
- * Measures proofs at peak load: 900 units that write 20,000 records a second with Zipf skew, and 41
- * of 60 hubs as witnesses, each 50 to 150 ms behind the frontier in each log.
+ * Measures proofs under load. Units write with Zipf skew, and 41 of 60 hubs are witnesses, each 50
+ * to 150 ms behind the frontier in each log.
  *
- * <p>Arguments: the records already stored (40 million), and how many proofs to time (60).
+ * <p>Arguments: a {@link Load}, and how many proofs to time.
  */
 public final class ProofBench {
-  private static final int UNITS = 900;
-  private static final int RECORDS_PER_SECOND = 20_000;
-  private static final int PROOF_GAP_MILLIS = 200;
+  private enum Load {
+    PEAK(900, 900, 1, 20_000, 200, 40_000_000),
+    QUIET_CROWD(15_000, 10_000, 0.8, 1_000, 1_000, 2_000_000),
+    CROWD(15_000, 10_000, 0.8, 22_000, 600, 2_000_000);
+
+    final int enrolled;
+    final int active;
+    final double skew;
+    final int recordsPerSecond;
+    final int proofGapMillis;
+    final long storedRecords;
+
+    Load(int enrolled, int active, double skew, int recordsPerSecond, int proofGapMillis, long storedRecords) {
+      this.enrolled = enrolled;
+      this.active = active;
+      this.skew = skew;
+      this.recordsPerSecond = recordsPerSecond;
+      this.proofGapMillis = proofGapMillis;
+      this.storedRecords = storedRecords;
+    }
+  }
 
   /** A long log of made-up hashes, of which only the records after {@code stored} have leaves. */
   private static final class Log implements TreeNodes {
@@ -84,29 +105,36 @@ public final class ProofBench {
     }
   }
 
-  private final TestCluster cluster = new TestCluster("peak", 60, UNITS, 18, 1);
+  private final TestCluster cluster;
   private final Random random = new Random(1);
   private final List<Log> logs = new ArrayList<>();
   private final Map<String, List<Double>> samples = new LinkedHashMap<>();
+  private final ProofWriter writer;
+  private Proof last;
 
-  private ProofBench(long stored, int rounds) {
-    double harmonic = IntStream.rangeClosed(1, UNITS).mapToDouble(rank -> 1.0 / rank).sum();
-    double spanMillis = (rounds + 1.0) * PROOF_GAP_MILLIS;
-    for (int i = 0; i < UNITS; i++) {
-      double share = 1 / (harmonic * (i + 1));
-      long arrivals = Math.round(share * RECORDS_PER_SECOND * spanMillis / 1000);
+  private ProofBench(Load load, int rounds) {
+    cluster = new TestCluster("peak", 60, load.enrolled, 18, 1);
+    double weights = IntStream.rangeClosed(1, load.active).mapToDouble(rank -> Math.pow(rank, -load.skew)).sum();
+    double spanMillis = (rounds + 1.0) * load.proofGapMillis;
+    for (int i = 0; i < load.enrolled; i++) {
+      double share = i < load.active ? Math.pow(i + 1, -load.skew) / weights : 0;
+      long arrivals = (long) (share * load.recordsPerSecond * spanMillis / 1000 + random.nextDouble());
       double[] times = random.doubles(arrivals, 0, spanMillis).sorted().toArray();
-      logs.add(new Log(cluster.log(i), (long) (share * stored), times));
+      logs.add(new Log(cluster.log(i), (long) (share * load.storedRecords), times));
     }
+    List<ProvedLog> proved = new ArrayList<>(List.of(cluster.rosterLog.proved()));
+    logs.forEach(log -> proved.add(log.provedAt(0)));
+    writer = new ProofWriter(cluster.id, List.of(cluster.roster.records()), proved);
+    last = writer.write(List.of(), null);
   }
 
   public static void main(String[] args) {
+    Load load = args.length > 0 ? Load.valueOf(args[0]) : Load.PEAK;
     int rounds = args.length > 1 ? Integer.parseInt(args[1]) : 60;
-    ProofBench bench =
-        new ProofBench(args.length > 0 ? Long.parseLong(args[0]) : 40_000_000, rounds);
+    ProofBench bench = new ProofBench(load, rounds);
     Checker kept = new Checker(bench.cluster.id);
     for (int round = 1; round <= rounds; round++) {
-      bench.round(round * PROOF_GAP_MILLIS, kept);
+      bench.round(round * load.proofGapMillis, kept);
     }
     bench.samples.forEach((what, all) -> {
       List<Double> warm = all.subList(rounds / 2, rounds).stream().sorted().toList();
@@ -117,23 +145,29 @@ public final class ProofBench {
   }
 
   private void round(int millis, Checker kept) {
-    List<ProvedLog> proved = new ArrayList<>(List.of(cluster.rosterLog.proved()));
-    logs.forEach(log -> proved.add(log.provedAt(millis)));
+    List<ProvedLog> grown =
+        logs.stream()
+            .filter(log -> log.entryAt(millis).size() > last.frontier().sizeOf(log.author.unit()))
+            .map(log -> log.provedAt(millis))
+            .toList();
     List<SizedWitness> witnesses =
         IntStream.range(0, 41).mapToObj(hub -> witness(hub, millis)).toList();
-    List<List<FieldRecord>> roster = List.of(cluster.roster.records());
     Proof proof =
         timed(
-            "build, ms", () -> new ProofWriter(cluster.id, roster, proved).write(witnesses, null));
-
-    note("size, KB", proof.size() / 1e3);
-    note(
-        "size with no witnesses, KB",
-        new ProofWriter(cluster.id, roster, proved).write(List.of(), null).size() / 1e3);
+            "build, ms of CPU",
+            () -> {
+              grown.forEach(log -> writer.replace(List.of(log)));
+              return writer.write(witnesses, null);
+            });
+    note("new heads", grown.size());
+    note("size, kB", proof.size() / 1e3);
+    note("patch, kB", ProofPatch.between(requireNonNull(last.layout()), requireNonNull(proof.layout())).length / 1e3);
+    last = proof;
     byte[] file = cluster.attest(proof, Label.COMPLETE).toBytes();
-    timeCheck("check, new checker, ms", new Checker(cluster.id), file);
-    timeCheck("check, kept checker, ms", kept, file);
-    timeCheck("check, same proof again, ms", kept, file);
+    timeCheck("check, ms of CPU", kept, file);
+    timeCheck("check of it again", kept, file);
+    Proof sameHeads = writer.write(witnesses.subList(1, witnesses.size()), null);
+    timeCheck("check with no new head", kept, cluster.attest(sameHeads, Label.PROVISIONAL).toBytes());
   }
 
   private SizedWitness witness(int hub, int millis) {
@@ -153,9 +187,9 @@ public final class ProofBench {
   }
 
   private <T> T timed(String what, Supplier<T> work) {
-    long startNanos = System.nanoTime();
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     T result = work.get();
-    note(what, (System.nanoTime() - startNanos) / 1e6);
+    note(what, (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e6);
     return result;
   }
 

@@ -46,7 +46,7 @@ public final class Samples {
     return count == 0 ? null : Arrays.stream(values, 0, count).sum() / count;
   }
 
-  RunReport.Quantiles quantiles() {
+  public RunReport.Quantiles quantiles() {
     return new RunReport.Quantiles(percentile(50), percentile(99), percentile(100), count);
   }
 

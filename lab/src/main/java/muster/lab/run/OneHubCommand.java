@@ -1,5 +1,6 @@
 package muster.lab.run;
 
+import muster.lab.history.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +106,7 @@ public final class OneHubCommand implements Callable<Integer> {
   private record Outcome(
       List<OneHubMeter.Period> seconds,
       OneHubMeter.Period secondHalf,
+      OneHubReads readsInSecondHalf,
       long freshReads,
       long complete) {}
 
@@ -125,9 +127,10 @@ public final class OneHubCommand implements Callable<Integer> {
     }
     List<OneHubMeter.Period> each = new ArrayList<>();
     OneHubMeter.Period half = run(plan, text, each).between(seconds / 2, seconds);
-    List<Read> reads =
-        Objects.requireNonNull(HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst())))
-            .all(Read.class);
+    History history =
+        Objects.requireNonNull(HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst())));
+    OneHubReads timed = OneHubReads.between(history, seconds / 2 * 1_000L, seconds * 1_000L);
+    List<Read> reads = history.all(Read.class);
     List<Read> fresh =
         reads.stream()
             .filter(read ->
@@ -135,13 +138,14 @@ public final class OneHubCommand implements Callable<Integer> {
             .toList();
     long complete = fresh.stream().filter(Read::complete).count();
     output.result(
-        new Outcome(each, half, fresh.size(), complete),
-        "%s\n%s\nµs a record at h%d: %s.\n%d of %d fresh reads were complete."
+        new Outcome(each, half, timed, fresh.size(), complete),
+        "%s\n%s\nµs a record at h%d: %s.\n%s\n%d of %d fresh reads were complete."
             .formatted(
                 OneHubMeter.HEADING,
                 half.row(),
                 plan.localHubs().getFirst(),
                 half.threads(),
+ timed.text(),
                 complete,
                 fresh.size()));
     if (reads.stream().anyMatch(read -> read.reply() instanceof Read.Rejected)

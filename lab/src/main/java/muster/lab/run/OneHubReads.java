@@ -1,0 +1,51 @@
+package muster.lab.run;
+
+import java.util.Locale;
+import muster.lab.history.History;
+import muster.lab.history.Observation.Proved;
+import muster.lab.history.Read;
+import muster.lab.report.RunReport.Quantiles;
+import muster.lab.report.Samples;
+
+/** What the readers of one hub saw. */
+record OneHubReads(
+    Quantiles freshMillis, Quantiles queryMillis, Quantiles proofKilobytes, Quantiles checkMillis) {
+
+  static OneHubReads between(History history, long fromMillis, long toMillis) {
+    Samples fresh = new Samples();
+    Samples queries = new Samples();
+    for (Read read : history.all(Read.class)) {
+      if (read.dueMillis() >= fromMillis && !(read.reply() instanceof Read.Skipped)) {
+        switch (read.purpose()) {
+          case COVER -> fresh.add(read.tookMicros() / 1e3);
+          case QUERY -> queries.add(read.tookMicros() / 1e3);
+          default -> {}
+        }
+      }
+    }
+    Samples sizes = new Samples();
+    Samples checks = new Samples();
+    for (Proved proof : history.all(Proved.class)) {
+      if (proof.atMillis() >= fromMillis && proof.atMillis() < toMillis) {
+        sizes.add(proof.proofBytes() / 1e3);
+        checks.add(proof.checkMicros() / 1e3);
+      }
+    }
+    return new OneHubReads(
+        fresh.quantiles(), queries.quantiles(), sizes.quantiles(), checks.quantiles());
+  }
+
+  String text() {
+    return "p50/p99: fresh reads %s ms, queries %s ms; %d proofs of %s kB, checked in %s ms."
+        .formatted(
+            pair(freshMillis),
+            pair(queryMillis),
+            checkMillis.count(),
+            pair(proofKilobytes),
+            pair(checkMillis));
+  }
+
+  private static String pair(Quantiles of) {
+    return of.count() == 0 ? "-" : String.format(Locale.ROOT, "%.1f/%.1f", of.p50(), of.p99());
+  }
+}
