@@ -1,5 +1,6 @@
 package muster.lab.load;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -83,7 +84,7 @@ public final class Load implements AutoCloseable {
    * Plays the schedule, audits the hubs, and leaves the history in {@code out}. If the start is in
    * the past, it joins the schedule where it is. The hubs must stay up until it returns.
    */
-  public void run(Instant start, Path out) throws IOException, InterruptedException {
+  public void run(Instant start, Path out, Consumer<String> progress) throws IOException, InterruptedException {
     RunClock clock = new RunClock(start);
     recorder.start(clock);
     History.Origin origin = origin(clock);
@@ -102,8 +103,10 @@ public final class Load implements AutoCloseable {
         watches.put(hub, new HubWatch(hub, reader, script, clock, recorder));
       }
       play(clock, origin.joinedMillis(), readers, watches);
+      progress.accept("The last read ended at second %d.".formatted(clock.nowMillis() / 1_000));
       settle(clock);
       meters.throwIfFailed();
+      progress.accept("Auditing the hubs at second %d.".formatted(clock.nowMillis() / 1_000));
       audit(clock, watches);
       readBackFiles(clock, readers);
       recorder.finish();

@@ -74,7 +74,7 @@ final class Runner {
         }
         announce(clock);
         timed.accept(clock);
-        load.run(clock.start(), out);
+        load.run(clock.start(), out, output::progress);
       }
       if (plan.machines() > 1 && !keepers.isEmpty()) {
         clock.sleepUntil(plan.scenario().endMillis() + LINGER_MILLIS);
