@@ -1,7 +1,7 @@
 package muster.proof;
 
 import static java.util.Objects.requireNonNull;
-import muster.proof.file.ProofPatch;
+
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,12 +18,12 @@ import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
+import muster.proof.file.ProofPatch;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.ProvedLog;
 import muster.proof.file.SizedWitness;
 import muster.proof.file.Witness;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
 import muster.proof.log.Seal;
@@ -51,7 +51,13 @@ public final class ProofBench {
     final int proofGapMillis;
     final long storedRecords;
 
-    Load(int enrolled, int active, double skew, int recordsPerSecond, int proofGapMillis, long storedRecords) {
+    Load(
+        int enrolled,
+        int active,
+        double skew,
+        int recordsPerSecond,
+        int proofGapMillis,
+        long storedRecords) {
       this.enrolled = enrolled;
       this.active = active;
       this.skew = skew;
@@ -114,11 +120,13 @@ public final class ProofBench {
 
   private ProofBench(Load load, int rounds) {
     cluster = new TestCluster("peak", 60, load.enrolled, 18, 1);
-    double weights = IntStream.rangeClosed(1, load.active).mapToDouble(rank -> Math.pow(rank, -load.skew)).sum();
+    double weights =
+        IntStream.rangeClosed(1, load.active).mapToDouble(rank -> Math.pow(rank, -load.skew)).sum();
     double spanMillis = (rounds + 1.0) * load.proofGapMillis;
     for (int i = 0; i < load.enrolled; i++) {
       double share = i < load.active ? Math.pow(i + 1, -load.skew) / weights : 0;
-      long arrivals = (long) (share * load.recordsPerSecond * spanMillis / 1000 + random.nextDouble());
+      long arrivals =
+          (long) (share * load.recordsPerSecond * spanMillis / 1000 + random.nextDouble());
       double[] times = random.doubles(arrivals, 0, spanMillis).sorted().toArray();
       logs.add(new Log(cluster.log(i), (long) (share * load.storedRecords), times));
     }
@@ -161,13 +169,17 @@ public final class ProofBench {
             });
     note("new heads", grown.size());
     note("size, kB", proof.size() / 1e3);
-    note("patch, kB", ProofPatch.between(requireNonNull(last.layout()), requireNonNull(proof.layout())).length / 1e3);
+    note(
+        "patch, kB",
+        ProofPatch.between(requireNonNull(last.layout()), requireNonNull(proof.layout())).length
+            / 1e3);
     last = proof;
     byte[] file = cluster.attest(proof, Label.COMPLETE).toBytes();
     timeCheck("check, ms of CPU", kept, file);
     timeCheck("check of it again", kept, file);
     Proof sameHeads = writer.write(witnesses.subList(1, witnesses.size()), null);
-    timeCheck("check with no new head", kept, cluster.attest(sameHeads, Label.PROVISIONAL).toBytes());
+    timeCheck(
+        "check with no new head", kept, cluster.attest(sameHeads, Label.PROVISIONAL).toBytes());
   }
 
   private SizedWitness witness(int hub, int millis) {

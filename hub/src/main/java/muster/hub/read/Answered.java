@@ -14,6 +14,7 @@ import muster.client.read.RowTotals;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
+import muster.proof.log.StateTrees;
 import muster.proof.log.UnitProof;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Part;
@@ -49,7 +50,8 @@ record Answered(
       byte[] canonical,
       List<KeyDoubt> doubts,
       ReadPoint proof,
-      boolean rendered) {
+      boolean rendered,
+      StateTrees trees) {
     byte[] query = asked.encode();
 
     ResultJson render = new ResultJson(proof.roster(), true);
@@ -70,7 +72,7 @@ record Answered(
         query,
         canonical,
         Hash.of(canonical),
-        unitProof(asked, proof),
+        unitProof(asked, proof, trees),
         results,
         doubts,
         RowTotals.of(asked, answer),
@@ -95,12 +97,12 @@ record Answered(
         : result.ids().mapToLong(RecordId::unit);
   }
 
-  private static byte @Nullable [] unitProof(Query asked, ReadPoint proof) {
+  private static byte @Nullable [] unitProof(Query asked, ReadPoint proof, StateTrees trees) {
     if (!(asked instanceof Query.Unit one) || one.page().after() != null) {
       return null;
     }
     Encoder out = new Encoder();
-    UnitProof.of(proof.frontier(), one.unit()).write(out);
+    UnitProof.of(proof.frontier(), one.unit(), trees).write(out);
     return out.toByteArray();
   }
 }

@@ -13,6 +13,7 @@ import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.log.StateTrees;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
@@ -41,6 +42,7 @@ final class Answerer {
   private final BoundedCache<Hash, Answered> kept =
       new BoundedCache<>(12 << 20, Answered::heldBytes);
   private final Semaphore rendering = new Semaphore(MAX_RENDERING_BYTES, true);
+  private final StateTrees trees = new StateTrees();
   private final QueryIndex index;
 
   Answerer(QueryIndex index) {
@@ -105,7 +107,7 @@ final class Answerer {
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);
     try {
-      return Answered.of(query, answer, canonical, doubts, proof, rendered);
+      return Answered.of(query, answer, canonical, doubts, proof, rendered, trees);
     } finally {
       rendering.release(bytes);
     }

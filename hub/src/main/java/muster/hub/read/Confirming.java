@@ -29,6 +29,7 @@ import muster.proof.file.Proof;
 import muster.proof.file.ShortClaim;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Frontier;
+import muster.proof.log.StateTrees;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.HubInfo;
@@ -58,6 +59,7 @@ final class Confirming {
 
   private final QueryIndex index;
   private final Function<Wanted, CompletableFuture<Gathered>> protocol;
+  private final StateTrees trees = new StateTrees();
   private final Semaphore places = new Semaphore(MAX_AT_ONCE);
 
   Confirming(QueryIndex index, Function<Wanted, CompletableFuture<Gathered>> protocol) {
@@ -110,7 +112,7 @@ final class Confirming {
       throw new ApiException(
           503, "This proof's witnesses are too far apart for a short proof. Read again.");
     }
-    ShortClaim claim = ShortClaims.of(view.holdings(), proof.frontier(), shortening);
+    ShortClaim claim = ShortClaims.of(view.holdings(), proof.frontier(), shortening, trees);
     Hash digest = claim.digest(hubsAlone.entry().root(), answers);
     List<Confirmation> signatures =
         new ArrayList<>(List.of(Confirmation.sign(roster.cluster(), key, view.hub(), digest)));

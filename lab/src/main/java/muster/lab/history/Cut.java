@@ -6,6 +6,7 @@ import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Tip;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.StateTrees;
 
 /** The records of the ledger that lie at or below a proof's frontier. */
 final class Cut {
@@ -47,7 +48,7 @@ final class Cut {
   }
 
   /** Whether the ledger's own log roots give the state root that the hub signed. */
-  boolean matchesRoot(ClusterFacts cluster, LedgerRoots roots) {
+  boolean matchesRoot(ClusterFacts cluster, StateTrees roots) {
     List<Entry> entries = new ArrayList<>(proof.roster());
     for (int unit = 0; unit < proof.sizes().length; unit++) {
       long id = cluster.unitIds().get(unit);
@@ -58,7 +59,7 @@ final class Cut {
       branches.forEach(branch -> entries.add(new Entry(id, branch.size(), branch.root())));
     }
     return entries.stream().mapToLong(Entry::size).sum() == records()
-        && Mark.of(roots.of(Frontier.of(entries))) == proof.rootMark();
+        && Mark.of(roots.rootOf(Frontier.of(entries))) == proof.rootMark();
   }
 
   private long records() {

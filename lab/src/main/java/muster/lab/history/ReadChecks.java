@@ -11,6 +11,7 @@ import java.util.stream.Gatherers;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Read.Answered;
 import muster.lab.history.Violation.Kind;
+import muster.proof.log.StateTrees;
 
 /** Judges each frontier and each read: the promises that no fault excuses. */
 final class ReadChecks {
@@ -69,11 +70,11 @@ final class ReadChecks {
   }
 
   private List<Judged> judge(List<Proved> inOrder, int machine) {
-    LedgerRoots roots = new LedgerRoots();
+    StateTrees roots = new StateTrees();
     return inOrder.stream().map(proof -> judge(proof, machine, roots)).toList();
   }
 
-  private Judged judge(Proved proof, int machine, LedgerRoots roots) {
+  private Judged judge(Proved proof, int machine, StateTrees roots) {
     Cut cut = new Cut(ledger, proof);
     Lacking first = null;
     for (int unit = 0; unit < ledger.units(); unit++) {

@@ -1,6 +1,5 @@
 package muster.lab.load;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import muster.io.disk.FolderDisk;
 import muster.lab.history.ClusterFacts;
@@ -84,7 +84,8 @@ public final class Load implements AutoCloseable {
    * Plays the schedule, audits the hubs, and leaves the history in {@code out}. If the start is in
    * the past, it joins the schedule where it is. The hubs must stay up until it returns.
    */
-  public void run(Instant start, Path out, Consumer<String> progress) throws IOException, InterruptedException {
+  public void run(Instant start, Path out, Consumer<String> progress)
+      throws IOException, InterruptedException {
     RunClock clock = new RunClock(start);
     recorder.start(clock);
     History.Origin origin = origin(clock);

@@ -1,6 +1,5 @@
 package muster.lab.run;
 
-import muster.lab.history.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.cluster.BudgetOptions;
 import muster.cli.cluster.FreePorts;
+import muster.lab.history.History;
 import muster.lab.history.HistoryFile;
 import muster.lab.history.Read;
 import muster.lab.load.RunClock;
@@ -128,7 +128,8 @@ public final class OneHubCommand implements Callable<Integer> {
     List<OneHubMeter.Period> each = new ArrayList<>();
     OneHubMeter.Period half = run(plan, text, each).between(seconds / 2, seconds);
     History history =
-        Objects.requireNonNull(HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst())));
+        Objects.requireNonNull(
+            HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst())));
     OneHubReads timed = OneHubReads.between(history, seconds / 2 * 1_000L, seconds * 1_000L);
     List<Read> reads = history.all(Read.class);
     List<Read> fresh =
@@ -145,7 +146,7 @@ public final class OneHubCommand implements Callable<Integer> {
                 half.row(),
                 plan.localHubs().getFirst(),
                 half.threads(),
- timed.text(),
+                timed.text(),
                 complete,
                 fresh.size()));
     if (reads.stream().anyMatch(read -> read.reply() instanceof Read.Rejected)

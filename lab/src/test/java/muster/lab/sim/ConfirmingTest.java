@@ -21,6 +21,7 @@ import muster.proof.file.Proof;
 import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.StateTrees;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -181,15 +182,17 @@ class ConfirmingTest {
     stage.run(3_000);
     Proof current = Prover.prove(stage.view(0), stage.hub(0).now(), Long.MAX_VALUE).proof();
     ShortClaim claim =
-        ShortClaims.of(stage.view(0).holdings(), current.frontier(), shortening(current));
+        ShortClaims.of(
+            stage.view(0).holdings(), current.frontier(), shortening(current), new StateTrees());
     var redated = new ShortClaim(stale.frontier().root(), claim.asOfMillis(), 0, claim.names());
 
     assertThat(claim.names()).containsValue("u1");
     assertThat(shorten(current.frontier(), current, claim).confirmations()).hasSize(1);
     assertThat(shorten(stale.frontier(), current, redated).confirmations()).isEmpty();
     assertThat(shorten(stale.frontier(), stale, redated).confirmations()).isEmpty();
-    assertThatThrownBy(
-            () -> ShortClaims.of(stage.view(0).holdings(), stale.frontier(), shortening(current)))
+    assertThatThrownBy(() ->
+            ShortClaims.of(
+                stage.view(0).holdings(), stale.frontier(), shortening(current), new StateTrees()))
         .hasMessageContaining("not those that it signed");
   }
 
@@ -202,7 +205,8 @@ class ConfirmingTest {
     List<Entry> entries = new ArrayList<>(proof.frontier().entries());
     entries.add(Objects.requireNonNull(held.prefixAt(held.ordinalOf(stage.unit(1).id), 1)));
 
-    assertThatThrownBy(() -> ShortClaims.of(held, Frontier.of(entries), shortening(proof)))
+    assertThatThrownBy(
+            () -> ShortClaims.of(held, Frontier.of(entries), shortening(proof), new StateTrees()))
         .hasMessageContaining("prefix of another");
   }
 

@@ -18,13 +18,15 @@ import muster.proof.file.ProofContents;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
+import muster.proof.log.StateTrees;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks proof files against a cluster id, with no network and no clock. Thread-safe. It keeps the
- * last 16 rosters, 32,768 heads and 64 proofs, so keep one checker for many files.
+ * Checks proof files against a cluster id, with no network and no clock. Thread-safe. Keep one
+ * checker for many files: it verifies only the heads, and hashes only the entries, that are new to
+ * it.
  */
 public final class Checker {
   private static final int MAX_PROOFS = 64;
@@ -35,6 +37,7 @@ public final class Checker {
 
   private final Hash cluster;
   private final Completeness completeness;
+  private final StateTrees trees = new StateTrees();
   private final BoundedCache<Hash, Examined> proofs = new BoundedCache<>(MAX_PROOFS);
 
   /** A checker that works on its caller's thread alone. */
@@ -152,7 +155,7 @@ public final class Checker {
 
   private Examined examine(ProofContents proof) {
     Completeness.Rosters rosters = completeness.check(proof);
-    Currency currency = RollCall.of(proof, rosters.roster(), rosters.forked());
+    Currency currency = RollCall.of(proof, rosters.roster(), rosters.forked(), trees);
     Anchor anchor = proof.anchor();
     return new Examined(
         rosters, proof.frontier(), currency, anchor == null ? List.of() : anchor.nonceParts());

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
-import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofContents;
 import muster.proof.file.ProofContents.Log;
 import muster.proof.log.Entry;
@@ -25,7 +24,6 @@ import muster.proof.tree.Peaks;
 /** Checks what a proof can show of claim 1: the roster, an entry for each unit, and the heads. */
 final class Completeness {
   private static final int MAX_ROSTERS = 16;
-  private static final int MAX_HEADS = 1 << 15;
 
   /**
    * The rosters of a proof that passed.
@@ -37,16 +35,15 @@ final class Completeness {
    */
   record Rosters(Roster roster, List<Roster> signing, List<Roster> carried, boolean forked) {}
 
-  private record Signed(Head head, VerifyingKey key) {}
-
   private final Hash cluster;
   private final UnaryOperator<Stream<Head>> spread;
   private final BoundedCache<Hash, Roster> rosters = new BoundedCache<>(MAX_ROSTERS);
-  private final BoundedCache<Signed, Boolean> heads = new BoundedCache<>(MAX_HEADS);
+  private final SignedHeads heads;
 
   Completeness(Hash cluster, UnaryOperator<Stream<Head>> spread) {
     this.spread = spread;
     this.cluster = cluster;
+    this.heads = new SignedHeads(cluster);
   }
 
   /** Throws {@link MalformedException} with the reason if the proof fails. */
@@ -98,8 +95,7 @@ final class Completeness {
   }
 
   private boolean isSigned(Head head, Roster roster) {
-    VerifyingKey key = Objects.requireNonNull(roster.keyOf(head.unit()));
-    return heads.get(new Signed(head, key), () -> head.verifies(cluster, key));
+    return heads.verifies(head, Objects.requireNonNull(roster.keyOf(head.unit())));
   }
 
   private static void requireNoEntryIsAPrefix(ProofContents proof) {
@@ -119,7 +115,7 @@ final class Completeness {
     TreeSet<Long> sizes = new TreeSet<>(branches.stream().map(Entry::size).toList());
     for (Log log : logs.stream().filter(log -> tips.contains(log.entry())).toList()) {
       for (long shorter : sizes.headSet(log.entry().size())) {
-        Entry prefix = log.prefixes().get(shorter);
+        Entry prefix = log.prefix(shorter);
         MalformedException.require(
             prefix != null && !tips.contains(prefix),
             "the proof does not show that a forked log's branches differ");

@@ -2,6 +2,7 @@ package muster.proof.check;
 
 import java.util.List;
 import muster.proof.file.ProofContents;
+import muster.proof.log.StateTrees;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,8 @@ public record Currency(
    *
    * @throws muster.proof.codec.MalformedException if a witness or the anchor is forged
    */
-  public static Currency of(ProofContents proof, Roster roster) {
-    return RollCall.of(proof, roster, false);
+  public static Currency of(ProofContents proof, Roster roster, StateTrees trees) {
+    return RollCall.of(proof, roster, false, trees);
   }
 
   public boolean isShown() {

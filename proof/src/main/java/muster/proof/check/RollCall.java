@@ -15,6 +15,8 @@ import muster.proof.file.ProofContents.Testimony;
 import muster.proof.file.Witness;
 import muster.proof.log.Entry;
 import muster.proof.log.StateRoots;
+import muster.proof.log.StateTree;
+import muster.proof.log.StateTrees;
 import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
@@ -53,13 +55,13 @@ final class RollCall {
    *
    * @throws MalformedException if a witness or the anchor is forged
    */
-  static Currency of(ProofContents proof, Roster roster, boolean rosterForked) {
+  static Currency of(ProofContents proof, Roster roster, boolean rosterForked, StateTrees trees) {
     RollCall call = new RollCall(proof, roster, rosterForked);
     Anchor anchor = proof.anchor();
     if (anchor != null) {
       call.requireChained(anchor);
     }
-    call.requireSignedAsGiven();
+    call.requireSignedAsGiven(trees);
     Comparator<Testimony> byTime =
         Comparator.comparingLong(testimony -> testimony.witness().inventory().timeMillis());
     proof.testimonies().stream().sorted(byTime.reversed()).forEachOrdered(call::hear);
@@ -89,16 +91,40 @@ final class RollCall {
   }
 
   /** A witness that the roster does not know is ignored. */
-  private void requireSignedAsGiven() {
-    List<Witness> known =
-        proof.testimonies().stream()
-            .map(Testimony::witness)
-            .filter(witness -> roster.hub(witness.inventory().hub()) != null)
-            .toList();
-    known.forEach(witness -> requireSigned(witness.inventory()));
-    List<Hash> roots = StateRoots.of(known.stream().map(Witness::frontier).toList());
+  private void requireSignedAsGiven(StateTrees trees) {
+    List<Witness> alike = new ArrayList<>();
+    List<List<Entry>> theirEntries = new ArrayList<>();
+    List<Witness> others = new ArrayList<>();
+    for (Testimony testimony : proof.testimonies()) {
+      Witness witness = testimony.witness();
+      if (roster.hub(witness.inventory().hub()) == null) {
+        continue;
+      }
+      requireSigned(witness.inventory());
+      if (testimony.atVarying() == null) {
+        others.add(witness);
+      } else {
+        alike.add(witness);
+        theirEntries.add(testimony.atVarying());
+      }
+    }
+    requireRoots(alike, trees.with(proof.frontier(), tree -> rootsOf(theirEntries, tree)));
+    requireRoots(others, StateRoots.of(others.stream().map(Witness::frontier).toList()));
+  }
+
+  private List<Hash> rootsOf(List<List<Entry>> atVarying, StateTree tree) {
+    int[] places = proof.varying().stream().toArray();
+    int[] ranks = new int[proof.varying().length()];
+    for (int rank = 0; rank < places.length; rank++) {
+      ranks[places[rank]] = rank;
+    }
+    return StateRoots.of(
+        tree, proof.varying(), atVarying.size(), (i, place) -> atVarying.get(i).get(ranks[place]));
+  }
+
+  private static void requireRoots(List<Witness> witnesses, List<Hash> roots) {
     for (int i = 0; i < roots.size(); i++) {
-      Inventory inventory = known.get(i).inventory();
+      Inventory inventory = witnesses.get(i).inventory();
       if (!roots.get(i).equals(inventory.stateRoot())) {
         throw new MalformedException(
             "the entries given for hub " + inventory.hub() + " are not those that it signed");
@@ -129,9 +155,13 @@ final class RollCall {
   private BitSet vouchedBy(Testimony testimony) {
     Standing standing = testimony.witness().standing();
     BitSet logs = new BitSet(vouching.length);
-    // A hub takes no records of a unit that its roster does not have yet.
-    logs.set(roster.unitCountAt(standing.roster().size()) + 1, vouching.length);
-    testimony.witness().frontier().entries().forEach(entry -> mark(logs, entry.unit(), true));
+    if (testimony.atVarying() != null) {
+      logs.set(0, vouching.length);
+    } else {
+      // A hub takes no records of a unit that its roster does not have yet.
+      logs.set(roster.unitCountAt(standing.roster().size()) + 1, vouching.length);
+      testimony.witness().frontier().entries().forEach(entry -> mark(logs, entry.unit(), true));
+    }
     testimony.beyond().forEach(entry -> mark(logs, entry.unit(), false));
     standing.damaged().forEach(unit -> mark(logs, unit, false));
     return logs;
@@ -166,8 +196,8 @@ final class RollCall {
         needed,
         rosterForked,
         roster.lastForcedEpoch() > 0,
-        roster.units().stream()
-            .filter(unit -> unit.revoked() && !closed.get(UnitId.ordinal(unit.id())))
+        roster.revoked().stream()
+            .filter(unit -> !closed.get(UnitId.ordinal(unit.id())))
             .map(UnitInfo::id)
             .toList());
   }
@@ -175,7 +205,7 @@ final class RollCall {
   /** By ordinal, the revoked logs whose cut-off the frontier includes. They need no witness. */
   private BitSet closedByCutOff() {
     BitSet closed = new BitSet();
-    for (Log log : proof.logs()) {
+    for (Log log : roster.revoked().isEmpty() ? List.<Log>of() : proof.logs()) {
       UnitInfo unit = roster.unit(log.entry().unit());
       Entry cutOff = unit == null ? null : unit.cutOff();
       if (cutOff != null && log.shows(cutOff)) {

@@ -7,6 +7,8 @@ import muster.proof.codec.MalformedException;
 
 /** The sizes at which one entry's shared prefix proof is cut. Writer and reader must agree. */
 final class Cuts {
+  static final Cuts NO_WITNESSES = new Cuts(new long[0][]);
+
   private static final long[] NONE = {};
 
   private final long[][] deltas;

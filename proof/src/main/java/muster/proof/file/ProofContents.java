@@ -1,7 +1,7 @@
 package muster.proof.file;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rosterBranches the records of each entry of log 0, up to the entry or up to its head
  * @param logs one for each entry, in the frontier's order
+ * @param varying the places in the frontier at which some witness may have another entry
  */
 public record ProofContents(
     Hash cluster,
     List<List<FieldRecord>> rosterBranches,
     Frontier frontier,
     List<Log> logs,
+    BitSet varying,
     List<Testimony> testimonies,
     @Nullable Anchor anchor) {
   /**
@@ -42,11 +44,31 @@ public record ProofContents(
    * One entry of the frontier.
    *
    * @param head the head of which the entry is a prefix; null if the entry is empty
-   * @param prefixes by size, the prefixes of the entry that the proof shows, with the entry itself
+   * @param cuts the prefixes that the proof shows between the empty one and the entry, shortest
+   *     first
    */
-  public record Log(Entry entry, @Nullable Head head, Map<Long, Entry> prefixes) {
+  public record Log(Entry entry, @Nullable Head head, List<Entry> cuts) {
+    /** The entry's prefix of that size, if the proof shows it. */
+    public @Nullable Entry prefix(long size) {
+      if (size == entry.size() || size == 0) {
+        return size == entry.size() ? entry : Entry.empty(entry.unit());
+      }
+      for (int low = 0, high = cuts.size(); low < high; ) {
+        int middle = (low + high) >>> 1;
+        Entry cut = cuts.get(middle);
+        if (cut.size() == size) {
+          return cut;
+        } else if (cut.size() < size) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return null;
+    }
+
     public boolean shows(Entry prefix) {
-      return prefix.equals(prefixes.get(prefix.size()));
+      return prefix.equals(prefix(prefix.size()));
     }
   }
 
@@ -54,6 +76,8 @@ public record ProofContents(
    * One witness.
    *
    * @param beyond its entries that the proof does not show to be prefixes of the frontier's
+   * @param atVarying its entry at each varying place; null unless it has the frontier's unit at
+   *     every place
    */
-  public record Testimony(Witness witness, List<Entry> beyond) {}
+  public record Testimony(Witness witness, List<Entry> beyond, @Nullable List<Entry> atVarying) {}
 }

@@ -36,8 +36,6 @@ public final class ProofWriter {
   /** A version, a type and an entry. */
   private static final int MAX_REVOCATION_BYTES = 2 + Long.BYTES + 9 + Hash.BYTES;
 
-  private static final Cuts NO_WITNESSES = new Cuts(new long[0][]);
-
   private final ProvedLog[] logs;
   private final int[] ordinals;
   private final StateTree tree;
@@ -231,7 +229,7 @@ public final class ProofWriter {
         part.list(listed, (cut, to) -> to.varint(cut));
       }
       outlines[place] = part.take();
-      uncutTiles[place] = tiles(logs[place], NO_WITNESSES.of(0, entry.size(), listed));
+      uncutTiles[place] = tiles(logs[place], Cuts.NO_WITNESSES.of(0, entry.size(), listed));
     }
   }
 

@@ -1,5 +1,6 @@
 package muster.proof.log;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,6 +43,52 @@ public final class Frontier {
     Frontier frontier = new Frontier(entries);
     frontier.root = root;
     return frontier;
+  }
+
+  void noteRoot(Hash found) {
+    root = found;
+  }
+
+  /** Whether {@code part} has the units that this frontier has at those places, in that order. */
+  public boolean hasUnitsOf(Frontier part, int[] places) {
+    boolean same = part.entries.size() == places.length;
+    for (int i = 0; same && i < places.length; i++) {
+      same = part.entries.get(i).unit() == entries.get(places[i]).unit();
+    }
+    return same;
+  }
+
+  /**
+   * This frontier, with other entries for those at some places. Nothing is copied if it {@link
+   * #hasUnitsOf} them.
+   *
+   * @param places rising, and with all of a unit's places or none
+   */
+  public Frontier replacing(int[] places, Frontier part) {
+    if (!hasUnitsOf(part, places)) {
+      List<Entry> all = new ArrayList<>(part.entries);
+      for (int place = 0, next = 0; place < entries.size(); place++) {
+        if (next < places.length && places[next] == place) {
+          next++;
+        } else {
+          all.add(entries.get(place));
+        }
+      }
+      return of(all);
+    }
+    return new Frontier(
+        new AbstractList<>() {
+          @Override
+          public Entry get(int place) {
+            int found = Arrays.binarySearch(places, place);
+            return found < 0 ? entries.get(place) : part.entries.get(found);
+          }
+
+          @Override
+          public int size() {
+            return entries.size();
+          }
+        });
   }
 
   public static Frontier read(Decoder in) {

@@ -3,6 +3,7 @@ package muster.proof.log;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Sha256;
 import muster.proof.tree.NmtNode;
@@ -51,6 +52,24 @@ public final class StateTree {
     changed.set(place);
   }
 
+  /** Takes a frontier's entries. False, with the tree spoilt, unless it has the same units. */
+  boolean moveTo(Frontier frontier) {
+    List<Entry> wanted = frontier.entries();
+    if (wanted.size() != entries.length) {
+      return false;
+    }
+    for (int place = 0; place < entries.length; place++) {
+      Entry entry = wanted.get(place);
+      if (entry.unit() != units[place]) {
+        return false;
+      }
+      if (!entry.equals(entries[place])) {
+        set(place, entry);
+      }
+    }
+    return true;
+  }
+
   /** As {@link Frontier#root}. */
   public Hash root() {
     changed.stream().forEach(place -> hashLeaf(entries[place], digests[0], place));
@@ -86,6 +105,13 @@ public final class StateTree {
   /** It is up to date after {@link #root}. */
   byte[] digest(int level, int index) {
     return Arrays.copyOfRange(digests[level], index * Hash.BYTES, (index + 1) * Hash.BYTES);
+  }
+
+  /** The node over just those leaves. It is up to date after {@link #root}. */
+  NmtNode node(int from, int to) {
+    int level = Integer.SIZE - Integer.numberOfLeadingZeros(to - from - 1);
+    Hash digest = Hash.fromBytes(digests[level], (from >> level) * Hash.BYTES);
+    return new NmtNode(units[from], units[to - 1], digest);
   }
 
   boolean hasTwoChildren(int level, int index) {

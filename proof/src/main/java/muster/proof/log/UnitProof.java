@@ -5,7 +5,6 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.tree.NamespaceProof;
-import muster.proof.tree.Nmt;
 import muster.proof.tree.NmtNode;
 
 /**
@@ -18,10 +17,18 @@ public record UnitProof(
     entries = List.copyOf(entries);
   }
 
-  public static UnitProof of(Frontier frontier, long unit) {
-    List<NmtNode> leaves = Frontier.leaves(frontier.entries());
-    return new UnitProof(
-        frontier.entriesOf(unit), leaves.size(), Nmt.root(leaves), NamespaceProof.of(leaves, unit));
+  /** The frontier must have an entry. */
+  public static UnitProof of(Frontier frontier, long unit, StateTrees trees) {
+    List<Entry> entries = frontier.entriesOf(unit);
+    int count = frontier.entries().size();
+    return trees.with(
+        frontier,
+        tree ->
+            new UnitProof(
+                entries,
+                count,
+                tree.node(0, count),
+                NamespaceProof.of(tree::node, count, tree.placeOf(unit), entries.size())));
   }
 
   public static UnitProof read(Decoder in) {

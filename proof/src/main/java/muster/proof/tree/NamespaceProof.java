@@ -26,15 +26,26 @@ public record NamespaceProof(int start, @Nullable NmtNode successor, List<NmtNod
     nodes = List.copyOf(nodes);
   }
 
+  /** The nodes of a tree. */
+  public interface Nodes {
+    /** The root of the subtree that has just those leaves. */
+    NmtNode over(int from, int to);
+  }
+
   public static NamespaceProof of(List<NmtNode> leaves, long namespace) {
     int start = (int) leaves.stream().filter(leaf -> below(leaf.max(), namespace)).count();
     int found = (int) leaves.stream().filter(leaf -> leaf.min() == namespace).count();
-    if (found == 0 && (start == 0 || start == leaves.size())) {
+    return of((from, to) -> Nmt.root(leaves, from, to), leaves.size(), start, found);
+  }
+
+  /** For a namespace whose leaves begin at {@code start}, or would. */
+  public static NamespaceProof of(Nodes tree, int leafCount, int start, int found) {
+    if (found == 0 && (start == 0 || start == leafCount)) {
       return OUT_OF_RANGE;
     }
     List<NmtNode> nodes = new ArrayList<>();
-    collect(leaves, 0, leaves.size(), start, start + Math.max(found, 1), nodes);
-    return new NamespaceProof(start, found == 0 ? leaves.get(start) : null, nodes);
+    collect(tree, 0, leafCount, start, start + Math.max(found, 1), nodes);
+    return new NamespaceProof(start, found == 0 ? tree.over(start, start + 1) : null, nodes);
   }
 
   public static NamespaceProof read(Decoder in) {
@@ -93,13 +104,13 @@ public record NamespaceProof(int start, @Nullable NmtNode successor, List<NmtNod
   }
 
   private static void collect(
-      List<NmtNode> leaves, int from, int to, int start, int end, List<NmtNode> nodes) {
+      Nodes tree, int from, int to, int start, int end, List<NmtNode> nodes) {
     if (to <= start || from >= end) {
-      nodes.add(Nmt.root(leaves, from, to));
+      nodes.add(tree.over(from, to));
     } else if (to - from > 1) {
       int middle = Nmt.split(from, to);
-      collect(leaves, from, middle, start, end, nodes);
-      collect(leaves, middle, to, start, end, nodes);
+      collect(tree, from, middle, start, end, nodes);
+      collect(tree, middle, to, start, end, nodes);
     }
   }
 

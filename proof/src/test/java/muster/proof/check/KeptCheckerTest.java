@@ -1,6 +1,5 @@
 package muster.proof.check;
 
-import muster.proof.claim.Standing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
+import muster.proof.claim.Standing;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
@@ -111,7 +111,10 @@ class KeptCheckerTest {
   private void assertSignedWhole(ProofContents proof) {
     for (ProofContents.Log log : proof.logs()) {
       Head head = log.head();
-      assertThat(head == null || head.verifies(cluster.id, requireNonNull(cluster.roster.keyOf(head.unit())))).isTrue();
+      assertThat(
+              head == null
+                  || head.verifies(cluster.id, requireNonNull(cluster.roster.keyOf(head.unit()))))
+          .isTrue();
     }
     for (var testimony : proof.testimonies()) {
       Frontier whole = testimony.witness().frontier();
@@ -181,8 +184,10 @@ class KeptCheckerTest {
             .map(TestLog::entry)
             .distinct()
             .filter(entry ->
-                !vouches(List.of(entry), own.stream().filter(log -> log.size() > entry.size()).toList()))
+                !vouches(
+                    List.of(entry), own.stream().filter(log -> log.size() > entry.size()).toList()))
             .toList();
-    return cluster.witness(hub, random.nextInt(1_000), Standing.sound(cluster.roster), Frontier.of(entries));
+    return cluster.witness(
+        hub, random.nextInt(1_000), Standing.sound(cluster.roster), Frontier.of(entries));
   }
 }

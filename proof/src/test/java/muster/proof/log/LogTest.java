@@ -142,7 +142,7 @@ class LogTest {
     Frontier frontier =
         TestCluster.frontier(
             List.of(cluster.rosterLog, log, log.prefix(2).plus(-1), cluster.log(2)));
-    UnitProof both = UnitProof.of(frontier, log.unit());
+    UnitProof both = UnitProof.of(frontier, log.unit(), new StateTrees());
     assertThat(both.entries()).hasSize(2);
     assertThat(both.verifies(frontier.root(), log.unit())).isTrue();
     UnitProof one = new UnitProof(both.entries().subList(0, 1), 4, both.treeRoot(), both.proof());
@@ -150,7 +150,10 @@ class LogTest {
     UnitProof miscounted = new UnitProof(both.entries(), 5, both.treeRoot(), both.proof());
     assertThat(miscounted.verifies(frontier.root(), log.unit())).isFalse();
     long absent = cluster.log(1).unit();
-    assertThat(UnitProof.of(frontier, absent).verifies(frontier.root(), absent)).isTrue();
-    assertThat(UnitProof.of(frontier, absent).verifies(frontier.root(), log.unit())).isFalse();
+    assertThat(UnitProof.of(frontier, absent, new StateTrees()).verifies(frontier.root(), absent))
+        .isTrue();
+    assertThat(
+            UnitProof.of(frontier, absent, new StateTrees()).verifies(frontier.root(), log.unit()))
+        .isFalse();
   }
 }

@@ -13,6 +13,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Confirmation;
 import muster.proof.log.Entry;
+import muster.proof.log.StateTrees;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
@@ -75,6 +76,7 @@ public final class Confirmer {
   private final SigningKey key;
   private final Peers peers;
   private final Turn turn;
+  private final StateTrees trees = new StateTrees();
   private final Map<Integer, Asker> askers = new HashMap<>();
 
   /** Those with requests and no job, with the longest wait first. */
@@ -174,7 +176,7 @@ public final class Confirmer {
   private boolean start(Asker asker, Holdings held) {
     for (Request request : asker.requests) {
       if (request.work == null && request.isWithin(held)) {
-        request.work = new Recheck(request.asked, held);
+        request.work = new Recheck(request.asked, held, trees);
       }
       if (request.work != null) {
         asker.requests.remove(request);

@@ -12,6 +12,7 @@ import muster.proof.file.HubRoster;
 import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.StateTrees;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
@@ -41,6 +42,7 @@ public final class Recheck {
 
   private final Confirm request;
   private final Holdings held;
+  private final StateTrees trees;
   private final List<Hash> hashes = new ArrayList<>();
   private List<Bytes> queries = List.of();
   private @Nullable Frontier frontier;
@@ -48,7 +50,8 @@ public final class Recheck {
   private Function<Answers, Hash> digestOf;
   private State state = State.OPEN;
 
-  Recheck(Confirm request, Holdings held) {
+  Recheck(Confirm request, Holdings held, StateTrees trees) {
+    this.trees = trees;
     this.request = request;
     this.held = held;
     this.digestOf = answers -> answers.digest(request.stateRoot());
@@ -69,7 +72,7 @@ public final class Recheck {
         roster = Prover.rosterAt(held, frontier);
         ConfirmMessage.Shortening shortening = request.shortening();
         if (shortening != null) {
-          ShortClaim claim = ShortClaims.of(held, frontier, shortening);
+          ShortClaim claim = ShortClaims.of(held, frontier, shortening, trees);
           Hash hubs = HubRoster.rootOf(roster);
           digestOf = answers -> claim.digest(hubs, answers);
         }
@@ -112,6 +115,6 @@ public final class Recheck {
       }
     }
     Frontier named = Frontier.of(entries);
-    return named.root().equals(request.stateRoot()) ? named : null;
+    return trees.rootOf(named).equals(request.stateRoot()) ? named : null;
   }
 }

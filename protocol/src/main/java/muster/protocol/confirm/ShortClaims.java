@@ -9,6 +9,7 @@ import muster.proof.file.ProofContents;
 import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.StateTrees;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -26,7 +27,8 @@ public final class ShortClaims {
    *
    * @throws MalformedException unless the witnesses show it to be current
    */
-  public static ShortClaim of(Holdings held, Frontier frontier, ConfirmMessage.Shortening asked) {
+  public static ShortClaim of(
+      Holdings held, Frontier frontier, ConfirmMessage.Shortening asked, StateTrees trees) {
     List<Roster> branches = Prover.rostersAt(held, frontier);
     MalformedException.require(Roster.choose(branches) != null, "the roster is forked");
     Roster roster = Roster.governing(branches, frontier);
@@ -38,7 +40,8 @@ public final class ShortClaims {
                 roster,
                 frontier,
                 (entry, size) -> branchWith(held, entry).rootAt(size)),
-            roster);
+            roster,
+            trees);
     Long asOfMillis = currency.asOfMillis();
     if (asOfMillis == null) {
       throw new MalformedException("the frontier is not shown to be current");
