@@ -117,31 +117,33 @@ public final class Deltas {
   }
 
   private static final class BitReader {
-    /** A code with no more zeros fits in what is left of eight bytes. */
-    private static final int MAX_ZEROS_IN_A_WORD = 28;
-
     private final Decoder in;
 
-    /** How many bits of the decoder's next byte have been read. */
+    /** The decoder's next eight bytes, less the bits that have been read. */
+    private long word;
+
     private int usedBits;
 
     BitReader(Decoder in) {
       this.in = in;
+      this.word = in.peek();
     }
 
     long gamma() {
-      long word = in.peek() << usedBits;
-      int zeros = Long.numberOfLeadingZeros(word);
-      if (zeros > MAX_ZEROS_IN_A_WORD) {
-        return longGamma();
-      }
-      skip(2 * zeros + 1);
-      return word >>> (Long.SIZE - 2 * zeros - 1);
+      int bits = 2 * Long.numberOfLeadingZeros(word) + 1;
+      return usedBits + bits <= Long.SIZE ? take(bits) : gammaPastWord();
     }
 
     void finish() {
+      refill();
       MalformedException.require(
           usedBits == 0 || (in.u8() << usedBits & 0xff) == 0, "deltas are not padded with zeros");
+    }
+
+    private long gammaPastWord() {
+      refill();
+      int bits = 2 * Long.numberOfLeadingZeros(word) + 1;
+      return usedBits + bits <= Long.SIZE ? take(bits) : longGamma();
     }
 
     private long longGamma() {
@@ -157,14 +159,21 @@ public final class Deltas {
     }
 
     private long bit() {
-      long bit = in.peek() << usedBits >>> (Long.SIZE - 1);
-      skip(1);
-      return bit;
+      refill();
+      return take(1);
     }
 
-    private void skip(int bits) {
-      in.skip((usedBits + bits) / Byte.SIZE);
-      usedBits = (usedBits + bits) % Byte.SIZE;
+    private long take(int bits) {
+      long value = word >>> (Long.SIZE - bits);
+      word <<= bits;
+      usedBits += bits;
+      return value;
+    }
+
+    private void refill() {
+      in.skip(usedBits / Byte.SIZE);
+      usedBits %= Byte.SIZE;
+      word = in.peek() << usedBits;
     }
   }
 }

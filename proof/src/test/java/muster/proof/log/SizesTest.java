@@ -20,12 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Plays random operations on sizes and on plain arrays, which must agree on everything. */
 class SizesTest {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Twins(Sizes sparse, long[] plain) {}
+  private record Twins(Sizes packed, long[] plain) {}
 
   private final Random random = new Random(3);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 5, 64, 65, 300})
+  @ValueSource(ints = {1, 5, 64, 255, 256, 600})
   void everyOperationAgreesWithPlainArrays(int count) {
     List<Twins> all = new ArrayList<>();
     for (int logs : new int[] {count, count, count + 3}) {
@@ -34,9 +34,9 @@ class SizesTest {
     }
     for (int step = 0; step < 3_000; step++) {
       Twins next = derived(random.nextBoolean() ? all.getLast() : any(all), any(all));
-      assertThat(next.sparse.toArray()).isEqualTo(next.plain);
-      assertThat(next.sparse.sum()).isEqualTo(Arrays.stream(next.plain).sum());
-      assertThat(next.sparse.get(next.plain.length)).isZero();
+      assertThat(next.packed.toArray()).isEqualTo(next.plain);
+      assertThat(next.packed.sum()).isEqualTo(Arrays.stream(next.plain).sum());
+      assertThat(next.packed.get(next.plain.length)).isZero();
       compare(next, all.getLast());
       compare(all.getLast(), next);
       all.add(next);
@@ -59,19 +59,19 @@ class SizesTest {
     BitSet changed = new BitSet();
     random.ints(random.nextInt(9), 0, plain.length).forEach(changed::set);
     int operation = random.nextInt(5);
-    long most = random.nextInt(200) == 0 ? 1L << 40 : 4;
+    long most = random.nextInt(200) == 0 ? 1L << 40 : random.nextInt(8) == 0 ? 1 << 15 : 4;
     changed.stream()
         .forEach(
             at -> plain[at] = operation == 0 ? plain[at] / 2 : plain[at] + random.nextLong(most));
     if (operation < 4) {
-      return new Twins(from.sparse.with(changed, at -> plain[at]), plain);
+      return new Twins(from.packed.with(changed, at -> plain[at]), plain);
     }
     byte[] growth =
         packed(
             IntStream.range(0, plain.length).mapToLong(at -> plain[at] - from.plain[at]).toArray());
-    Sizes grown = Decoder.whole(growth, in -> from.sparse.grown(in, other.sparse));
+    Sizes grown = Decoder.whole(growth, in -> from.packed.grown(in, other.packed));
     Encoder out = new Encoder();
-    grown.writeGrowth(from.sparse, out);
+    grown.writeGrowth(from.packed, out);
     assertThat(out.toByteArray()).isEqualTo(growth);
     return new Twins(grown, plain);
   }
@@ -81,11 +81,11 @@ class SizesTest {
     long[] left = Arrays.copyOf(a.plain, count);
     long[] right = Arrays.copyOf(b.plain, count);
     int[] above = IntStream.range(0, count).filter(at -> left[at] > right[at]).toArray();
-    assertThat(a.sparse.above(b.sparse).stream().toArray()).isEqualTo(above);
-    assertThat(a.sparse.isWithin(b.sparse)).isEqualTo(above.length == 0);
-    assertThat(a.sparse.excessOver(b.sparse))
+    assertThat(a.packed.above(b.packed).stream().toArray()).isEqualTo(above);
+    assertThat(a.packed.isWithin(b.packed)).isEqualTo(above.length == 0);
+    assertThat(a.packed.excessOver(b.packed))
         .isEqualTo(Arrays.stream(above).mapToLong(at -> left[at] - right[at]).sum());
-    assertThat(a.sparse.differences(b.sparse).stream().toArray())
+    assertThat(a.packed.differences(b.packed).stream().toArray())
         .isEqualTo(IntStream.range(0, count).filter(at -> left[at] != right[at]).toArray());
   }
 
