@@ -84,7 +84,6 @@ public final class HubNode implements Node {
 
   private final Turn turn;
   private final Identity identity;
-  private final RosterRepair rosterRepair;
   private final Ledger ledger;
   private final CurrentStanding currentStanding;
   private final Intake intake;
@@ -110,16 +109,15 @@ public final class HubNode implements Node {
   private final UnitDesk desk;
   private final Puller puller;
   private final BacklogPush release;
-  private final Donations donations;
+  private final PeerRecords peerRecords;
   private final Salvage salvage;
   private final Ingestion ingestion;
-  private final PeerSelection peerSelection;
+  private final OwnEnrolment enrolment;
   private final HeadAnnouncer headAnnouncer;
   private final Publisher publisher;
   private final ConfirmationGatherer confirmations;
   private final Confirmer confirmer;
 
-  private Effect.@Nullable Enrolled enrolled;
   private boolean readWaits;
   private long behindRecords;
   private long choresAtMillis;
@@ -138,7 +136,7 @@ public final class HubNode implements Node {
     long syncedMark = replica.mark();
     turn = new Turn(now);
     identity = new Identity(setup, self, replica, turn);
-    rosterRepair = new RosterRepair(replica);
+    RosterRepair rosterRepair = new RosterRepair(replica);
     Roster enrolment = ReplicaSetup.ensureRoster(setup, replica, rosterRepair);
     ledger = new Ledger(replica, syncedMark, enrolment, identity::loseRecords);
     currentStanding = new CurrentStanding(identity, rosterRepair, ledger, replica, turn);
@@ -169,7 +167,6 @@ public final class HubNode implements Node {
     bundler = new Bundler(peers, fanout, monitor, gatherer, signer, random, turn);
     checkPlan =
         new CheckPlan(ledger, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
-    checks = new HeadChecks(ledger, intake, checkPlan, this::bundle, turn);
     room = new SharedRoom(replica, ledger, intake, peers, witnesses, turn);
     Admission admission = new Admission(ledger, intake, room, bundler, peers, monitor, turn);
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
@@ -186,18 +183,19 @@ public final class HubNode implements Node {
             publisher::isCurrentSince,
             turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
-    donations = new Donations(monitor, release::covers, turn);
+    Donations donations = new Donations(monitor, release::covers, turn);
+    peerRecords = new PeerRecords(self, ledger, intake, signer, puller, donations);
+    checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
     confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
     confirmer = new Confirmer(setup.key(), peers, turn);
-    peerSelection =
-        new PeerSelection(self, identity.oldestNeededEpoch(ledger.holdings()), now.millis());
+    enrolment = new OwnEnrolment(ledger, intake, currentStanding, rosterRepair, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
     slowChoresAtMillis = now.millis();
     busyUntilMillis = now.millis();
-    enrol();
+    enrolment.enrol();
   }
 
   /** Answers {@link Effect.Serve} and {@link Effect.Fetch}, on any thread. */
@@ -222,7 +220,7 @@ public final class HubNode implements Node {
       case Event.ReadWaits(boolean waits) -> readWaits = waits;
       case Event.Synced(long mark) -> synced(mark);
       case Event.DiskState(boolean writable) -> diskState(writable);
-      case Event.DamageFound _ -> damageFound();
+      case Event.DamageFound _ -> enrolment.damageFound();
       case Event.Challenge(Hash nonce) -> announcer.challenge(nonce);
       case Event.FreshRead(long unit, long size) -> freshRead(unit, size);
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
@@ -231,7 +229,7 @@ public final class HubNode implements Node {
       case Event.Rechecked(int hub, long micros) -> rechecked(hub, micros);
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();
-      case Event.RetiredHubsWanted _ -> peerSelection.wantRetired(turn.millis());
+      case Event.RetiredHubsWanted _ -> enrolment.wantRetiredHubs();
     }
     runTimers();
     publisher.publish();
@@ -277,22 +275,22 @@ public final class HubNode implements Node {
       case BundleReceipt receipt -> receipt(peer, receipt, true);
       case PeerMessage.Signing word -> signer.told(peer, word);
       case Report report -> listener.receive(peer, report, share);
-      case Pull pull -> pull(peer, pull, share);
+      case Pull pull -> peerRecords.serve(peer, pull, share);
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
       case PeerMessage.ReportWanted wanted -> announcer.requests().receive(peer, wanted);
       case Greeting greeting -> {
-        greetedBy(peer, greeting);
+        enrolment.greetedBy(peer, greeting);
         greetings.greeted(peer, greeting);
       }
       case RoutedGreeting routed -> {
         if (greetings.greeted(peer, routed, ledger.roster())) {
-          greetedBy(peer, routed.greeting());
+          enrolment.greetedBy(peer, routed.greeting());
         }
       }
       case Message.StandingBody(Standing standing) -> {
-        standing(peer, standing);
+        enrolment.learn(peer, standing);
         listener.takeEarly(peer, share);
       }
       case PeerMessage.Room said -> room.heard(peer, said);
@@ -326,80 +324,19 @@ public final class HubNode implements Node {
     }
   }
 
-  private void bundle(Bundle bundle, WorkShare share) {
-    if (bundle.origin() == peers.self()) {
-      return;
-    }
-    try {
-      if (bundle.counter() == Bundle.UNNUMBERED) {
-        offer(bundle.runs(), intake::pushOld, share);
-      } else {
-        offer(bundle.runs(), intake::push, share);
-        signer.consider(bundle, share);
-        puller.hurry(bundle.asks());
-      }
-      offer(bundle.heartbeats(), intake::overhear, share);
-    } catch (MalformedException _) {
-      // A relay may have spoiled it, so nobody is to blame.
-    }
-  }
-
-  /** The peer may have been told of records whose heads are not checked yet. */
-  private void pull(Peer peer, Pull pull, WorkShare share) {
-    offer(pull.wants(), this::settleFor, share);
-    donations.offer(peer, pull);
-  }
-
-  private void settleFor(Want want) {
-    if (ledger.written(want.unit()).stream().allMatch(branch -> branch.size() < want.size())) {
-      intake.settle(want.unit());
-    }
-  }
-
-  /** Gives each to the intake, for as long as the sender's share pays for what is wasted. */
-  private <T> void offer(List<T> items, Consumer<T> take, WorkShare share) {
-    for (int i = 0; i < items.size() && !share.isSpent(); i++) {
-      long wastedMicros = intake.wastedMicros();
-      take.accept(items.get(i));
-      share.charge(intake.wastedMicros() - wastedMicros);
-    }
-  }
-
   private void receipt(Peer peer, BundleReceipt message, boolean firstHand) {
     Receipt receipt = message.receipt();
     Standing standing = witnesses.standing(peer.hub(), receipt.standing());
-    Roster roster = ledger.roster();
-    if (firstHand
-        && standing != null
-        && receipt.except().isEmpty()
-        && standing.countsFor(peer.hub(), roster, roster.quorum().epoch())) {
-      signers.signed(peer.hub(), message.counter());
-    }
-    if (standing != null
-        && receipt.hub() == peer.hub()
-        && !gatherer.add(message, standing, firstHand)
-        && firstHand) {
-      peers.suspect(peer, "it sent a receipt with a bad signature");
-    }
-  }
-
-  private void greetedBy(Peer peer, Greeting greeting) {
-    identity.greetedBy(peer.hub(), greeting.yours(), ledger.roster());
-    refreshStanding();
-    announcer.stir();
-  }
-
-  private void standing(Peer peer, Standing standing) {
-    if (standing.isPadded(ledger.roster())) {
-      MalformedException.require(
-          !ledger.roster().hasPrefix(standing.roster()),
-          "a standing names what is not on its roster");
+    if (standing == null || receipt.hub() != peer.hub()) {
       return;
     }
-    witnesses.introduce(peer.hub(), standing);
-    identity.learn(standing, ledger.roster());
-    refreshStanding();
-    announcer.stir();
+    boolean believed = gatherer.add(message, standing, firstHand);
+    Roster roster = ledger.roster();
+    if (firstHand && !believed) {
+      peers.suspect(peer, "it sent a receipt with a bad signature");
+    } else if (firstHand && standing.countsFor(peer.hub(), roster, roster.quorum().epoch())) {
+      signers.signed(message);
+    }
   }
 
   private void synced(long mark) {
@@ -407,7 +344,7 @@ public final class HubNode implements Node {
     boolean grown = ledger.synced(mark);
     boolean rosterChanged = !ledger.holdings().rosterBranches().equals(before);
     if (identity.synced(mark) || rosterChanged || currentStanding.isMending()) {
-      refreshStanding();
+      enrolment.refreshStanding();
     }
     if (grown) {
       announcer.stir();
@@ -442,41 +379,12 @@ public final class HubNode implements Node {
   }
 
   private void diskState(boolean writable) {
-    intake.setWritable(writable);
+    intake.room().setWritable(writable);
     if (writable) {
       turn.note("the disk takes writes again");
     } else {
       turn.warn("the disk refuses writes; reads go on, and writes resume when it has room");
       desk.diskFailed();
-    }
-  }
-
-  private void damageFound() {
-    identity.checkDisk();
-    rosterRepair.mendFrom(ledger.holdings().rosterBranches());
-    refreshStanding();
-  }
-
-  private void refreshStanding() {
-    if (currentStanding.refresh()) {
-      listing.listAll();
-      announcer.stir();
-      enrol();
-    }
-  }
-
-  private void enrol() {
-    Roster roster = ledger.roster();
-    long now = turn.millis();
-    peerSelection.note(identity.oldestNeededEpoch(ledger.holdings()), intake.keptBytes() > 0, now);
-    boolean apart = identity.hasYielded() || !identity.isEnrolled();
-    Effect.Enrolled next =
-        new Effect.Enrolled(roster, apart ? List.of() : peerSelection.linked(roster, now));
-    peers.enrol(next.peers(), peerSelection.partners(roster));
-    if (!next.equals(enrolled)) {
-      enrolled = next;
-      witnesses.enrol(roster);
-      turn.emit(next);
     }
   }
 
@@ -526,8 +434,8 @@ public final class HubNode implements Node {
     monitor.tick(
         intake.addedRecords() - puller.pulledRecords(),
         intake.addedBytes() - puller.pulledBytes(),
-        new FeedingChoice.Progress(intake.addedRecords(), behindRecords, intake.writable(), now),
-        intake.pressure(),
+        new FeedingChoice.Progress(intake.addedRecords(), behindRecords, intake.room().writable(), now),
+        intake.room().pressure(),
         ledger.roster().quorum());
     greetings.tick();
     routes.tick(monitor.roundTripMillis());
@@ -550,8 +458,8 @@ public final class HubNode implements Node {
   private void slowChores() {
     intake.expire(monitor.roundTripMillis());
     headAnnouncer.tick();
-    enrol();
-    if (intake.writable()) {
+    enrolment.enrol();
+    if (intake.room().writable()) {
       witnesses.tick();
     }
     recovery.check(ledger.holdings(), witnesses.all());
@@ -560,10 +468,10 @@ public final class HubNode implements Node {
       witnesses.clear();
       peers.all().forEach(Peer::restart);
     }
-    refreshStanding();
+    enrolment.refreshStanding();
     publisher.survey(
         puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room.refusing());
-    intake.setSavingStopped(room.haveFilledTogether());
+    intake.room().setSavingStopped(room.haveFilledTogether());
     room.save();
     if (publisher.isStalled()) {
       ingestion.stalled();

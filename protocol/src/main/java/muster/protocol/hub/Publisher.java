@@ -58,7 +58,7 @@ final class Publisher {
   void survey(
       long pulledRecords, boolean crawling, int waitingUnits, SyncStatus.Refusing refusing) {
     Holdings held = ledger.stored();
-    heard = intake.heard();
+    heard = intake.heard().all();
     stall.check(intake.mark(), ledger.syncedMark(), turn.millis());
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
     status =
@@ -76,7 +76,7 @@ final class Publisher {
 
   /** What readers and peers are told of the disk. */
   boolean takesWrites() {
-    return intake.writable() && !stall.isStalled();
+    return intake.room().writable() && !stall.isStalled();
   }
 
   /** Whether the disk has long left a write undone. */

@@ -26,12 +26,6 @@ import org.jspecify.annotations.Nullable;
  * first, unless its run can join the {@link UncheckedRuns}.
  */
 public final class Intake {
-  /** Past this, records from peers are dropped, and pulled again once the disk has caught up. */
-  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
-
-  /** Kept runs are in no hurry, and must not be why units are paused. */
-  private static final double RESUME_PRESSURE = 0.25;
-
   /** About 10,000 records a second, and a quarter of the least that a peer allows this hub. */
   private static final int KEPT_PUSH_PERCENT = 2;
 
@@ -45,14 +39,10 @@ public final class Intake {
   private final Listing listing;
   private final UncheckedRuns unchecked;
   private final Turn turn;
-  private final Map<Integer, Heard> heard = new HashMap<>();
+  private final WriteRoom room;
+  private final HeardUnits heard;
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
-  private final Replays replays = new Replays();
   private final LogBytes logBytes;
-  private @Nullable Map<Integer, Heard> heardCopy;
-  private boolean writable = true;
-  private boolean savingStopped;
-  private boolean spareRoomSpent;
   private long addedBytes;
   private long repeatedBytes;
   private long addedRecords;
@@ -67,7 +57,9 @@ public final class Intake {
     this.reorderBuffer = new ReorderBuffer(turn);
     this.kept = new KeptRuns(replica, ledger, turn);
     this.listing = new Listing(ledger, turn);
-    this.unchecked = new UncheckedRuns(ledger, turn, this::note);
+    this.room = new WriteRoom(replica);
+    this.heard = new HeardUnits(ledger, turn);
+    this.unchecked = new UncheckedRuns(ledger, turn, heard::note);
   }
 
   UncheckedRuns unchecked() {
@@ -84,61 +76,16 @@ public final class Intake {
     return listing;
   }
 
-  public void setWritable(boolean writable) {
-    this.writable = writable;
-    spareRoomSpent = false;
-  }
-
   public LogBytes logBytes() {
     return logBytes;
   }
 
-  /** Says whether so many hubs are full that no record can be saved. */
-  public void setSavingStopped(boolean stopped) {
-    savingStopped = stopped;
+  public WriteRoom room() {
+    return room;
   }
 
-  /**
-   * Whether a full hub pulls all the same. Hubs that fill together stop a few records apart, and no
-   * more are coming, so with those few it can go on proving.
-   */
-  public boolean pullsWhileFull() {
-    return !writable && savingStopped && !spareRoomSpent && replica.spareBytes() > 0;
-  }
-
-  /**
-   * Whether a full hub takes this pulled run. After the first that does not fit, it asks no more.
-   */
-  public boolean fitsWhileFull(Run run) {
-    if (pullsWhileFull()) {
-      spareRoomSpent = LogBytes.of(run, run.start()) >= replica.spareBytes();
-    }
-    return pullsWhileFull();
-  }
-
-  public boolean writable() {
-    return writable;
-  }
-
-  /** How far the disk is from keeping up: 0 when idle, and 1 when records must be turned away. */
-  public double pressure() {
-    return writable ? (double) replica.unsyncedBytes() / MAX_UNSYNCED_BYTES : 1;
-  }
-
-  /**
-   * Whether more of a log may be taken now. The roster always may: only the authority can make it
-   * grow, and a hub that turned it away would go on proving for hubs that have been replaced.
-   */
-  public boolean hasRoomFor(long unit) {
-    return unit == UnitId.ROSTER || pressure() < 1;
-  }
-
-  /**
-   * Whether it takes good copies of damaged records although the disk refuses others. They are
-   * written in place, so a disk that is only full has room for them.
-   */
-  public boolean mendsOnly() {
-    return !writable && replica.unsyncedBytes() < RESUME_PRESSURE * MAX_UNSYNCED_BYTES;
+  public HeardUnits heard() {
+    return heard;
   }
 
   /** The mark that must be synced for all that has been taken so far to be durable. */
@@ -172,45 +119,24 @@ public final class Intake {
     return kept.bytes();
   }
 
-  public Map<Integer, Heard> heard() {
-    if (heardCopy == null) {
-      heardCopy = Map.copyOf(heard);
-    }
-    return heardCopy;
-  }
-
-  public @Nullable Heard lastHeard(long unit) {
-    return heard.get(UnitId.ordinal(unit));
-  }
-
   /** Takes a run that a peer pushed. One that is early waits for those before it. */
   public void push(Run run) {
     if (addOrPark(run, true)) {
       return;
     }
     // A run that cannot be taken still shows that its unit is alive.
-    Heard last = lastHeard(run.unit());
+    Heard last = heard.last(run.unit());
     if (last == null || !last.isRecent(turn.now())) {
       overhear(run.head());
     }
   }
 
-  /** As {@link #hear}, for a head that a peer passes on. A unit is news only now and then. */
+  /** Takes a head that a peer passes on. */
   public void overhear(Head head) {
-    Heard last = lastHeard(head.unit());
-    boolean due = last == null || turn.now().millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
-    boolean known = last != null && last.head().equals(head);
-    boolean news =
-        !known && isSigned(head) && (last == null || replays.admit(head, last, turn.now()));
-    if (news) {
-      setHeard(head);
-    }
-    if (!(known || news) || !due) {
-      wastedMicros += Costs.SIGNATURE;
-    }
+    wastedMicros += heard.overhear(head) ? 0 : Costs.SIGNATURE;
   }
 
-  /** The same for a run that may be of any age, and so is no news of its unit. */
+  /** As {@link #push}, for a run that may be of any age, and so is no news of its unit. */
   public void pushOld(Run run) {
     addOrPark(run, false);
   }
@@ -240,7 +166,7 @@ public final class Intake {
   }
 
   /**
-   * Takes a run from its own unit, after {@link #hear} of its head. It has its peaks, so it can be
+   * Takes a run from its own unit, after {@link HeardUnits#hear} of its head. It has its peaks, so it can be
    * checked and kept even beyond a gap.
    *
    * @return {@code GAP} if it is kept beyond a gap, and null if its unit has too many gaps
@@ -313,19 +239,6 @@ public final class Intake {
     return affordable;
   }
 
-  /** Notes that a unit has been heard from, and says whether it really signed this head. */
-  public boolean hear(Head head) {
-    Heard last = lastHeard(head.unit());
-    if (last != null && last.head().equals(head)) {
-      return true;
-    }
-    if (!isSigned(head)) {
-      return false;
-    }
-    note(head);
-    return true;
-  }
-
   /** Lets go of runs that were kept beyond a gap, once enough other hubs hold the last of them. */
   public void saved(Entry entry) {
     kept.release(entry);
@@ -357,7 +270,7 @@ public final class Intake {
 
   /** Joins more of what was kept to logs whose gaps have closed. Call it after each sync. */
   public void resume() {
-    if (pressure() < RESUME_PRESSURE) {
+    if (room.isAmple()) {
       kept.nextSlice().forEach(this::unpark);
     }
   }
@@ -370,7 +283,7 @@ public final class Intake {
   /** Says whether the run was added. */
   private boolean addOrPark(Run run, boolean isNews) {
     listing.fromElsewhere(run);
-    if (pressure() >= 1 || run.records().isEmpty() || isTooNew(run)) {
+    if (room.pressure() >= 1 || run.records().isEmpty() || isTooNew(run)) {
       return false;
     }
     if (addUnchecked(run, isNews)) {
@@ -381,7 +294,7 @@ public final class Intake {
     if (outcome == Outcome.GAP) {
       reorderBuffer.park(run, false);
     } else if (outcome == Outcome.ADDED && isNews) {
-      note(run.head());
+      heard.note(run.head());
     }
     return outcome == Outcome.ADDED;
   }
@@ -469,7 +382,7 @@ public final class Intake {
     }
     // In a catch-up, a log's runs come under the same head again and again.
     boolean known = splice.base() != null && splice.base().seal().head().equals(run.head());
-    if (!known && !isSigned(run.head())) {
+    if (!known && !ledger.roster().signed(run.head())) {
       return Outcome.UNSIGNED;
     }
     if (run.unit() == UnitId.ROSTER && splice.base() == null) {
@@ -530,17 +443,4 @@ public final class Intake {
     }
   }
 
-  private void note(Head head) {
-    replays.seenAlive(head.unit());
-    setHeard(head);
-  }
-
-  private void setHeard(Head head) {
-    heard.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
-    heardCopy = null;
-  }
-
-  private boolean isSigned(Head head) {
-    return ledger.roster().signed(head);
-  }
 }

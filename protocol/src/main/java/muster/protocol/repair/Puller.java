@@ -174,9 +174,9 @@ public final class Puller {
     if (!late || !asked.source().wasOutrun(asked)) {
       time(asked, bytes, late);
     }
-    if (intake.mendsOnly()
-        || intake.pullsWhileFull()
-        || asked.pull().wants().stream().allMatch(want -> intake.hasRoomFor(want.unit()))) {
+    if (intake.room().mendsOnly()
+        || intake.room().pullsWhileFull()
+        || asked.pull().wants().stream().allMatch(want -> intake.room().hasRoomFor(want.unit()))) {
       take(asked, pulled.runs());
     }
     if (asked.pull().lane() == Lane.BULK
@@ -241,7 +241,7 @@ public final class Puller {
       return false;
     }
     needs.observe(run);
-    if (!intake.writable() && !intake.hasRoomFor(run.unit()) && !intake.fitsWhileFull(run)) {
+    if (!intake.room().writable() && !intake.room().hasRoomFor(run.unit()) && !intake.room().fitsWhileFull(run)) {
       intake.mend(run);
       return true;
     }
@@ -277,7 +277,7 @@ public final class Puller {
   }
 
   private void plan() {
-    boolean mends = intake.mendsOnly() && !replica.damage().isEmpty();
+    boolean mends = intake.room().mendsOnly() && !replica.damage().isEmpty();
     if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
     }
@@ -308,7 +308,7 @@ public final class Puller {
 
   /** Whether the disk is too full or too far behind for more of any unit's log. */
   private boolean isPressed() {
-    return intake.pressure() > MAX_PRESSURE && !intake.pullsWhileFull();
+    return intake.room().pressure() > MAX_PRESSURE && !intake.room().pullsWhileFull();
   }
 
   /** How long what a peer lists may still be on its way here, or be waiting for this hub. */

@@ -86,7 +86,7 @@ public final class Admission {
   boolean takes(UnitSession session, Message message) {
     if (!(message instanceof Append append)
         || append.run().records().isEmpty()
-        || !intake.writable()) {
+        || !intake.room().writable()) {
       return true;
     }
     if (!room.admits(append.run())) {
@@ -101,7 +101,7 @@ public final class Admission {
     boolean backlog = session.share.isBacklog(append, turn.millis()) && !passesAsSmall(append);
     boolean unsavable = !canSave || isBehindGap(session);
     // Promise 5: what a partition or a gap keeps from being saved, only the disk may hold back.
-    if (intake.pressure() > PAUSE_AT_PRESSURE || !(unsavable || allows(session, backlog))) {
+    if (intake.room().pressure() > PAUSE_AT_PRESSURE || !(unsavable || allows(session, backlog))) {
       heldAtMillis = turn.millis();
       heldLiveAtMillis = backlog ? heldLiveAtMillis : turn.millis();
       return false;

@@ -234,7 +234,7 @@ public final class ReceiptSigner {
     Peer origin = peers.get(request.origin);
     boolean own = request.origin == peers.self();
     if (!currentStanding.mayVouch()
-        || !intake.writable()
+        || !intake.room().writable()
         || (!own && (origin == null || !origin.greeted()))) {
       return false;
     }

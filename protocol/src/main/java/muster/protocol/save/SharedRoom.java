@@ -154,7 +154,7 @@ public final class SharedRoom {
     long noteBytes = 16L * (logBytes.logs() + heard.size());
     long dueBytes =
         Math.max(STEPS * noteBytes, Math.min(roomFor(0, _ -> 0) / STEPS, MAX_UNNOTED_BYTES));
-    if (!isUnlimited() && intake.writable() && logBytes.total() - notedTotal > dueBytes) {
+    if (!isUnlimited() && intake.room().writable() && logBytes.total() - notedTotal > dueBytes) {
       Encoder out = new Encoder().u8(VERSION);
       writeAmounts(logBytes.byUnit(), out);
       writeAmounts(heard, out);
@@ -170,11 +170,11 @@ public final class SharedRoom {
 
   private boolean canSave() {
     long working = peers.all().stream().filter(peer -> peer.reachable() && !isFull(peer)).count();
-    return working + (intake.writable() ? 1 : 0) >= ledger.roster().quorum().receipts();
+    return working + (intake.room().writable() ? 1 : 0) >= ledger.roster().quorum().receipts();
   }
 
   private boolean allHave(long bytes) {
-    return intake.writable() && Math.min(leastHeardBytes, replica.roomBytes()) >= bytes;
+    return intake.room().writable() && Math.min(leastHeardBytes, replica.roomBytes()) >= bytes;
   }
 
   private static long leastOf(Map<Long, Long> amounts) {
@@ -204,7 +204,7 @@ public final class SharedRoom {
         rooms.add(roomAt(peer) - owedBytesAt.applyAsLong(peer.hub()));
       }
     }
-    if (intake.writable()) {
+    if (intake.room().writable()) {
       rooms.add(replica.roomBytes());
     }
     long[] all = rooms.build().toArray();

@@ -1,5 +1,10 @@
 package muster.protocol.save;
 
+import java.util.NavigableMap;
+import muster.proof.roster.Roster;
+import muster.proof.claim.Standing;
+import muster.proof.crypto.Hash;
+import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,6 +84,10 @@ public final class SignerChoice {
   private final RateMeter bytes;
   private final Map<Integer, Candidate> candidates = new HashMap<>();
   private final Deque<Sent> recent = new ArrayDeque<>();
+
+  /** By counter, from {@link #overdueCounter} on. */
+  private final NavigableMap<Long, Hash> manifests = new TreeMap<>();
+
   private List<Integer> reviewed = List.of();
   private List<Integer> order = List.of();
   private long reviewAtMillis = Long.MIN_VALUE;
@@ -92,11 +101,18 @@ public final class SignerChoice {
     this.bytes = new RateMeter(1_000, turn.millis());
   }
 
-  /** That hub has signed for the whole of that bundle, and its receipts count. */
-  public void signed(int hub, long counter) {
+  /**
+   * Takes a receipt that came by the link of a hub whose receipts count. Only one for the whole of a
+   * bundle shows that its signer keeps up. Signatures are seldom checked here, so a suspect's shows nothing.
+   */
+  public void signed(PeerMessage.BundleReceipt message) {
+    int hub = message.receipt().hub();
     Candidate signer = candidates.get(hub);
-    if (signer != null && counter <= lastCounter) {
-      signer.settledCounter = Math.max(signer.settledCounter, counter);
+    if (signer != null
+        && message.manifest().equals(manifests.get(message.counter()))
+        && message.receipt().except().isEmpty()
+        && signer.peer.suspicion(turn.millis()) == null) {
+      signer.settledCounter = Math.max(signer.settledCounter, message.counter());
     }
   }
 
@@ -116,6 +132,7 @@ public final class SignerChoice {
       review(needed + (int) (SPARE_SHARE * needed) + SPARE_HUBS);
     }
     lastCounter = bundle.counter();
+    manifests.put(lastCounter, bundle.manifest().root());
     recent.add(new Sent(lastCounter, turn.millis()));
     bundle.runs().forEach(run -> bytes.add(run.byteSize(), turn.millis()));
     return order;
@@ -126,6 +143,7 @@ public final class SignerChoice {
     while (!recent.isEmpty() && turn.millis() - recent.getFirst().atMillis() > patienceMillis) {
       overdueCounter = recent.removeFirst().counter();
     }
+    manifests.headMap(overdueCounter).clear();
     List<Candidate> ranked = new ArrayList<>(reviewed.stream().map(this::measure).toList());
     ranked.sort(byDelayBeyond(0));
     double usualMillis = ranked.get(Math.min(enough, ranked.size()) / 2).delayMillis;

@@ -119,7 +119,7 @@ public final class UnitDesk {
 
   /** The last head of each unit that is connected. */
   public Stream<Heard> heard() {
-    return sessions.values().stream().map(s -> intake.lastHeard(s.unit)).filter(Objects::nonNull);
+    return sessions.values().stream().map(s -> intake.heard().last(s.unit)).filter(Objects::nonNull);
   }
 
   public boolean isHolding() {
@@ -288,7 +288,7 @@ public final class UnitDesk {
           Cause.NOT_ENROLLED, "this key is not on the roster; ask for it to be enrolled");
     } else if (unit.cutOff() != null) {
       session.refuse(Cause.REVOKED, "this key has been revoked; enrol a new one");
-    } else if (!intake.writable()) {
+    } else if (!intake.room().writable()) {
       session.refuse(Cause.DISK_FULL, "this hub cannot write to its disk; use another hub");
     }
     return !session.closed;
@@ -312,7 +312,7 @@ public final class UnitDesk {
     session.reservedBytes = append.leftOf(session.reservedBytes);
     if (head.unit() != session.unit || run.end() != head.size()) {
       session.refuse(Cause.MALFORMED, "a run must be of the unit's own log, and end at its head");
-    } else if (!intake.hear(head)) {
+    } else if (!intake.heard().hear(head)) {
       session.refuse(Cause.BAD_SIGNATURE, "the head is not signed by this unit's key");
     } else if (run.records().isEmpty()) {
       touch(session, run, append.wantsReceipts());

@@ -1,5 +1,6 @@
 package muster.protocol.save;
 
+import muster.proof.claim.Receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -99,6 +100,24 @@ class SignerChoiceTest {
   }
 
   @Test
+  void signersWhoseReceiptsAreForSomethingElseAreReplaced() {
+    Set<Integer> first = origin.run(2_000);
+
+    origin.shamming = first;
+
+    assertThat(origin.run(400)).hasSameSizeAs(first).doesNotContainAnyElementsOf(first);
+  }
+
+  @Test
+  void aSuspectTakesNoSignersPlace() {
+    Set<Integer> first = origin.run(2_000);
+
+    origin.peers.suspect(first.iterator().next(), "it sent a receipt with a bad signature");
+
+    assertThat(origin.run(400)).hasSize(first.size() + 1);
+  }
+
+  @Test
   void moreSignAsMorePacketsAreLost() {
     int withNoLoss = origin.run(3_000).size();
     origin.lossShare = 0.01;
@@ -129,6 +148,7 @@ class SignerChoiceTest {
   /** With its peers, which sign at once. */
   private static final class Origin {
     final Map<Integer, HubLoad> loads = new TreeMap<>();
+    Set<Integer> shamming = Set.of();
     Set<Integer> mute = Set.of();
     List<Entry> asks = List.of();
     List<Integer> order = List.of();
@@ -184,7 +204,12 @@ class SignerChoiceTest {
       signers.removeAll(mute);
       signers.removeIf(hub ->
           !duties.get(hub).includes(bundle, LinkState.UNMEASURED, NEEDED + 1, turn.millis()));
-      signers.forEach(hub -> choice.signed(hub, bundle.counter()));
+      for (int hub : signers) {
+        Hash manifest = shamming.contains(hub) ? Hash.ZERO : bundle.manifest().root();
+        Receipt receipt = new Receipt(hub, Hash.ZERO, List.of(), RUN.head().signature());
+        choice.signed(new PeerMessage.BundleReceipt(bundle.counter(), manifest, receipt));
+      }
+      signers.removeAll(shamming);
       return signers;
     }
   }

@@ -1,0 +1,98 @@
+package muster.protocol.hub;
+
+import muster.protocol.standing.CurrentStanding;
+import muster.protocol.inventory.Witnesses;
+import muster.proof.roster.Roster;
+import muster.protocol.inventory.InventoryAnnouncer;
+import muster.proof.claim.Standing;
+import muster.protocol.link.Peers;
+import muster.protocol.standing.Identity;
+import muster.protocol.standing.RosterRepair;
+import muster.protocol.link.Peer;
+import muster.protocol.wire.PeerMessage;
+import muster.protocol.node.Turn;
+import org.jspecify.annotations.Nullable;
+import muster.protocol.intake.Ledger;
+import java.util.List;
+import muster.protocol.node.Effect;
+import muster.proof.codec.MalformedException;
+import muster.protocol.intake.Intake;
+/** Keeps the hub's standing, and the set of peers that it links with, in step with what it learns. */
+final class OwnEnrolment {
+  private final Ledger ledger;
+  private final Intake intake;
+  private final CurrentStanding currentStanding;
+  private final Identity identity;
+  private final RosterRepair rosterRepair;
+  private final Peers peers;
+  private final Witnesses witnesses;
+  private final InventoryAnnouncer announcer;
+  private final Turn turn;
+  private final PeerSelection peerSelection;
+  private Effect.@Nullable Enrolled enrolled;
+
+  OwnEnrolment(Ledger ledger, Intake intake, CurrentStanding currentStanding, RosterRepair rosterRepair, Peers peers, Witnesses witnesses, InventoryAnnouncer announcer, Turn turn) {
+    this.ledger = ledger;
+    this.intake = intake;
+    this.currentStanding = currentStanding;
+    this.identity = currentStanding.identity();
+    this.rosterRepair = rosterRepair;
+    this.peers = peers;
+    this.witnesses = witnesses;
+    this.announcer = announcer;
+    this.turn = turn;
+    this.peerSelection = new PeerSelection(peers.self(), identity.oldestNeededEpoch(ledger.holdings()), turn.millis());
+  }
+
+  void greetedBy(Peer peer, PeerMessage.Greeting greeting) {
+    identity.greetedBy(peer.hub(), greeting.yours(), ledger.roster());
+    refreshStanding();
+    announcer.stir();
+  }
+
+  void learn(Peer peer, Standing standing) {
+    if (standing.isPadded(ledger.roster())) {
+      MalformedException.require(
+          !ledger.roster().hasPrefix(standing.roster()),
+          "a standing names what is not on its roster");
+      return;
+    }
+    witnesses.introduce(peer.hub(), standing);
+    identity.learn(standing, ledger.roster());
+    refreshStanding();
+    announcer.stir();
+  }
+
+  void damageFound() {
+    identity.checkDisk();
+    rosterRepair.mendFrom(ledger.holdings().rosterBranches());
+    refreshStanding();
+  }
+
+  void wantRetiredHubs() {
+    peerSelection.wantRetired(turn.millis());
+  }
+
+  void refreshStanding() {
+    if (currentStanding.refresh()) {
+      intake.listing().listAll();
+      announcer.stir();
+      enrol();
+    }
+  }
+
+  void enrol() {
+    Roster roster = ledger.roster();
+    long now = turn.millis();
+    peerSelection.note(identity.oldestNeededEpoch(ledger.holdings()), intake.keptBytes() > 0, now);
+    boolean apart = identity.hasYielded() || !identity.isEnrolled();
+    Effect.Enrolled next =
+        new Effect.Enrolled(roster, apart ? List.of() : peerSelection.linked(roster, now));
+    peers.enrol(next.peers(), peerSelection.partners(roster));
+    if (!next.equals(enrolled)) {
+      enrolled = next;
+      witnesses.enrol(roster);
+      turn.emit(next);
+    }
+  }
+}

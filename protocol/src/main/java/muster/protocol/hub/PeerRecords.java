@@ -1,0 +1,58 @@
+package muster.protocol.hub;
+
+import muster.protocol.repair.Donations;
+import java.util.List;
+import muster.protocol.link.Peer;
+import java.util.function.Consumer;
+import muster.proof.codec.MalformedException;
+import muster.protocol.save.ReceiptSigner;
+import muster.protocol.intake.Ledger;
+import muster.protocol.wire.Want;
+import muster.protocol.repair.Puller;
+import muster.protocol.intake.WorkShare;
+import muster.protocol.intake.Intake;
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.PeerMessage.Pull;
+
+/** Takes peers' bundles and pulls, and charges each sender for the work that brings nothing. */
+record PeerRecords(int self, Ledger ledger, Intake intake, ReceiptSigner signer, Puller puller, Donations donations) {
+  void take(Bundle bundle, WorkShare share) {
+    if (bundle.origin() == self) {
+      return;
+    }
+    try {
+      if (bundle.counter() == Bundle.UNNUMBERED) {
+        offer(bundle.runs(), intake::pushOld, share);
+      } else {
+        offer(bundle.runs(), intake::push, share);
+        signer.consider(bundle, share);
+        puller.hurry(bundle.asks());
+      }
+      offer(bundle.heartbeats(), intake::overhear, share);
+    } catch (MalformedException _) {
+      // A relay may have spoiled it, so nobody is to blame.
+    }
+  }
+
+  /** The peer may have been told of records whose heads are not checked yet. */
+  void serve(Peer peer, Pull pull, WorkShare share) {
+    offer(pull.wants(), this::settleFor, share);
+    donations.offer(peer, pull);
+  }
+
+  private void settleFor(Want want) {
+    if (ledger.written(want.unit()).stream().allMatch(branch -> branch.size() < want.size())) {
+      intake.settle(want.unit());
+    }
+  }
+
+  /** Gives each to the intake, for as long as the sender's share pays for what is wasted. */
+  private <T> void offer(List<T> items, Consumer<T> take, WorkShare share) {
+    for (int i = 0; i < items.size() && !share.isSpent(); i++) {
+      long wastedMicros = intake.wastedMicros();
+      take.accept(items.get(i));
+      share.charge(intake.wastedMicros() - wastedMicros);
+    }
+  }
+
+}

@@ -1,0 +1,74 @@
+package muster.protocol.intake;
+
+import muster.proof.log.UnitId;
+import muster.proof.log.Head;
+import muster.protocol.view.Heard;
+import muster.protocol.node.Turn;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.HashMap;
+/** The last head that has come from each unit, by any way. */
+public final class HeardUnits {
+  private final Ledger ledger;
+  private final Turn turn;
+  private final Replays replays = new Replays();
+  private final Map<Integer, Heard> byOrdinal = new HashMap<>();
+  private @Nullable Map<Integer, Heard> copy;
+
+  HeardUnits(Ledger ledger, Turn turn) {
+    this.ledger = ledger;
+    this.turn = turn;
+  }
+
+  /** By ordinal. The same map is returned until there is news. */
+  public Map<Integer, Heard> all() {
+    if (copy == null) {
+      copy = Map.copyOf(byOrdinal);
+    }
+    return copy;
+  }
+
+  public @Nullable Heard last(long unit) {
+    return byOrdinal.get(UnitId.ordinal(unit));
+  }
+
+  /** Notes that a unit has been heard from, and says whether it really signed this head. */
+  public boolean hear(Head head) {
+    Heard last = last(head.unit());
+    if (last != null && last.head().equals(head)) {
+      return true;
+    }
+    boolean signed = ledger.roster().signed(head);
+    if (signed) {
+      note(head);
+    }
+    return signed;
+  }
+
+  /**
+   * As {@link #hear}, for a head that a peer passes on. It says whether that was of any use: a unit
+   * is news only now and then.
+   */
+  boolean overhear(Head head) {
+    Heard last = last(head.unit());
+    boolean due = last == null || turn.now().millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
+    boolean known = last != null && last.head().equals(head);
+    boolean news =
+        !known && ledger.roster().signed(head) && (last == null || replays.admit(head, last, turn.now()));
+    if (news) {
+      set(head);
+    }
+    return (known || news) && due;
+  }
+
+  /** Takes a checked head that came with a new record. */
+  void note(Head head) {
+    replays.seenAlive(head.unit());
+    set(head);
+  }
+
+  private void set(Head head) {
+    byOrdinal.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
+    copy = null;
+  }
+}
