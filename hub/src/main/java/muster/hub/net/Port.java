@@ -1,5 +1,6 @@
 package muster.hub.net;
 
+import muster.io.os.TimeSlice;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
@@ -292,6 +293,7 @@ public final class Port implements AutoCloseable {
   }
 
   private void work() {
+    TimeSlice.shorten();
     try {
       while (!closed) {
         round();

@@ -1,5 +1,7 @@
 package muster.hub.net;
 
+import java.util.concurrent.ThreadFactory;
+import muster.io.os.TimeSlice;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -24,7 +26,7 @@ public final class Threads implements AutoCloseable {
   private final EventLoop loop = eventLoop("node");
 
   /** Decodes and checks what units send, in order. */
-  final ExecutorService units = pool("units", 1);
+  final ExecutorService units = pool("units", 1, TimeSlice::shorten);
 
   final ExecutorService handshakes = pool("handshake", 1);
   final ExecutorService decoders = pool("decode", 3);
@@ -42,6 +44,10 @@ public final class Threads implements AutoCloseable {
   final ExecutorService liveDonors = pool("live-donor", 1);
 
   final ExecutorService bulkDonors = pool("bulk-donor", 2);
+
+  public Threads() {
+    loop.execute(TimeSlice::shorten);
+  }
 
   /** The one thread that runs the node and its connections. */
   public EventLoop loop() {
@@ -83,6 +89,11 @@ public final class Threads implements AutoCloseable {
   }
 
   private static ExecutorService pool(String name, int threads) {
+    return pool(name, threads, () -> {});
+  }
+
+  private static ExecutorService pool(String name, int threads, Runnable firstOnEach) {
+    ThreadFactory factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,
@@ -90,7 +101,7 @@ public final class Threads implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+work -> factory.newThread(() -> { firstOnEach.run(); work.run(); }),
             // The port's thread outlives the pools, and may still give them work.
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);

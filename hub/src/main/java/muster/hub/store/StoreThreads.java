@@ -1,5 +1,6 @@
 package muster.hub.store;
 
+import muster.io.os.TimeSlice;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -78,6 +79,7 @@ public final class StoreThreads implements Closeable {
   }
 
   private void commit() {
+    TimeSlice.shorten();
     boolean oneCore = Runtime.getRuntime().availableProcessors() == 1;
     long spacingNanos = (oneCore ? ONE_CORE_SPACING : COMMIT_SPACING).toNanos();
     long turnNanos = System.nanoTime() - COMMIT_BURST * spacingNanos;

@@ -1,4 +1,4 @@
-package muster.io.disk;
+package muster.io.os;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -14,11 +14,11 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Functions of the C library that return an {@code int}. */
-final class Libc {
+public final class Libc {
   private Libc() {}
 
   @SuppressWarnings("restricted") // The launcher enables native access.
-  static MethodHandle function(
+  public static MethodHandle function(
       String name, List<MemoryLayout> arguments, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
@@ -28,13 +28,13 @@ final class Libc {
   }
 
   /** A path as a C string. Its URI has its very bytes, while its text depends on the locale. */
-  static MemorySegment path(Arena arena, Path file) {
+  public static MemorySegment path(Arena arena, Path file) {
     String escaped = file.toUri().getRawPath().replace("+", "%2B");
     return arena.allocateFrom(URLDecoder.decode(escaped, ISO_8859_1), ISO_8859_1);
   }
 
   /** For calls that are too rare for the boxing to matter. */
-  static int call(MethodHandle function, Object... arguments) {
+  public static int call(MethodHandle function, Object... arguments) {
     try {
       return (int) function.invokeWithArguments(arguments);
     } catch (Throwable bug) {

@@ -1,4 +1,4 @@
-package muster.io.disk;
+package muster.io.os;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
