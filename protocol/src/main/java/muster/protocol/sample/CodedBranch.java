@@ -135,7 +135,12 @@ final class CodedBranch {
         return false;
       }
     }
-    return records * recordBytes >= Stripe.FULL_BYTES;
+    return seemsToHaveFullStripe();
+  }
+
+  /** The same with no new look at any record. */
+  boolean seemsToHaveFullStripe() {
+    return (branch.size() - boundary) * recordBytes >= Stripe.FULL_BYTES;
   }
 
   /** Corrects the estimate with a stripe that has been read. */

@@ -1,5 +1,6 @@
 package muster.protocol.sample;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,6 +40,9 @@ final class ColumnMaintainer {
 
   private static final int MAX_ANNOUNCED = 128;
 
+  /** With more logs, a round takes several sweeps, and those with a full stripe do not wait for it. */
+  private static final int MAX_LOGS_IN_A_SWEEP = 1_024;
+
   private final SampleContext sampleContext;
   private final Host host;
   private final ColumnStore columnStore;
@@ -46,7 +50,7 @@ final class ColumnMaintainer {
   private final CpuBudget cpuBudget;
   private final Columns columns;
   private final StripeCertifier stripeCertifier;
-  private final List<CodedLog> logs = new ArrayList<>();
+  private final CodedLogs logs;
   private final SequencedMap<Stripe, Certificate> announced = new LinkedHashMap<>();
   private final TokenBucket tails;
   private final TokenBucket inquiries;
@@ -69,6 +73,7 @@ final class ColumnMaintainer {
     this.cpuBudget = cpuBudget;
     this.columns = columns;
     this.stripeCertifier = stripeCertifier;
+    this.logs = new CodedLogs(columnStore, sampleContext);
     this.tails = new TokenBucket(MAX_IDLE_TAILS_PER_SECOND, 1_000, sampleContext.millis());
     this.tailInquiries = new TokenBucket(MAX_IDLE_TAILS_PER_SECOND, 2_000, sampleContext.millis());
     // Hubs that start together would otherwise all code their tails at the same moment.
@@ -76,46 +81,45 @@ final class ColumnMaintainer {
     this.inquiries = new TokenBucket(INQUIRIES_PER_SECOND, 4_000, sampleContext.millis());
   }
 
-  /** By ordinal, with the sizes that are held now. */
-  List<CodedLog> logs() {
-    Holdings held = sampleContext.held();
-    logs.subList(Math.min(logs.size(), held.count()), logs.size()).clear();
-    for (int ordinal = 0; ordinal < held.count(); ordinal++) {
-      long unit = held.unitAt(ordinal);
-      if (ordinal == logs.size()) {
-        logs.add(new CodedLog(unit, columnStore, sampleContext));
-      } else if (logs.get(ordinal).unit != unit) {
-        logs.set(ordinal, new CodedLog(unit, columnStore, sampleContext));
-      }
-      logs.get(ordinal).observe(ordinal);
-    }
+  CodedLogs logs() {
     return logs;
   }
 
   /** Goes on round the logs, at most once, for as long as the budget lasts. */
   void sweep() {
     ColumnAssignment layout = sampleContext.layout();
-    int count = layout.columnOf(sampleContext.self()) < 0 ? 0 : logs().size();
+    int count = layout.columnOf(sampleContext.self()) < 0 ? 0 : logs.all().size();
     int columnCount = layout.keepers().size();
     double tailsPerSecond =
         Math.min(MAX_IDLE_TAILS_PER_SECOND, IDLE_HASHES_PER_SECOND / columnCount);
     tails.setPerSecond(tailsPerSecond / columnCount);
     tailInquiries.setPerSecond(tailsPerSecond);
     boolean spare = cpuBudget.isSpare();
-    for (int visited = 0; visited < count && spare; ) {
-      CodedLog log = logs.get(cursor % count);
-      if (log.walk()) {
-        spare = cpuBudget.isSpare();
-      } else {
-        List.copyOf(log.branches()).forEach(branch -> visit(branch, layout));
-        visited++;
-        cursor = (cursor + 1) % count;
-      }
+    if (spare && count > MAX_LOGS_IN_A_SWEEP) {
+      List<Integer> outOfTurn = new ArrayList<>(logs.withFullStripe());
+      Collections.shuffle(outOfTurn, sampleContext.random());
+      spare = outOfTurn.stream().limit(MAX_LOGS_IN_A_SWEEP).allMatch(log -> visit(log, layout));
     }
-    if (spare && count > 0) {
+    for (int left = Math.min(count, MAX_LOGS_IN_A_SWEEP); left > 0 && spare; left--) {
+      spare = visit(cursor % count, layout);
+      cursor = spare ? (cursor + 1) % count : cursor;
+    }
+    if (spare && count > 0 && count <= MAX_LOGS_IN_A_SWEEP) {
       // Or else the same few logs would always be first in line for the budgets.
       cursor = sampleContext.random().nextInt(count);
     }
+  }
+
+  /** Says false if the budget ran out before all the log's columns were read. */
+  private boolean visit(int ordinal, ColumnAssignment layout) {
+    CodedLog log = logs.edit(ordinal);
+    while (log.walk()) {
+      if (!cpuBudget.isSpare()) {
+        return false;
+      }
+    }
+    List.copyOf(log.branches()).forEach(branch -> tend(branch, layout));
+    return true;
   }
 
   /** Takes a peer's new certificate, to be adopted when there is time. */
@@ -151,7 +155,7 @@ final class ColumnMaintainer {
     if (ordinal < 0 || !certificate.isCertified(sampleContext.roster())) {
       return;
     }
-    CodedLog log = logs().get(ordinal);
+    CodedLog log = logs.edit(ordinal);
     log.heard(stripe.to());
     int index = sampleContext.layout().columnOf(sampleContext.self());
     if (index < 0 || certificate.epoch() != sampleContext.layout().epoch()) {
@@ -197,7 +201,7 @@ final class ColumnMaintainer {
         : gain >= 0 || stripe.isFull();
   }
 
-  private void visit(CodedBranch coded, ColumnAssignment layout) {
+  private void tend(CodedBranch coded, ColumnAssignment layout) {
     if (coded.branch().size() <= coded.codedTo()
         || sampleContext.millis() < coded.restUntilMillis) {
       return;

@@ -1,5 +1,8 @@
 package muster.protocol.sample;
 
+import java.util.LongSummaryStatistics;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,7 +24,7 @@ final class Gaps {
   private Gaps() {}
 
   /** Damaged ranges, then the first missing records of each log. */
-  static List<Target> find(SampleContext sampleContext, Host host, List<CodedLog> logs) {
+  static List<Target> find(SampleContext sampleContext, Host host, CodedLogs logs) {
     List<Target> gaps = new ArrayList<>();
     for (Damage range : host.damage()) {
       gaps.add(
@@ -33,28 +36,31 @@ final class Gaps {
               true,
               prefixWith(range, sampleContext.held())));
     }
-    long[] held = sampleContext.held().sizes().toArray();
-    int[] listers = new int[held.length];
-    long[] least = new long[held.length];
+    Holdings held = sampleContext.held();
+    BitSet lacking = new BitSet();
+    Map<Integer, LongSummaryStatistics> longer = new HashMap<>();
     for (int hub : sampleContext.neighbours()) {
       ReceivedInventory old = sampleContext.inventory(hub, GRACE_MILLIS);
       if (old != null) {
-        for (int ordinal : old.sizes().above(sampleContext.held().sizes()).stream().toArray()) {
-          boolean first = listers[ordinal]++ == 0;
-          least[ordinal] =
-              first ? old.sizeAt(ordinal) : Math.min(least[ordinal], old.sizeAt(ordinal));
+        for (int ordinal : old.sizes().above(held.sizes()).stream().toArray()) {
+          longer.computeIfAbsent(ordinal, _ -> new LongSummaryStatistics()).accept(old.sizeAt(ordinal));
+          lacking.set(ordinal);
         }
       }
     }
+    logs.markLackingCoded(lacking);
+    List<CodedLog> all = logs.all();
     int signers = sampleContext.layout().signers();
-    for (int ordinal = 0; ordinal < held.length; ordinal++) {
-      CodedLog log = logs.get(ordinal);
-      boolean coded = log.certifiedTo() > held[ordinal];
-      if (coded || listers[ordinal] > 0 || hasColumnPastItsEnd(log)) {
-        boolean certain = coded || listers[ordinal] >= signers;
-        gaps.add(new Target(log.unit, held[ordinal], least[ordinal], true, certain, null));
+    for (int ordinal : lacking.stream().toArray()) {
+      CodedLog log = all.get(ordinal);
+      LongSummaryStatistics listed = longer.get(ordinal);
+      boolean coded = log.certifiedTo() > log.size();
+      if (coded || listed != null || hasColumnPastItsEnd(log)) {
+        boolean certain = coded || (listed != null && listed.getCount() >= signers);
+        long least = listed == null ? 0 : listed.getMin();
+        gaps.add(new Target(log.unit, log.size(), least, true, certain, null));
       }
-      gaps.addAll(unheldStripes(log, sampleContext.held()));
+      gaps.addAll(unheldStripes(log, held));
     }
     return gaps;
   }

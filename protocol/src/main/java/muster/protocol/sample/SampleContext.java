@@ -144,8 +144,7 @@ final class SampleContext {
   /** Whether a hub lists records that this one lacks. */
   boolean isBehind(int hub) {
     ReceivedInventory listed = inventory(hub, 0);
-    return listed != null
-        && IntStream.range(0, held().count()).anyMatch(n -> listed.sizeAt(n) > held().sizeAt(n));
+    return listed != null && !listed.sizes().isWithin(held().sizes());
   }
 
   boolean isSuspect(int hub) {

@@ -120,10 +120,10 @@ public final class SampleNode {
 
   /** Samples up to that many stripes, of one log or of all. */
   public void survey(@Nullable Long unit, int stripes, Consumer<Survey.Result> then) {
-    List<CodedLog> logs = columnMaintainer.logs();
+    CodedLogs logs = columnMaintainer.logs();
     List<Target> gaps = new ArrayList<>(Gaps.find(sampleContext, host, logs));
     gaps.addAll(Gaps.ofShorterBranches(sampleContext));
-    new Survey(tools, gapInquiries, logs, gaps, unit, stripes, then).advance();
+    new Survey(tools, gapInquiries, logs.all(), gaps, unit, stripes, then).advance();
   }
 
   /** Does the next piece of work that is due, and says how many milliseconds it can then rest. */
@@ -184,23 +184,13 @@ public final class SampleNode {
     columns.tick();
     columnMaintainer.sweep();
     auditor.tick(elapsedMillis);
-    List<CodedLog> logs = columnMaintainer.logs();
+    CodedLogs logs = columnMaintainer.logs();
     gapMonitor.tick(Gaps.find(sampleContext, host, logs));
     withheldLogs.tick();
-    long stripes = 0;
-    long coded = 0;
-    for (CodedLog log : logs) {
-      stripes += log.unheld().size();
-      coded += log.unheld().size();
-      for (CodedBranch branch : log.branches()) {
-        stripes += Math.max(branch.codedStripes(), branch.stripes(branch.branch().size()));
-        coded += branch.codedStripes();
-      }
-    }
     status =
         new SampleStatus(
-            stripes,
-            coded,
+            logs.stripes(),
+            logs.codedStripes(),
             gapMonitor.findings(),
             auditor.unresponsive(),
             gapMonitor.rebuiltStripes() + withheldLogs.rebuiltStripes(),

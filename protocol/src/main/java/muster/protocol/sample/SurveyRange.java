@@ -111,8 +111,12 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
 
   private static long median(
       List<ReceivedInventory> listed, ToLongFunction<ReceivedInventory> size, long own) {
-    long[] sizes =
-        LongStream.concat(listed.stream().mapToLong(size), LongStream.of(own)).sorted().toArray();
+    long[] sizes = new long[listed.size() + 1];
+    for (int i = 0; i < listed.size(); i++) {
+      sizes[i] = size.applyAsLong(listed.get(i));
+    }
+    sizes[listed.size()] = own;
+    Arrays.sort(sizes);
     return sizes[sizes.length / 2];
   }
 }
