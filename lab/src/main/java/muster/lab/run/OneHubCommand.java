@@ -100,6 +100,12 @@ public final class OneHubCommand implements Callable<Integer> {
       description = "How many in a hundred want the hub's receipts (default: ${DEFAULT-VALUE}).")
   private int signingPercent;
 
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "How many cores the hub may run on (default: half of them).")
+  private @Nullable Integer cores;
+
   @Mixin private BudgetOptions budget;
   @Mixin private Output output;
 
@@ -207,6 +213,9 @@ public final class OneHubCommand implements Callable<Integer> {
     }
     int real = hub == null ? mostOrdinaryHub(scenario) : hub;
     CommandFailure.requireWithin("--hub", real, 0, scenario.hubs() - 1);
+    int allCores = ProcessStatus.allowedCores().size();
+    int hubCores = cores == null ? Math.ceilDiv(allCores, 2) : cores;
+    CommandFailure.requireWithin("--cores", hubCores, 1, allCores);
     return new RunPlan(
         scenario,
         Timeline.of(scenario),
@@ -215,7 +224,7 @@ public final class OneHubCommand implements Callable<Integer> {
         0,
         FreePorts.consecutive(scenario.hubs()),
         Set.of(Outside.LINKS),
-        new Staging(1, true, ProcessStatus.allowedCores().size() / 2));
+        new Staging(1, true, allCores - hubCores));
   }
 
   private static int mostOrdinaryHub(Scenario scenario) {
