@@ -137,8 +137,8 @@ public final class HubNode implements Node {
     turn = new Turn(now);
     identity = new Identity(setup, self, replica, turn);
     RosterRepair rosterRepair = new RosterRepair(replica);
-    Roster enrolment = ReplicaSetup.ensureRoster(setup, replica, rosterRepair);
-    ledger = new Ledger(replica, syncedMark, enrolment, identity::loseRecords);
+    Roster enrolled = ReplicaSetup.ensureRoster(setup, replica, rosterRepair);
+    ledger = new Ledger(replica, syncedMark, enrolled, identity::loseRecords);
     currentStanding = new CurrentStanding(identity, rosterRepair, ledger, replica, turn);
     intake = new Intake(replica, ledger, turn);
     listing = intake.listing();
