@@ -1,5 +1,6 @@
 package muster.protocol.sample;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
