@@ -29,9 +29,10 @@ public final class Manifest {
     this.heads = List.copyOf(heads);
     List<Entry> listed = new ArrayList<>(heads.size() + bare.size());
     List<Hash> leaves = new ArrayList<>(heads.size() + bare.size());
+    Encoder scratch = new Encoder();
     for (Head head : heads) {
       listed.add(head.entry());
-      leaves.add(leaf(head));
+      leaves.add(leaf(head, scratch));
     }
     for (Entry entry : bare) {
       listed.add(entry);
@@ -69,15 +70,18 @@ public final class Manifest {
   }
 
   public static Hash leaf(Head head) {
-    Encoder out = new Encoder(128);
-    head.write(out);
-    return Merkle.leaf(out.toByteArray());
+    return leaf(head, new Encoder());
+  }
+
+  private static Hash leaf(Head head, Encoder scratch) {
+    head.write(scratch.clear());
+    return Merkle.leaf(scratch);
   }
 
   public static Hash leaf(Entry entry) {
     Encoder out = new Encoder(64);
     entry.write(out);
-    return Merkle.leaf(out.toByteArray());
+    return Merkle.leaf(out);
   }
 
   private static Hash bind(int count, Hash treeRoot) {

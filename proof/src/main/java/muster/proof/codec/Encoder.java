@@ -113,6 +113,11 @@ public final class Encoder {
     return Arrays.copyOf(buffer, size);
   }
 
+  /** Its first {@link #size} bytes are what has been written. It must not be changed. */
+  public byte[] buffer() {
+    return buffer;
+  }
+
   /** Copies what {@link #toByteArray} gives, without allocating. */
   public void copyTo(byte[] target, int offset) {
     System.arraycopy(buffer, 0, target, offset, size);

@@ -25,7 +25,7 @@ public record Hash(long w0, long w1, long w2, long w3) implements Digest, Compar
 
   /** SHA-256 of all that has been written. */
   public static Hash of(Encoder message) {
-    return of(message.toByteArray());
+    return of(message.buffer(), 0, message.size());
   }
 
   public static Hash of(byte[] message, int offset, int length) {

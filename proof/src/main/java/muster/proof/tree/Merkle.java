@@ -1,5 +1,6 @@
 package muster.proof.tree;
 
+import muster.proof.codec.Encoder;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Sha256;
@@ -13,6 +14,11 @@ public final class Merkle {
 
   public static Hash leaf(byte[] data) {
     return Sha256.begin().u8(0).add(data, 0, data.length).finish();
+  }
+
+  /** The leaf of all that has been written. */
+  public static Hash leaf(Encoder data) {
+    return Sha256.begin().u8(0).add(data.buffer(), 0, data.size()).finish();
   }
 
   public static Hash node(Hash left, Hash right) {

@@ -7,14 +7,17 @@ import muster.protocol.Moment;
 /** The time of the event that is being handled, and the effects that it has had so far. */
 public final class Turn {
   private Moment now;
+  private long millis;
   private List<Effect> effects = new ArrayList<>();
 
   public Turn(Moment now) {
     this.now = now;
+    this.millis = now.millis();
   }
 
   public void begin(Moment now) {
     this.now = now;
+    this.millis = now.millis();
   }
 
   public Moment now() {
@@ -22,7 +25,7 @@ public final class Turn {
   }
 
   public long millis() {
-    return now.millis();
+    return millis;
   }
 
   public void emit(Effect effect) {
