@@ -1,4 +1,4 @@
-package muster.io.os;
+package muster.io.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
