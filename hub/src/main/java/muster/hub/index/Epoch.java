@@ -81,6 +81,7 @@ final class Epoch {
    */
   void writeTo(OrderedStore store, Pair progress, Tuning tuning) {
     SplittableRandom dice = new SplittableRandom(number);
+    Encoder scratch = new Encoder();
     try (StoreView earlier = new StoreView(store, number - 1)) {
       Stream<Pair> series =
           postings
@@ -93,7 +94,7 @@ final class Epoch {
                       .forEach(spelt ->
                           out.accept(new Pair(IndexKeys.spelling(key, spelt), new byte[0])));
                 } else {
-                  writeSeries(key, earlier, dice, tuning, out);
+                  writeSeries(key, earlier, dice, tuning, scratch, out);
                 }
               });
       store.write(Stream.concat(series, Stream.concat(Stream.of(progress), pairs.pairs())));
@@ -109,10 +110,9 @@ final class Epoch {
   }
 
   private void writeSeries(
-      byte[] series, StoreView earlier, SplittableRandom dice, Tuning tuning, Consumer<Pair> out) {
-    Encoder encoded = new Encoder(32);
-    int work = postings.copy(series, encoded) + POSTINGS_PER_CHUNK;
-    byte[] added = encoded.toByteArray();
+      byte[] series, StoreView earlier, SplittableRandom dice, Tuning tuning, Encoder scratch, Consumer<Pair> out) {
+    int work = postings.copy(series, scratch) + POSTINGS_PER_CHUNK;
+    byte[] added = scratch.take();
     SeriesReader reader = new SeriesReader(earlier, series, added);
     long leaves =
         dice.nextInt(tuning.postingsPerListing()) < work

@@ -209,7 +209,7 @@ final class Fold {
     for (Tally tally : tallies()) {
       byte[] body =
           sums
-              ? tally.added().encode()
+              ? tally.added().write(new Encoder(32)).take()
               : Arrays.copyOfRange(tally.bytes, tally.bodyStart, tally.bodyEnd);
       Postings.write(out, tally.group(), tally.position, body);
       if (!sums && tally.newestPosition != tally.position) {

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.codec.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,6 +64,8 @@ final class Follower {
 
   /** For the records of the batch in hand, when this thread reads them itself. */
   private final ByteBuffer scratch = ByteBuffer.allocate(MAX_BATCH_BYTES);
+
+  private final Encoder postingScratch = new Encoder();
 
   private @Nullable Holdings seen;
   private int strandCount;
@@ -185,21 +188,22 @@ final class Follower {
   private static List<Visited> read(List<Visit> batch, ByteBuffer scratch) {
     List<Visited> read = new ArrayList<>(batch.size());
     long bytes = 0;
+    Encoder out = new Encoder();
     for (Visit visit : batch) {
       Visited visited =
-          bytes < MAX_BATCH_BYTES ? read(visit, scratch) : new Visited(visit, null, true);
+          bytes < MAX_BATCH_BYTES ? read(visit, scratch, out) : new Visited(visit, null, true);
       bytes += visited.run() == null ? 0 : visited.run().bytes();
       read.add(visited);
     }
     return read;
   }
 
-  private static Visited read(Visit visit, ByteBuffer scratch) {
+  private static Visited read(Visit visit, ByteBuffer scratch, Encoder out) {
     boolean deferred = false;
     for (Share share : visit.shares()) {
       try {
         if (share.records() > 0) {
-          return new Visited(visit, ReadRun.of(share.gap(), share.records(), scratch), deferred);
+          return new Visited(visit, ReadRun.of(share.gap(), share.records(), scratch, out), deferred);
         }
         deferred = true;
       } catch (DamagedException _) {
@@ -251,7 +255,7 @@ final class Follower {
     store.makeRoom(this::progress);
     IndexedLog.Gap gap = run.gap().numbered(strandCount);
     try {
-      Entries entries = new RunIndexer(store, holdings, log, gap).index(run.items());
+      Entries entries = new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
       Strand strand = gap.strand().grownTo(gap.strand().end() + run.items().size(), run.root());
       // All that can fail is done, so the entries and the strand's new end go in together.
       store.add(entries);

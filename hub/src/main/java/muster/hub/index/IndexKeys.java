@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.log.FieldRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -72,6 +73,16 @@ final class IndexKeys {
     Encoder out = new Encoder(64).u8(CHUNK);
     text(text(out, series.kind()).u8(0), series.key()).u8(0);
     return out.u8(series.op().code()).toByteArray();
+  }
+
+  /** The same for a record's series, with no text made. */
+  static byte[] series(FieldRecord record, Encoder scratch) {
+    record.writeNames(scratch.clear().u8(CHUNK), 0xff);
+    byte[] key = scratch.u8(record.op().series().code()).take();
+    for (int i = 1; i < key.length - 1; i++) {
+      key[i]++;
+    }
+    return key;
   }
 
   /** What the chunk keys of all keys of a kind with a prefix start with. */

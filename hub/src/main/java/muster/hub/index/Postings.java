@@ -17,12 +17,8 @@ final class Postings {
 
   /** The body of a {@code set} record. The content is left out if it is long. */
   record Assigned(long timeMillis, Hash root, @Nullable Content content) {
-    byte[] encode() {
-      return new Encoder()
-          .i64(timeMillis)
-          .hash(root)
-          .optional(content, Content::write)
-          .toByteArray();
+    Encoder write(Encoder out) {
+      return out.i64(timeMillis).hash(root).optional(content, Content::write);
     }
 
     static Assigned read(Decoder in) {
@@ -32,8 +28,8 @@ final class Postings {
 
   /** The body of an {@code add}, or of several that are folded into the last. A count adds 0. */
   record Added(long timeMillis, BigInteger sum, long count) {
-    byte[] encode() {
-      return new Encoder(32).i64(timeMillis).bytes(sum.toByteArray()).varint(count).toByteArray();
+    Encoder write(Encoder out) {
+      return out.i64(timeMillis).bytes(sum.toByteArray()).varint(count);
     }
 
     static Added read(Decoder in) {

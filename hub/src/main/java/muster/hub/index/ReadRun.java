@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.codec.Encoder;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
    * Reads one record at least, or throws {@link DamagedException}. The records may lie in {@code
    * scratch}, so nothing may keep them once the run is indexed.
    */
-  static ReadRun of(IndexedLog.Gap gap, int maxRecords, ByteBuffer scratch) {
+  static ReadRun of(IndexedLog.Gap gap, int maxRecords, ByteBuffer scratch, Encoder out) {
     Branch branch = gap.branch();
     long position = gap.strand().end();
     List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES, scratch);
@@ -56,8 +57,8 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
       items.add(
           new Item(
               record,
-              IndexKeys.series(Series.of(record)),
-              body(record, branch, position++),
+              IndexKeys.series(record, out),
+              body(record, branch, position++, out),
               Trait.of(record, oldTakeId != null),
               ImportBatch.of(branch.unit(), record),
               oldTakeId));
@@ -67,12 +68,12 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
     return new ReadRun(gap, items, root, bytes);
   }
 
-  private static byte[] body(FieldRecord record, Branch branch, long position) {
+  private static byte[] body(FieldRecord record, Branch branch, long position, Encoder out) {
     return switch (record.op()) {
       case LOG, SHEET -> Postings.NO_BODY;
-      case COUNT -> new Postings.Added(record.timeMillis(), BigInteger.ZERO, 1).encode();
+      case COUNT -> new Postings.Added(record.timeMillis(), BigInteger.ZERO, 1).write(out).take();
       case ADD ->
-          new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1).encode();
+          new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1).write(out).take();
       case SET -> {
         Content content = Content.of(record, false);
         yield new Postings.Assigned(
@@ -82,7 +83,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
                         && content.attachments().isEmpty()
                     ? content
                     : null)
-            .encode();
+            .write(out).take();
       }
     };
   }

@@ -37,12 +37,14 @@ final class RunIndexer {
 
   private final Holdings holdings;
   private final Strand strand;
+  private final Encoder scratch;
   private final Entries entries;
   private final RequestIds requestIds;
   private final Map<ImportBatch, Long> batchNumbers = new HashMap<>();
   private final Set<Bytes> noted = new HashSet<>();
 
-  RunIndexer(BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap) {
+  RunIndexer(BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap, Encoder scratch) {
+    this.scratch = scratch;
     this.holdings = holdings;
     this.strand = gap.strand();
     this.entries = new Entries(store);
@@ -64,7 +66,7 @@ final class RunIndexer {
     Group group = Group.of(strand.id(), traits, numberOf(item.batch(), position), record);
     byte[] body = repeat ? Postings.NO_BODY : item.body();
     byte[] posting =
-        Postings.write(new Encoder(24 + body.length), group, position, body).toByteArray();
+        Postings.write(scratch.clear(), group, position, body).toByteArray();
     entries.postings().add(new Pair(item.series(), posting));
     FactLabel ofId = null;
     if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {

@@ -25,7 +25,7 @@ class FoldTest {
               out,
               new Group(3, 0, Group.NO_BATCH),
               position,
-              new Postings.Added(position, amount, 1).encode());
+              new Postings.Added(position, amount, 1).write(new Encoder()).take());
         }
 
         Fold again = fold(fold(out.toByteArray()).encode());

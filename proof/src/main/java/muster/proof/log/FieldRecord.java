@@ -305,6 +305,15 @@ public final class FieldRecord {
     return from(keyStart).text(MAX_KEY_BYTES);
   }
 
+  /** Writes the bytes of its kind and then of its key, with {@code ending} after each. */
+  public void writeNames(Encoder out, int ending) {
+    Decoder in = from(start + KIND_START);
+    for (int names = 0; names < 2; names++) {
+      int length = in.count(MAX_KEY_BYTES);
+      out.raw(encoded, in.skip(length), length).u8(ending);
+    }
+  }
+
   public Op op() {
     return op;
   }
@@ -346,7 +355,9 @@ public final class FieldRecord {
   }
 
   public String valueText() {
-    return new String(value(), StandardCharsets.UTF_8);
+    Decoder in = from(bodyStart);
+    int length = in.count(MAX_BYTES);
+    return new String(encoded, in.position(), length, StandardCharsets.UTF_8);
   }
 
   public byte[] blob() {

@@ -23,7 +23,7 @@ public final class OldTakes {
 
   /** Starts at the record of a branch that is at that position, and reads back if it must. */
   public static OldTakes from(FieldRecord record, long position, LongFunction<FieldRecord> branch) {
-    Deque<FieldRecord> before = new ArrayDeque<>();
+    Deque<FieldRecord> before = new ArrayDeque<>(0);
     for (FieldRecord last = record;
         hasTheForm(last, record.timeMillis()) && before.size() < Math.min(position, MAX_TAKES); ) {
       last = branch.apply(position - 1 - before.size());
