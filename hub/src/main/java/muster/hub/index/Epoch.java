@@ -110,7 +110,12 @@ final class Epoch {
   }
 
   private void writeSeries(
-      byte[] series, StoreView earlier, SplittableRandom dice, Tuning tuning, Encoder scratch, Consumer<Pair> out) {
+      byte[] series,
+      StoreView earlier,
+      SplittableRandom dice,
+      Tuning tuning,
+      Encoder scratch,
+      Consumer<Pair> out) {
     int work = postings.copy(series, scratch) + POSTINGS_PER_CHUNK;
     byte[] added = scratch.take();
     SeriesReader reader = new SeriesReader(earlier, series, added);

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.codec.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Encoder;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -203,7 +203,8 @@ final class Follower {
     for (Share share : visit.shares()) {
       try {
         if (share.records() > 0) {
-          return new Visited(visit, ReadRun.of(share.gap(), share.records(), scratch, out), deferred);
+          return new Visited(
+              visit, ReadRun.of(share.gap(), share.records(), scratch, out), deferred);
         }
         deferred = true;
       } catch (DamagedException _) {
@@ -255,7 +256,8 @@ final class Follower {
     store.makeRoom(this::progress);
     IndexedLog.Gap gap = run.gap().numbered(strandCount);
     try {
-      Entries entries = new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
+      Entries entries =
+          new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
       Strand strand = gap.strand().grownTo(gap.strand().end() + run.items().size(), run.root());
       // All that can fail is done, so the entries and the strand's new end go in together.
       store.add(entries);

@@ -1,11 +1,11 @@
 package muster.hub.index;
 
-import muster.proof.log.FieldRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;

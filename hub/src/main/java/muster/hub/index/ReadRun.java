@@ -1,15 +1,14 @@
 package muster.hub.index;
 
-import muster.proof.codec.Encoder;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Content;
 import muster.proof.merge.OldTakes;
-import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +72,9 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
       case LOG, SHEET -> Postings.NO_BODY;
       case COUNT -> new Postings.Added(record.timeMillis(), BigInteger.ZERO, 1).write(out).take();
       case ADD ->
-          new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1).write(out).take();
+          new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1)
+              .write(out)
+              .take();
       case SET -> {
         Content content = Content.of(record, false);
         yield new Postings.Assigned(
@@ -83,7 +84,8 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
                         && content.attachments().isEmpty()
                     ? content
                     : null)
-            .write(out).take();
+            .write(out)
+            .take();
       }
     };
   }

@@ -43,7 +43,8 @@ final class RunIndexer {
   private final Map<ImportBatch, Long> batchNumbers = new HashMap<>();
   private final Set<Bytes> noted = new HashSet<>();
 
-  RunIndexer(BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap, Encoder scratch) {
+  RunIndexer(
+      BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap, Encoder scratch) {
     this.scratch = scratch;
     this.holdings = holdings;
     this.strand = gap.strand();
@@ -65,8 +66,7 @@ final class RunIndexer {
     boolean repeat = Trait.REPEAT.in(traits);
     Group group = Group.of(strand.id(), traits, numberOf(item.batch(), position), record);
     byte[] body = repeat ? Postings.NO_BODY : item.body();
-    byte[] posting =
-        Postings.write(scratch.clear(), group, position, body).toByteArray();
+    byte[] posting = Postings.write(scratch.clear(), group, position, body).toByteArray();
     entries.postings().add(new Pair(item.series(), posting));
     FactLabel ofId = null;
     if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {

@@ -1,6 +1,5 @@
 package muster.hub.net;
 
-import muster.io.os.TimeSlice;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import muster.io.os.TimeSlice;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Endpoint;

@@ -1,7 +1,5 @@
 package muster.hub.net;
 
-import java.util.concurrent.ThreadFactory;
-import muster.io.os.TimeSlice;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -12,9 +10,11 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import muster.io.os.TimeSlice;
 
 /**
  * The node's event loop, and the pools that keep slow work off it. The pools' queues need no limit
@@ -101,7 +101,11 @@ public final class Threads implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-work -> factory.newThread(() -> { firstOnEach.run(); work.run(); }),
+            work ->
+                factory.newThread(() -> {
+                  firstOnEach.run();
+                  work.run();
+                }),
             // The port's thread outlives the pools, and may still give them work.
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);

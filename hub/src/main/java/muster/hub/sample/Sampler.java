@@ -112,11 +112,7 @@ public final class Sampler implements AutoCloseable {
   /** Samples up to that many stripes, of one unit's log or of all, and waits for the verdict. */
   public Availability sample(@Nullable String unitName, int stripes)
       throws ApiException, InterruptedException {
-    HubView seen = view;
-    if (seen == null) {
-      throw new ApiException(503, "The hub is starting. Try again soon, or ask another hub.");
-    }
-    Long unit = unitName == null ? null : new Names(seen.roster()).idOf(unitName);
+    Long unit = unitNamed(unitName);
     CompletableFuture<Survey.Result> result = new CompletableFuture<>();
     if (!surveys.tryAcquire()) {
       throw busy();
@@ -132,6 +128,15 @@ public final class Sampler implements AutoCloseable {
     } finally {
       surveys.release();
     }
+  }
+
+  /** Apart from its caller, which would otherwise keep the view and its inventories as it waits. */
+  private @Nullable Long unitNamed(@Nullable String unitName) throws ApiException {
+    HubView seen = view;
+    if (seen == null) {
+      throw new ApiException(503, "The hub is starting. Try again soon, or ask another hub.");
+    }
+    return unitName == null ? null : new Names(seen.roster()).idOf(unitName);
   }
 
   /** Null until the hub has a view. */

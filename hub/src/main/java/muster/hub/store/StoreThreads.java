@@ -1,6 +1,5 @@
 package muster.hub.store;
 
-import muster.io.os.TimeSlice;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import muster.io.os.TimeSlice;
 import muster.protocol.node.Event;
 
 /**

@@ -1,6 +1,5 @@
 package muster.io.disk;
 
-import muster.io.os.Libc;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
@@ -15,6 +14,7 @@ import java.lang.foreign.StructLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.List;
+import muster.io.os.Libc;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package muster.io.disk;
 
-import muster.io.os.Libc;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -10,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.List;
+import muster.io.os.Libc;
 
 /** Linux's page cache, for which the JDK has no call. */
 final class KernelCache {

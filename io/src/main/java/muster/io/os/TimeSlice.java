@@ -1,7 +1,5 @@
 package muster.io.os;
 
-import java.util.Map;
-import java.util.List;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -10,16 +8,21 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Since Linux 6.12 any thread may ask for a short time slice. When it wakes it then takes the core
- * from one with a longer slice, and gets no larger share. journal/short-time-slices.md has the gain.
+ * from one with a longer slice, and gets no larger share. journal/short-time-slices.md has the
+ * gain.
  */
 public final class TimeSlice {
   /** A turn that runs past it waits for others, so it is a little over the usual turn. */
   private static final long SHORT_NANOS = 700_000;
 
-  /** By processor. {@code sched_getattr} is the next. Most C libraries have a function for neither. */
+  /**
+   * By processor. {@code sched_getattr} is the next. Most C libraries have a function for neither.
+   */
   private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
 
   // struct sched_attr, as sched_setattr(2) has it.

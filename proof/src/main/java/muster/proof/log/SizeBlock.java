@@ -59,7 +59,8 @@ final class SizeBlock {
       }
     } else if (!isWithin(other)) {
       for (int word = 0; word < WORDS; word++) {
-        long bits = topsOfLarger(lows[word], other.lows[word]) * GATHER_TOPS >>> (Long.SIZE - LANES);
+        long bits =
+            topsOfLarger(lows[word], other.lows[word]) * GATHER_TOPS >>> (Long.SIZE - LANES);
         marks[(first + word * LANES) / Long.SIZE] |= bits << (word * LANES);
       }
     }
@@ -69,7 +70,9 @@ final class SizeBlock {
     if (equals(other)) {
       return 0;
     } else if (!Arrays.equals(highs, other.highs)) {
-      return IntStream.range(0, LOGS).mapToLong(log -> Math.max(0, get(log) - other.get(log))).sum();
+      return IntStream.range(0, LOGS)
+          .mapToLong(log -> Math.max(0, get(log) - other.get(log)))
+          .sum();
     }
     long twoSums = 0;
     for (int word = 0; word < WORDS; word++) {

@@ -12,8 +12,8 @@ import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The size of each log, by ordinal. Immutable. It shares each {@link SizeBlock} that has not changed
- * with the sizes that it was made from. journal/sizes-in-blocks.md has the costs.
+ * The size of each log, by ordinal. Immutable. It shares each {@link SizeBlock} that has not
+ * changed with the sizes that it was made from. journal/sizes-in-blocks.md has the costs.
  */
 public final class Sizes {
   private static final int LOGS = SizeBlock.LOGS;

@@ -1,7 +1,7 @@
 package muster.proof.tree;
 
-import muster.proof.codec.Encoder;
 import java.util.List;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Sha256;
 

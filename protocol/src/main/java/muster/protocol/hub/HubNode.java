@@ -1,7 +1,6 @@
 package muster.protocol.hub;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import muster.proof.claim.Receipt;
 import muster.proof.claim.Standing;
@@ -71,10 +70,8 @@ import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.UnitMessage;
-import muster.protocol.wire.Want;
 import muster.transport.flow.FeedingChoice;
 import muster.transport.flow.LinkState;
-import org.jspecify.annotations.Nullable;
 
 /** One hub's protocol. It passes each event to the part that owns it, and runs their timers. */
 public final class HubNode implements Node {
@@ -191,7 +188,9 @@ public final class HubNode implements Node {
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
     confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
     confirmer = new Confirmer(setup.key(), peers, turn);
-    enrolment = new OwnEnrolment(ledger, intake, currentStanding, rosterRepair, peers, witnesses, announcer, turn);
+    enrolment =
+        new OwnEnrolment(
+            ledger, intake, currentStanding, rosterRepair, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
     slowChoresAtMillis = now.millis();
     busyUntilMillis = now.millis();
@@ -434,7 +433,8 @@ public final class HubNode implements Node {
     monitor.tick(
         intake.addedRecords() - puller.pulledRecords(),
         intake.addedBytes() - puller.pulledBytes(),
-        new FeedingChoice.Progress(intake.addedRecords(), behindRecords, intake.room().writable(), now),
+        new FeedingChoice.Progress(
+            intake.addedRecords(), behindRecords, intake.room().writable(), now),
         intake.room().pressure(),
         ledger.roster().quorum());
     greetings.tick();

@@ -32,7 +32,9 @@ final class Ingestion {
   void take(long ticket, Run run) {
     long before = intake.addedRecords() + intake.mendedRecords();
     String refusal =
-        intake.room().hasRoomFor(run.unit()) ? refusal(run) : "the hub's disk is full or far behind";
+        intake.room().hasRoomFor(run.unit())
+            ? refusal(run)
+            : "the hub's disk is full or far behind";
     if (refusal != null) {
       turn.emit(new Effect.Ingested(ticket, 0, refusal));
     } else {

@@ -1,23 +1,26 @@
 package muster.protocol.hub;
 
-import muster.protocol.standing.CurrentStanding;
-import muster.protocol.inventory.Witnesses;
-import muster.proof.roster.Roster;
-import muster.protocol.inventory.InventoryAnnouncer;
+import java.util.List;
 import muster.proof.claim.Standing;
+import muster.proof.codec.MalformedException;
+import muster.proof.roster.Roster;
+import muster.protocol.intake.Intake;
+import muster.protocol.intake.Ledger;
+import muster.protocol.inventory.InventoryAnnouncer;
+import muster.protocol.inventory.Witnesses;
+import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Turn;
+import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.RosterRepair;
-import muster.protocol.link.Peer;
 import muster.protocol.wire.PeerMessage;
-import muster.protocol.node.Turn;
 import org.jspecify.annotations.Nullable;
-import muster.protocol.intake.Ledger;
-import java.util.List;
-import muster.protocol.node.Effect;
-import muster.proof.codec.MalformedException;
-import muster.protocol.intake.Intake;
-/** Keeps the hub's standing, and the set of peers that it links with, in step with what it learns. */
+
+/**
+ * Keeps the hub's standing, and the set of peers that it links with, in step with what it learns.
+ */
 final class OwnEnrolment {
   private final Ledger ledger;
   private final Intake intake;
@@ -31,7 +34,15 @@ final class OwnEnrolment {
   private final PeerSelection peerSelection;
   private Effect.@Nullable Enrolled enrolled;
 
-  OwnEnrolment(Ledger ledger, Intake intake, CurrentStanding currentStanding, RosterRepair rosterRepair, Peers peers, Witnesses witnesses, InventoryAnnouncer announcer, Turn turn) {
+  OwnEnrolment(
+      Ledger ledger,
+      Intake intake,
+      CurrentStanding currentStanding,
+      RosterRepair rosterRepair,
+      Peers peers,
+      Witnesses witnesses,
+      InventoryAnnouncer announcer,
+      Turn turn) {
     this.ledger = ledger;
     this.intake = intake;
     this.currentStanding = currentStanding;
@@ -41,7 +52,9 @@ final class OwnEnrolment {
     this.witnesses = witnesses;
     this.announcer = announcer;
     this.turn = turn;
-    this.peerSelection = new PeerSelection(peers.self(), identity.oldestNeededEpoch(ledger.holdings()), turn.millis());
+    this.peerSelection =
+        new PeerSelection(
+            peers.self(), identity.oldestNeededEpoch(ledger.holdings()), turn.millis());
   }
 
   void greetedBy(Peer peer, PeerMessage.Greeting greeting) {

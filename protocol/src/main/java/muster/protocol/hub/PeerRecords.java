@@ -1,21 +1,27 @@
 package muster.protocol.hub;
 
-import muster.protocol.repair.Donations;
 import java.util.List;
-import muster.protocol.link.Peer;
 import java.util.function.Consumer;
 import muster.proof.codec.MalformedException;
-import muster.protocol.save.ReceiptSigner;
-import muster.protocol.intake.Ledger;
-import muster.protocol.wire.Want;
-import muster.protocol.repair.Puller;
-import muster.protocol.intake.WorkShare;
 import muster.protocol.intake.Intake;
+import muster.protocol.intake.Ledger;
+import muster.protocol.intake.WorkShare;
+import muster.protocol.link.Peer;
+import muster.protocol.repair.Donations;
+import muster.protocol.repair.Puller;
+import muster.protocol.save.ReceiptSigner;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pull;
+import muster.protocol.wire.Want;
 
 /** Takes peers' bundles and pulls, and charges each sender for the work that brings nothing. */
-record PeerRecords(int self, Ledger ledger, Intake intake, ReceiptSigner signer, Puller puller, Donations donations) {
+record PeerRecords(
+    int self,
+    Ledger ledger,
+    Intake intake,
+    ReceiptSigner signer,
+    Puller puller,
+    Donations donations) {
   void take(Bundle bundle, WorkShare share) {
     if (bundle.origin() == self) {
       return;
@@ -54,5 +60,4 @@ record PeerRecords(int self, Ledger ledger, Intake intake, ReceiptSigner signer,
       share.charge(intake.wastedMicros() - wastedMicros);
     }
   }
-
 }

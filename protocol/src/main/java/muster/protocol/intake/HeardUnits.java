@@ -1,12 +1,13 @@
 package muster.protocol.intake;
 
-import muster.proof.log.UnitId;
-import muster.proof.log.Head;
-import muster.protocol.view.Heard;
-import muster.protocol.node.Turn;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
+import muster.proof.log.Head;
+import muster.proof.log.UnitId;
+import muster.protocol.node.Turn;
+import muster.protocol.view.Heard;
+import org.jspecify.annotations.Nullable;
+
 /** The last head that has come from each unit, by any way. */
 public final class HeardUnits {
   private final Ledger ledger;
@@ -54,7 +55,9 @@ public final class HeardUnits {
     boolean due = last == null || turn.now().millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
     boolean known = last != null && last.head().equals(head);
     boolean news =
-        !known && ledger.roster().signed(head) && (last == null || replays.admit(head, last, turn.now()));
+        !known
+            && ledger.roster().signed(head)
+            && (last == null || replays.admit(head, last, turn.now()));
     if (news) {
       set(head);
     }

@@ -166,8 +166,8 @@ public final class Intake {
   }
 
   /**
-   * Takes a run from its own unit, after {@link HeardUnits#hear} of its head. It has its peaks, so it can be
-   * checked and kept even beyond a gap.
+   * Takes a run from its own unit, after {@link HeardUnits#hear} of its head. It has its peaks, so
+   * it can be checked and kept even beyond a gap.
    *
    * @return {@code GAP} if it is kept beyond a gap, and null if its unit has too many gaps
    */
@@ -442,5 +442,4 @@ public final class Intake {
       }
     }
   }
-
 }

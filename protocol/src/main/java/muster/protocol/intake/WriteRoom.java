@@ -1,8 +1,9 @@
 package muster.protocol.intake;
 
+import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.protocol.replica.Replica;
-import muster.proof.log.Run;
+
 /** Which records the disk can take now, by how full it is and how far its syncs are behind. */
 public final class WriteRoom {
   /** Past this, records from peers are dropped, and pulled again once the disk has caught up. */

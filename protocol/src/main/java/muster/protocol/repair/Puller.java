@@ -241,7 +241,9 @@ public final class Puller {
       return false;
     }
     needs.observe(run);
-    if (!intake.room().writable() && !intake.room().hasRoomFor(run.unit()) && !intake.room().fitsWhileFull(run)) {
+    if (!intake.room().writable()
+        && !intake.room().hasRoomFor(run.unit())
+        && !intake.room().fitsWhileFull(run)) {
       intake.mend(run);
       return true;
     }

@@ -1,11 +1,12 @@
 package muster.protocol.sample;
 
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
-import java.util.ArrayList;
+
 /** The {@link CodedLog} of each unit. Keeping them up to date costs only the logs that change. */
 final class CodedLogs {
   private final ColumnStore columnStore;
@@ -45,7 +46,9 @@ final class CodedLogs {
     return withFullStripe.stream().boxed().toList();
   }
 
-  /** Adds the ordinals of those in which a column or a certificate covers records that are not held. */
+  /**
+   * Adds the ordinals of those in which a column or a certificate covers records that are not held.
+   */
   void markLackingCoded(BitSet ordinals) {
     refresh();
     ordinals.or(lackingCoded);

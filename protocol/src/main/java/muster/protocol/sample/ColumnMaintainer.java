@@ -1,7 +1,7 @@
 package muster.protocol.sample;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +12,6 @@ import muster.protocol.stripe.ColumnAssignment;
 import muster.protocol.stripe.Custody;
 import muster.protocol.stripe.Grid;
 import muster.protocol.stripe.Stripe;
-import muster.protocol.view.Holdings;
 import muster.protocol.wire.SampleMessage.Locate;
 import muster.protocol.wire.SampleMessage.Located;
 import muster.transport.flow.TokenBucket;
@@ -40,7 +39,9 @@ final class ColumnMaintainer {
 
   private static final int MAX_ANNOUNCED = 128;
 
-  /** With more logs, a round takes several sweeps, and those with a full stripe do not wait for it. */
+  /**
+   * With more logs, a round takes several sweeps, and those with a full stripe do not wait for it.
+   */
   private static final int MAX_LOGS_IN_A_SWEEP = 1_024;
 
   private final SampleContext sampleContext;

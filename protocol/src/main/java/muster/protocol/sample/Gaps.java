@@ -1,12 +1,12 @@
 package muster.protocol.sample;
 
-import java.util.LongSummaryStatistics;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import muster.proof.log.Entry;
@@ -43,7 +43,9 @@ final class Gaps {
       ReceivedInventory old = sampleContext.inventory(hub, GRACE_MILLIS);
       if (old != null) {
         for (int ordinal : old.sizes().above(held.sizes()).stream().toArray()) {
-          longer.computeIfAbsent(ordinal, _ -> new LongSummaryStatistics()).accept(old.sizeAt(ordinal));
+          longer
+              .computeIfAbsent(ordinal, _ -> new LongSummaryStatistics())
+              .accept(old.sizeAt(ordinal));
           lacking.set(ordinal);
         }
       }

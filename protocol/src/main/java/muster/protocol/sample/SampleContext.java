@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;

@@ -1,11 +1,10 @@
 package muster.protocol.sample;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 import muster.protocol.stripe.Stripe;

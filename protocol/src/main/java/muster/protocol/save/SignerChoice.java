@@ -1,10 +1,5 @@
 package muster.protocol.save;
 
-import java.util.NavigableMap;
-import muster.proof.roster.Roster;
-import muster.proof.claim.Standing;
-import muster.proof.crypto.Hash;
-import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,8 +7,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import muster.proof.crypto.Hash;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
@@ -102,8 +100,9 @@ public final class SignerChoice {
   }
 
   /**
-   * Takes a receipt that came by the link of a hub whose receipts count. Only one for the whole of a
-   * bundle shows that its signer keeps up. Signatures are seldom checked here, so a suspect's shows nothing.
+   * Takes a receipt that came by the link of a hub whose receipts count. Only one for the whole of
+   * a bundle shows that its signer keeps up. Signatures are seldom checked here, so a suspect's
+   * shows nothing.
    */
   public void signed(PeerMessage.BundleReceipt message) {
     int hub = message.receipt().hub();

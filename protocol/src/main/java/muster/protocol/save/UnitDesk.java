@@ -119,7 +119,9 @@ public final class UnitDesk {
 
   /** The last head of each unit that is connected. */
   public Stream<Heard> heard() {
-    return sessions.values().stream().map(s -> intake.heard().last(s.unit)).filter(Objects::nonNull);
+    return sessions.values().stream()
+        .map(s -> intake.heard().last(s.unit))
+        .filter(Objects::nonNull);
   }
 
   public boolean isHolding() {
