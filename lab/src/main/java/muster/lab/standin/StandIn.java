@@ -132,8 +132,8 @@ final class StandIn implements AutoCloseable {
     }
   }
 
-  void excuse() {
-    send(new PeerMessage.Signing(false));
+  void ask(boolean toSign) {
+    send(new PeerMessage.Signing(toSign));
   }
 
   private void handle(Event event) {

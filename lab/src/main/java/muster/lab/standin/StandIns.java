@@ -27,7 +27,7 @@ import muster.protocol.wire.PeerMessage;
 public final class StandIns implements AutoCloseable {
   private static final Duration LINK_LIMIT = Duration.ofMinutes(2);
   private static final int PING_MILLIS = 30;
-  private static final int EXCUSE_MILLIS = 1_000;
+  private static final int ASK_MILLIS = 1_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** Held, since a logger that nobody refers to forgets its level. */
@@ -75,9 +75,8 @@ public final class StandIns implements AutoCloseable {
     }
     for (StandIn member : members) {
       threads.onLoop(member::dial);
-      if (100 * members.indexOf(member) >= habits.signingPercent() * members.size()) {
-        repeat(member::excuse, 0, EXCUSE_MILLIS);
-      }
+      boolean toSign = 100 * members.indexOf(member) < habits.signingPercent() * members.size();
+      repeat(() -> member.ask(toSign), 0, ASK_MILLIS);
       repeat(member::pingOthers, random.nextInt(PING_MILLIS), PING_MILLIS);
       repeat(member::report, random.nextInt(habits.reportMillis()), habits.reportMillis());
     }
