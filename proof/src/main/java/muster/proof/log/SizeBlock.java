@@ -60,7 +60,7 @@ final class SizeBlock {
     } else if (!isWithin(other)) {
       for (int word = 0; word < WORDS; word++) {
         long bits =
-            topsOfLarger(lows[word], other.lows[word]) * GATHER_TOPS >>> (Long.SIZE - LANES);
+            (topsOfLarger(lows[word], other.lows[word]) * GATHER_TOPS) >>> (Long.SIZE - LANES);
         marks[(first + word * LANES) / Long.SIZE] |= bits << (word * LANES);
       }
     }
