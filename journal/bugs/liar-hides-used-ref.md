@@ -1,6 +1,6 @@
 # A lying hub hides a used ref from a restored unit
 
-Status: fixed, but for a ref that is used on another kind, which is in [the limits](../../docs/limits.md)
+Status: fixed, but for a ref that is used on another kind with a hub's own token, which is in [the limits](../../docs/limits.md)
 
 **Found by** a review of confirmations.
 
@@ -9,7 +9,7 @@ So goods left and the sum did not fall. A liar can refuse any token, and not onl
 
 **Fix.** The dispatcher also searches each kind that its terms name. It has just read those, so a refusal there is a no-go.
 
-**What is left.** The first take may be from a kind that the hub does not list. Both sums are then right, and the ref is in doubt. Tokens are not in the roster, so the lie has the same bytes
+**What is left.** The first take may be from a kind that the hub does not list. Both sums are then right, and the ref is in doubt. A [cluster token](../cluster-tokens.md) closes this. Only its hub knows any other token, so the lie has the same bytes
 as [an honest refusal](ref-takes-again-from-unread-kind.md). Refusing both would stop all takes of a restored unit whose token names its kinds.
 
 **Test.** `EasierAnswersTest.aRestoredUnitFindsItsRefThoughTheHubRefusesDecisionsAndListsNoKind`.

@@ -96,26 +96,7 @@ public record Reading(
   }
 
   Reading relabelled(String label, List<String> why, List<Range> notOffered) {
-    return new Reading(
-        label,
-        hub,
-        root,
-        ageMillis,
-        why,
-        hubsNeeded,
-        unheardHubs,
-        unaccounted,
-        missing,
-        silent,
-        silentCount,
-        notOffered,
-        declaredLoss,
-        refusals,
-        doubts,
-        summary,
-        results,
-        cursor,
-        evidence);
+    return with(label, notOffered, why, doubts, results, cursor, evidence);
   }
 
   public boolean complete() {
@@ -127,6 +108,17 @@ public record Reading(
   }
 
   private Reading with(
+      List<String> reasons,
+      @Nullable List<KeyDoubt> doubts,
+      List<JsonNode> results,
+      @Nullable String cursor,
+      @Nullable Evidence evidence) {
+    return with(status, unoffered, reasons, doubts, results, cursor, evidence);
+  }
+
+  private Reading with(
+      String status,
+      List<Range> unoffered,
       List<String> reasons,
       @Nullable List<KeyDoubt> doubts,
       List<JsonNode> results,

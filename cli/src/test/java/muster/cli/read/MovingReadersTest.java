@@ -45,7 +45,17 @@ class MovingReadersTest {
   void start() throws IOException {
     cluster = new RunningCluster(work);
     desk = work.resolve("desk.json");
-    muster("token", "add", authority(), "--name", "desk", "--role=audit", "--home", "h0", "-o", desk)
+    muster(
+            "token",
+            "add",
+            authority(),
+            "--name",
+            "desk",
+            "--role=audit",
+            "--home",
+            "h0",
+            "-o",
+            desk)
         .exitedWith(0);
     cluster.save(0, road(0));
     for (int hub = 0; hub < 3; hub++) {
@@ -66,8 +76,24 @@ class MovingReadersTest {
     assertThat(muster("query", desk, "--kind", "road", "-o", proof).exitedWith(0).out())
         .contains("R0");
     muster("query", desk, "--kind", "road", "--at", proof).exitedWith(0);
-    muster("verify", proof, "--trust", cluster.folder.path().resolve("trust.json"), "--audit", desk, "--full").exitedWith(0);
-    muster("count", cluster.folder.unit(2), "--hub", desk, "--kind=supply", "--key=water", "--value=5").exitedWith(0);
+    muster(
+            "verify",
+            proof,
+            "--trust",
+            cluster.folder.path().resolve("trust.json"),
+            "--audit",
+            desk,
+            "--full")
+        .exitedWith(0);
+    muster(
+            "count",
+            cluster.folder.unit(2),
+            "--hub",
+            desk,
+            "--kind=supply",
+            "--key=water",
+            "--value=5")
+        .exitedWith(0);
     muster("prove", desk, "-o", proof).exitedWith(0);
     assertThat(muster("kinds", desk).exitedWith(0).out()).contains("road");
     muster("status", desk).exitedWith(0);
