@@ -43,10 +43,15 @@ final class ReadRoutes {
 
   private final Reads reads;
   private final ReadLimiter turns;
+
+  /** For fresh reads and for what finishes them, which no crowd of plain reads may hold up. */
+  private final ReadLimiter freshTurns;
+
   private final TableReplies tables;
 
   ReadRoutes(Reads reads, ReadLimiter turns) {
     this.turns = turns;
+    this.freshTurns = turns.otherLine();
     this.reads = reads;
     this.tables = new TableReplies(reads, turns);
   }
@@ -81,7 +86,10 @@ final class ReadRoutes {
 
   /** The other routes are cheap, and must work while reads are being refused. */
   private Route.Handler inTurn(Route.Handler handler) {
-    return request -> turns.take(() -> handler.handle(request));
+    return request -> {
+      boolean fresh = request.text("fresh_ms") != null || request.text("proof") != null;
+      return (fresh ? freshTurns : turns).take(() -> handler.handle(request));
+    };
   }
 
   private Reply query(Request request, @Nullable Frontier at)

@@ -3,6 +3,7 @@ package muster.hub.index;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -142,6 +143,9 @@ final class Fold {
   /** The last report of a phone on each strand. */
   private final Map<Integer, DeviceReport> lastOfDevices = new HashMap<>();
 
+  private int traitsOfSum;
+  private boolean hasBatches;
+
   Fold(Op op) {
     sums = op == Op.ADD;
   }
@@ -168,6 +172,8 @@ final class Fold {
     }
     if (sums) {
       tally.addUp(posting);
+      traitsOfSum |= posting.traits();
+      hasBatches |= posting.batch() != Group.NO_BATCH;
     } else {
       tally.compareTime(posting);
     }
@@ -178,6 +184,16 @@ final class Fold {
         tally.batch = posting.batch();
       }
     }
+  }
+
+  /** Whether any record of a sum has that trait. */
+  boolean has(Trait trait) {
+    return trait.in(traitsOfSum);
+  }
+
+  /** Whether any record of a sum is in a batch. */
+  boolean hasBatches() {
+    return hasBatches;
   }
 
   /** In no order. */
@@ -197,7 +213,11 @@ final class Fold {
       keys[count++] = ordinal << Integer.SIZE | tally.strand;
     }
     Arrays.sort(keys);
-    return Arrays.stream(keys).mapToObj(key -> byStrand.get((int) key)).toList();
+    List<Tally> inOrder = new ArrayList<>(count);
+    for (long key : keys) {
+      inOrder.add(byStrand.get((int) key));
+    }
+    return inOrder;
   }
 
   @Nullable Tally of(int strand) {

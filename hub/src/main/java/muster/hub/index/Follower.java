@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Encoder;
 import muster.protocol.replica.Branch;
@@ -68,6 +69,7 @@ final class Follower {
   private final Encoder postingScratch = new Encoder();
 
   private @Nullable Holdings seen;
+  private final AtomicLong indexedRecords = new AtomicLong();
   private int strandCount;
   private int lastOrdinal;
 
@@ -83,11 +85,17 @@ final class Follower {
     this.helpers = helpers;
     this.unmatched = stored.strandsByUnit();
     this.strandCount = stored.strands().size();
+    stored.strands().forEach(strand -> indexedRecords.addAndGet(strand.end() - strand.start()));
   }
 
   /** What readers may rely on: indexed, and matched against the replica. Any thread. */
   Map<Long, IndexedLog> logs() {
     return logs;
+  }
+
+  /** On all branches. Any thread. */
+  long indexedRecords() {
+    return indexedRecords.get();
   }
 
   /** Returns whether another step could index more of these holdings. */
@@ -262,6 +270,7 @@ final class Follower {
       // All that can fail is done, so the entries and the strand's new end go in together.
       store.add(entries);
       store.judgements().touches().note(entries.touched(), holdings);
+      indexedRecords.addAndGet(run.items().size());
       strandCount = Math.max(strandCount, strand.id() + 1);
       logs.put(log.unit(), log.with(strand, gap.branch()));
       return true;

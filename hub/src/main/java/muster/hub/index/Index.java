@@ -107,6 +107,13 @@ public final class Index implements AutoCloseable {
     return coverage(holdings).backlogRecords();
   }
 
+  /** About the same, from totals alone. Forks can make it less. */
+  long roughBacklogRecords(Holdings holdings) {
+    OpenIndex index = open;
+    long indexed = index == null ? 0 : index.indexedRecords();
+    return Math.max(0, holdings.records() - holdings.sizeAt(0) - indexed);
+  }
+
   /** As much of a frontier as is both held and reflected. It keeps that frontier's roster. */
   public Frontier reflected(Holdings holdings, Frontier limit) {
     return coverage(holdings).within(limit);

@@ -4,9 +4,6 @@ import java.util.Map;
 import java.util.function.Function;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.StoreException;
-import muster.proof.cache.BoundedCache;
-import muster.proof.crypto.Hash;
-import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
@@ -15,13 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One opening of the store, with all that is known or cached of it. They are dropped together. */
 final class OpenIndex implements AutoCloseable {
-  private static final int MAX_SCOPES = 16;
-
-  private record ScopeKey(Hash stateRoot, Entry roster) {}
-
   private final BufferedStore store;
   private final Follower follower;
-  private final BoundedCache<ScopeKey, Scope> scopes = new BoundedCache<>(MAX_SCOPES);
+  private final Scopes scopes;
   private volatile @Nullable StoreException corruption;
 
   /** Takes over the store, and closes it if it cannot be read. */
@@ -35,6 +28,7 @@ final class OpenIndex implements AutoCloseable {
     }
     store = new BufferedStore(opened, stored.nextEpoch(), tuning, helpers.writer());
     follower = new Follower(store, stored, helpers);
+    scopes = new Scopes(follower.logs());
   }
 
   boolean step(Holdings holdings) {
@@ -49,6 +43,10 @@ final class OpenIndex implements AutoCloseable {
     return follower.logs();
   }
 
+  long indexedRecords() {
+    return follower.indexedRecords();
+  }
+
   @Nullable Series heavyAfter(@Nullable Series after) {
     return HeavySeries.next(store, after);
   }
@@ -61,7 +59,7 @@ final class OpenIndex implements AutoCloseable {
    * Returns null if the frontier is not reflected. Corruption is left for the next step to mend.
    */
   <T> @Nullable T read(Frontier frontier, Roster roster, Function<QuerySource, T> reader) {
-    Scope scope = corruption == null ? scopeOf(frontier, roster) : null;
+    Scope scope = corruption == null ? scopes.of(frontier, roster) : null;
     if (scope == null) {
       return null;
     }
@@ -80,14 +78,5 @@ final class OpenIndex implements AutoCloseable {
   @Override
   public void close() {
     store.close(follower::progress);
-  }
-
-  private @Nullable Scope scopeOf(Frontier frontier, Roster roster) {
-    ScopeKey key = new ScopeKey(frontier.root(), roster.entry());
-    Scope scope = scopes.get(key);
-    if (scope == null && (scope = Scope.of(frontier, roster, follower.logs())) != null) {
-      scopes.put(key, scope);
-    }
-    return scope;
   }
 }

@@ -51,13 +51,12 @@ final class OpenSeries {
 
   /** Whether any record of that fold has one of these traits. Only for a sum. */
   boolean hasAny(Trait... traits) {
-    return fold().tallies().stream()
-        .anyMatch(tally -> Stream.of(traits).anyMatch(tally.group()::has));
+    return Stream.of(traits).anyMatch(fold()::has);
   }
 
   /** Whether any record of that fold is in a batch. Only for a sum. */
   boolean hasBatches() {
-    return fold().tallies().stream().anyMatch(tally -> tally.group().batch() != Group.NO_BATCH);
+    return fold().hasBatches();
   }
 
   boolean hasMarks() {

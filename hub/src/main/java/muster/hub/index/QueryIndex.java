@@ -137,6 +137,9 @@ public final class QueryIndex implements AutoCloseable {
 
   /** Has what is held indexed now, so that a query will not wait. Never blocks. */
   public void expectQuery() {
+    if (Objects.equals(holdings, gatheringSince)) {
+      return;
+    }
     queryExpected = true;
     if (!idle) {
       LockSupport.unpark(thread);
@@ -306,6 +309,12 @@ public final class QueryIndex implements AutoCloseable {
     return held == null ? 0 : index.backlogRecords(held);
   }
 
+  /** About how many held records are not yet indexed. It looks at no log. */
+  public long roughBacklogRecords() {
+    Holdings held = holdings;
+    return held == null ? 0 : index.roughBacklogRecords(held);
+  }
+
   /** Whether it is too far behind for a query to wait, or is behind and cannot go on. */
   public boolean isOutOfReach() {
     return backlogRecords() > (trouble == null ? MAX_AWAITED_RECORDS : 0);
@@ -344,7 +353,7 @@ public final class QueryIndex implements AutoCloseable {
     return new IndexBehindException(
         cause != null
             ? "the query index cannot be used: " + cause
-            : "the query index is still " + backlogRecords() + " records behind");
+            : "the query index is still " + roughBacklogRecords() + " records behind");
   }
 
   private void run() {

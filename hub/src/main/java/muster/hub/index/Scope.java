@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.proof.log.Entry;
-import muster.proof.log.Frontier;
-import muster.proof.log.UnitId;
 import muster.proof.merge.Revocation;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -37,28 +35,10 @@ final class Scope {
 
   private final Roster roster;
 
-  private Scope(Roster roster) {
+  /** An empty scope, with room for about so many strands. {@link Scopes} fills it. */
+  Scope(Roster roster, int strands) {
     this.roster = roster;
-  }
-
-  /** Returns null unless every record at or below the frontier is indexed, checked by hash. */
-  static @Nullable Scope of(Frontier frontier, Roster roster, Map<Long, IndexedLog> logs) {
-    Scope scope = new Scope(roster);
-    List<Entry> entries = frontier.entries();
-    for (int first = 0, past = 1; first < entries.size(); first = past++) {
-      long id = entries.get(first).unit();
-      while (past < entries.size() && entries.get(past).unit() == id) {
-        past++;
-      }
-      if (id != UnitId.ROSTER && entries.get(past - 1).size() > 0) {
-        IndexedLog log = logs.get(id);
-        if (log == null
-            || !scope.add(log, entries.subList(first, past), Revocation.of(roster, id))) {
-          return null;
-        }
-      }
-    }
-    return scope;
+    resize(strands);
   }
 
   /** Null if the frontier has no record of the unit. */
@@ -119,6 +99,11 @@ final class Scope {
     return !isAlone(strand) && isForked(units[strand]);
   }
 
+  /** Whether any unit has several strands. */
+  boolean hasForks() {
+    return !withSeveralStrands.isEmpty();
+  }
+
   boolean isForked(long id) {
     UnitScope unit = withSeveralStrands.get(id);
     return unit != null && unit.branches().size() > 1;
@@ -148,17 +133,14 @@ final class Scope {
     return strand < standingEnds.length ? standingEnds[strand] : 0;
   }
 
-  /** Returns false unless all of a unit's entries are indexed. */
-  private boolean add(IndexedLog log, List<Entry> entries, @Nullable Revocation revocation) {
-    if (revocation == null && entries.size() == 1 && log.strands().size() == 1) {
-      Entry entry = entries.getFirst();
-      Strand only = log.strandWith(entry);
-      if (only != null) {
-        add(log.unit(), only.id(), entry.size());
-        standingEnds[only.id()] = entry.size();
-      }
-      return only != null;
-    }
+  /** Takes the next unit, which has just this entry, on one strand, and is not revoked. */
+  void addStanding(Entry entry, int strand) {
+    add(entry.unit(), strand, entry.size());
+    standingEnds[strand] = entry.size();
+  }
+
+  /** Takes the next unit. Returns false, with nothing changed, unless its entries are indexed. */
+  boolean add(IndexedLog log, List<Entry> entries, @Nullable Revocation revocation) {
     UnitScope unit = UnitScope.of(log, entries, revocation);
     if (unit == null) {
       return false;
@@ -178,13 +160,17 @@ final class Scope {
 
   private void add(long unit, int strand, long end) {
     if (strand >= units.length) {
-      units = Arrays.copyOf(units, 2 * strand + 1);
-      ends = Arrays.copyOf(ends, units.length);
-      standingEnds = Arrays.copyOf(standingEnds, units.length);
-      inUnitOrder = Arrays.copyOf(inUnitOrder, units.length);
+      resize(2 * strand + 1);
     }
     inUnitOrder[strandCount++] = strand;
     units[strand] = unit;
     ends[strand] = end;
+  }
+
+  private void resize(int strands) {
+    units = Arrays.copyOf(units, strands);
+    ends = Arrays.copyOf(ends, strands);
+    standingEnds = Arrays.copyOf(standingEnds, strands);
+    inUnitOrder = Arrays.copyOf(inUnitOrder, strands);
   }
 }

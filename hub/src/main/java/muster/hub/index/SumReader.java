@@ -78,7 +78,8 @@ final class SumReader {
   }
 
   private boolean mayHaveRivals() {
-    return sum.fold().tallies().stream().anyMatch(tally -> source.scope().forked(tally.strand()))
+    return source.scope().hasForks()
+        && sum.fold().tallies().stream().anyMatch(tally -> source.scope().forked(tally.strand()))
         && sum.hasMarks();
   }
 

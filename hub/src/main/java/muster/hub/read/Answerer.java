@@ -118,7 +118,9 @@ final class Answerer {
     var _ =
         isIndexed(
             proof,
-            index.backlogRecords() > QueryIndex.MAX_AWAITED_RECORDS ? Duration.ZERO : INDEX_WAIT);
+            index.roughBacklogRecords() > QueryIndex.MAX_AWAITED_RECORDS
+                ? Duration.ZERO
+                : INDEX_WAIT);
   }
 
   /**

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Attester {
   private final SigningKey key;
   private final PauseWatch pauses;
+  private final SilentUnits silentUnits = new SilentUnits();
 
   Attester(SigningKey key, PauseWatch pauses) {
     this.key = key;
@@ -41,7 +42,7 @@ final class Attester {
     LongStream silent =
         page == null || includeProof
             ? reasons.silent().stream().mapToLong(Reasons.Silence::unit)
-            : SilentUnits.named(reasons.silent(), LongStream.of(page.authors()));
+            : silentUnits.named(reasons.silent(), LongStream.of(page.authors()));
     Evidence evidence =
         label.withdrawn()
             ? null

@@ -28,7 +28,7 @@ final class ProofService implements AutoCloseable {
   private final ProofBuilder builder;
   private volatile boolean closed;
 
-  /** {@code newProof} is told when a reader begins to wait for one, and when one is built. */
+  /** {@code newProof} is told whenever one may be near, so that the index can get there first. */
   ProofService(Supplier<Moment> clock, Runnable newProof) {
     this.newProof = newProof;
     builder =
@@ -110,6 +110,7 @@ final class ProofService implements AutoCloseable {
     while (!closed) {
       bell.acquireUninterruptibly();
       bell.drainPermits();
+      newProof.run();
       LockSupport.parkNanos(builder.turn());
     }
   }

@@ -20,7 +20,7 @@ public final class ReadLimiter {
   private static final int MAX_AT_ONCE = 8;
 
   /** Set while this thread has a turn, so that a wait deep in a read can lend it out. */
-  private static final ThreadLocal<Semaphore> HELD = new ThreadLocal<>();
+  private static final ThreadLocal<ReadLimiter> HELD = new ThreadLocal<>();
 
   /** All the work of one read. */
   public interface Read<T> {
@@ -40,12 +40,22 @@ public final class ReadLimiter {
   }
 
   private final Permits free;
+
+  /**
+   * Only the first of a line waits for a turn, so lines that share turns are served alternately.
+   */
+  private final Semaphore front = new Semaphore(1, true);
+
   private final int maxInLine;
   private final AtomicInteger inLine = new AtomicInteger();
   private final AtomicLong refused = new AtomicLong();
 
   ReadLimiter(int atOnce, int maxInLine) {
-    this.free = new Permits(atOnce);
+    this(new Permits(atOnce), maxInLine);
+  }
+
+  private ReadLimiter(Permits free, int maxInLine) {
+    this.free = free;
     this.maxInLine = maxInLine;
   }
 
@@ -64,9 +74,14 @@ public final class ReadLimiter {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2), Integer.MAX_VALUE);
   }
 
+  /** Another line for the same turns. However long one of them is, the other moves. */
+  public ReadLimiter otherLine() {
+    return new ReadLimiter(free, maxInLine);
+  }
+
   /** Whether this thread has one of its turns. */
   boolean isHeld() {
-    return free.equals(HELD.get());
+    return equals(HELD.get());
   }
 
   void addTurn() {
@@ -85,13 +100,18 @@ public final class ReadLimiter {
         throw refusal();
       }
       Caller.await(() -> {
-        free.acquire();
+        front.acquire();
+        try {
+          free.acquire();
+        } finally {
+          front.release();
+        }
         return free;
       });
     } finally {
       inLine.decrementAndGet();
     }
-    HELD.set(free);
+    HELD.set(this);
     try {
       return read.run();
     } finally {
@@ -102,14 +122,16 @@ public final class ReadLimiter {
 
   /** Lends out this thread's turn, if it has one, for a wait. Getting it back is never refused. */
   public static QueryIndex.Loan lend() {
-    Semaphore held = HELD.get();
+    ReadLimiter held = HELD.get();
     if (held == null) {
       return () -> {};
     }
     HELD.remove();
-    held.release();
+    held.free.release();
     return () -> {
-      held.acquireUninterruptibly();
+      held.front.acquireUninterruptibly();
+      held.free.acquireUninterruptibly();
+      held.front.release();
       HELD.set(held);
     };
   }

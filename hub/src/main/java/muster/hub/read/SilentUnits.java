@@ -1,9 +1,9 @@
 package muster.hub.read;
 
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
+import muster.proof.log.UnitId;
 import muster.protocol.prove.Reasons.Silence;
 
 /** Which silent units an answer names. Thousands of names would be most of every reply. */
@@ -11,24 +11,36 @@ final class SilentUnits {
   private static final int MAX_WHOLE_LIST = 1_000;
   private static final int SHORT_LIST = 100;
 
-  private SilentUnits() {}
+  /** One proof's list, which all its answers share. */
+  private record Marked(List<Silence> silent, BitSet ordinals) {}
+
+  private volatile Marked last = new Marked(List.of(), new BitSet());
 
   /**
    * All of them if they are few, and otherwise some, starting with the authors of the answer.
    *
    * @param silent in order of unit
    */
-  static LongStream named(List<Silence> silent, LongStream authors) {
+  LongStream named(List<Silence> silent, LongStream authors) {
     LongStream all = silent.stream().mapToLong(Silence::unit);
-    return silent.size() <= MAX_WHOLE_LIST
-        ? all
-        : LongStream.concat(authors.filter(unit -> isAmong(silent, unit)), all)
-            .distinct()
-            .limit(SHORT_LIST);
+    if (silent.size() <= MAX_WHOLE_LIST) {
+      return all;
+    }
+    BitSet ordinals = ordinalsOf(silent);
+    return LongStream.concat(authors.filter(unit -> ordinals.get(UnitId.ordinal(unit))), all)
+        .distinct()
+        .limit(SHORT_LIST);
   }
 
-  private static boolean isAmong(List<Silence> silent, long unit) {
-    Comparator<Silence> byUnit = Comparator.comparingLong(Silence::unit);
-    return Collections.binarySearch(silent, new Silence(unit, null), byUnit) >= 0;
+  @SuppressWarnings("ReferenceEquality") // Comparing two lists would cost as much as marking one.
+  private BitSet ordinalsOf(List<Silence> silent) {
+    Marked known = last;
+    if (known.silent != silent) {
+      BitSet ordinals = new BitSet();
+      silent.forEach(silence -> ordinals.set(UnitId.ordinal(silence.unit())));
+      known = new Marked(silent, ordinals);
+      last = known;
+    }
+    return known.ordinals;
   }
 }

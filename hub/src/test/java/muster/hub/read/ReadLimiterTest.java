@@ -3,6 +3,10 @@ package muster.hub.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import muster.client.read.ApiException;
@@ -62,13 +66,35 @@ class ReadLimiterTest {
     assertThat(working.get()).isEqualTo("first");
   }
 
+  @Test
+  void aReadInAnotherLinePassesAllButTheFirstOfAFullOne() throws Exception {
+    ReadLimiter busy = new ReadLimiter(1, 3);
+    Queue<String> served = new ConcurrentLinkedQueue<>();
+    List<FutureTask<?>> reads = new ArrayList<>(List.of(startUntilWaiting(busy, this::held)));
+    for (int i = 0; i < 3; i++) {
+      reads.add(startUntilWaiting(busy, () -> served.add("query")));
+    }
+    reads.add(startUntilWaiting(busy.otherLine(), () -> served.add("fresh")));
+
+    go.countDown();
+    for (FutureTask<?> read : reads) {
+      read.get();
+    }
+    assertThat(served).containsExactly("query", "fresh", "query", "query");
+  }
+
   private String held() throws InterruptedException {
     go.await();
     return "first";
   }
 
   private FutureTask<String> startUntilWaiting(ReadLimiter.Read<String> read) throws Exception {
-    FutureTask<String> task = new FutureTask<>(() -> turns.take(read));
+    return startUntilWaiting(turns, read);
+  }
+
+  private static <T> FutureTask<T> startUntilWaiting(ReadLimiter line, ReadLimiter.Read<T> read)
+      throws Exception {
+    FutureTask<T> task = new FutureTask<>(() -> line.take(read));
     Thread thread = Thread.ofVirtual().start(task);
     while (thread.getState() != Thread.State.WAITING) {
       Thread.sleep(1);

@@ -1,6 +1,5 @@
 package muster.proof.file;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import muster.proof.codec.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -37,21 +36,5 @@ public final class ProofLayout {
       }
     }
     return bytes;
-  }
-
-  byte[] joined() {
-    int size = 0;
-    for (byte[][] section : sections) {
-      for (byte[] part : section) {
-        size = Math.addExact(size, part.length);
-      }
-    }
-    ByteBuffer whole = ByteBuffer.allocate(size);
-    for (byte[][] section : sections) {
-      for (byte[] part : section) {
-        whole.put(part);
-      }
-    }
-    return whole.array();
   }
 }

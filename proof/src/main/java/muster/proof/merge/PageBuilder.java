@@ -13,6 +13,10 @@ public final class PageBuilder {
   private final List<Report> openLog = new ArrayList<>();
   private int rows;
   private long bytes;
+
+  /** The last row, whose size matters only if another is offered. */
+  private @Nullable Result unmeasured;
+
   private @Nullable Place last;
   private boolean more;
 
@@ -94,13 +98,17 @@ public final class PageBuilder {
     if (!wants(place)) {
       return false;
     }
+    if (unmeasured != null) {
+      Encoder encoded = new Encoder();
+      unmeasured.write(encoded);
+      bytes += encoded.size();
+      unmeasured = null;
+    }
     if (rows == query.page().limit() || bytes >= Page.FULL_BYTES) {
       more = true;
       return false;
     }
-    Encoder encoded = new Encoder();
-    row.write(encoded);
-    bytes += encoded.size();
+    unmeasured = row;
     rows++;
     last = place;
     return true;

@@ -1,7 +1,6 @@
 package muster.proof.merge;
 
 import java.math.BigInteger;
-import java.util.Arrays;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -45,7 +44,7 @@ public record Part(long unit, BigInteger sum, long count, long position, long ti
 
   private static BigInteger readSum(Decoder in) {
     byte[] bytes = in.bytes(MAX_SUM_BYTES);
-    if (bytes.length == 0 || !Arrays.equals(new BigInteger(bytes).toByteArray(), bytes)) {
+    if (bytes.length == 0 || (bytes.length > 1 && bytes[0] == bytes[1] >> 7)) {
       throw new MalformedException("a sum is not in its shortest form");
     }
     return new BigInteger(bytes);
