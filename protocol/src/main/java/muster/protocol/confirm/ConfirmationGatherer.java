@@ -1,5 +1,6 @@
 package muster.protocol.confirm;
 
+import muster.proof.log.Sizes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -116,7 +117,7 @@ public final class ConfirmationGatherer {
     final Wanted wanted;
     final Hash digest;
     final Confirm request;
-    final long[] sizes;
+    final Sizes sizes;
     final long endMillis;
     final Set<Integer> asked = new TreeSet<>();
     final Set<Integer> declined = new HashSet<>();
@@ -132,7 +133,7 @@ public final class ConfirmationGatherer {
       this.request =
           Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries())
               .with(wanted.shortening());
-      this.sizes = request.sizes();
+      this.sizes = Sizes.of(request.sizes());
       this.endMillis = turn.millis() + wanted.waitMillis();
     }
 
@@ -235,10 +236,7 @@ public final class ConfirmationGatherer {
               || newest.standing().lost()
               || peer.suspicion(turn.millis()) != null
               || (failedAt != null && turn.millis() - failedAt < PASSED_OVER_MILLIS);
-      long lacked = 0;
-      for (int ordinal = 0; newest != null && ordinal < sizes.length; ordinal++) {
-        lacked += Math.max(0, sizes[ordinal] - newest.sizeAt(ordinal));
-      }
+      long lacked = newest == null ? 0 : sizes.excessOver(newest.sizes());
       return (doubted ? PASSED_OVER_MILLIS : 0)
           + peer.roundTripMillis()
           + Math.ceilDiv(lacked, RECORDS_IN_A_MILLI);

@@ -46,6 +46,7 @@ public final class Confirmer {
     final long heldBytes;
     long askedAtMillis;
     int logsHeld;
+    boolean awaited;
     @Nullable Recheck work;
 
     Request(Confirm asked, long askedAtMillis) {
@@ -53,6 +54,19 @@ public final class Confirmer {
       this.sizes = asked.sizes();
       this.heldBytes = asked.heldBytes();
       this.askedAtMillis = askedAtMillis;
+    }
+
+    void awaitOnce(Holdings held, Checks checks) {
+      if (awaited) {
+        return;
+      }
+      awaited = true;
+      for (int ordinal = logsHeld; ordinal < Math.min(sizes.length, held.count()); ordinal++) {
+        if (sizes[ordinal] > held.sizeAt(ordinal)) {
+          checks.await(held.unitAt(ordinal), sizes[ordinal]);
+        }
+      }
+      asked.spelled().forEach(entry -> checks.await(entry.unit(), entry.size()));
     }
 
     /** Whether the hub has as many records as it names. Each log is passed only once. */
@@ -69,12 +83,18 @@ public final class Confirmer {
     }
   }
 
+  /** Has records checked as soon as they come, so that the holdings show them. */
+  public interface Checks {
+    void await(long unit, long size);
+  }
+
   private record Asker(Peer peer, TokenBucket micros, Deque<Request> requests) {}
 
   private record Job(Asker asker, Request request) {}
 
   private final SigningKey key;
   private final Peers peers;
+  private final Checks checks;
   private final Turn turn;
   private final StateTrees trees = new StateTrees();
   private final Map<Integer, Asker> askers = new HashMap<>();
@@ -86,7 +106,8 @@ public final class Confirmer {
   private long lookedAtVersion = -1;
   private long dueAtMillis = Long.MAX_VALUE;
 
-  public Confirmer(SigningKey key, Peers peers, Turn turn) {
+  public Confirmer(SigningKey key, Peers peers, Checks checks, Turn turn) {
+ this.checks = checks;
     this.key = key;
     this.peers = peers;
     this.turn = turn;
@@ -184,6 +205,7 @@ public final class Confirmer {
         turn.emit(new Effect.Confirm(asker.peer.hub(), request.work));
         return true;
       }
+      request.awaitOnce(held, checks);
     }
     return false;
   }

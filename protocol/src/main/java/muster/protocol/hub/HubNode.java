@@ -187,7 +187,7 @@ public final class HubNode implements Node {
     ingestion = new Ingestion(ledger, intake, turn);
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
     confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
-    confirmer = new Confirmer(setup.key(), peers, turn);
+    confirmer = new Confirmer(setup.key(), peers, checkPlan::await, turn);
     enrolment =
         new OwnEnrolment(
             ledger, intake, currentStanding, rosterRepair, peers, witnesses, announcer, turn);

@@ -82,8 +82,10 @@ public final class CheckPlan {
     if (readWaits && !read) {
       aimFromMillis = LONG_AGO;
       aimUntilMillis = LONG_AGO;
-      awaited.clear();
       followed.clear();
+    }
+    if ((readWaits || peerWaits) && !read && !peer) {
+      awaited.clear();
     }
     readWaits = read;
     peerWaits = peer;
@@ -108,7 +110,7 @@ public final class CheckPlan {
   }
 
   /** Has a log checked whenever it grows, until so many of its records are. */
-  void await(long unit, long size) {
+  public void await(long unit, long size) {
     LogState log = ledger.find(unit);
     if (log != null && log.ordinal >= 0 && size > Branch.longest(log.checked)) {
       awaitAt(log.ordinal, size);
@@ -178,7 +180,7 @@ public final class CheckPlan {
 
   private long wholeDueAtMillis() {
     long soonestMillis = wholeAtMillis + LEAST_PERIOD_MILLIS;
-    long latestMillis = peerWaits ? soonestMillis : wholeAtMillis + periodMillis();
+    long latestMillis = wholeAtMillis + periodMillis();
     long forReadMillis = wholeAtMillis < aimFromMillis ? aimFromMillis : aimUntilMillis;
     return readWaits ? Math.clamp(forReadMillis, soonestMillis, latestMillis) : latestMillis;
   }

@@ -127,13 +127,16 @@ public final class Prover {
     if (!isHeard(view, since) || (challenge != null && chain.isEmpty())) {
       return null;
     }
+    Predicate<ReceivedInventory> inTime =
+        chain.isEmpty()
+            ? CurrencyEvidence.madeSince(view.roster(), since.monotonicNanos())
+            : CurrencyEvidence.following(view.roster(), chain.getFirst());
+    if (!CurrencyEvidence.seemsCovered(view, inTime)) {
+      return null;
+    }
     Spread spread = new Spread(view);
-    Predicate<ReceivedInventory> admitted =
-        (chain.isEmpty()
-                ? CurrencyEvidence.madeSince(view.roster(), since.monotonicNanos())
-                : CurrencyEvidence.following(view.roster(), chain.getFirst()))
-            .and(spread.withoutBacklogs(asked, now));
-    CurrencyEvidence currency = CurrencyEvidence.among(view, admitted);
+    CurrencyEvidence currency =
+        CurrencyEvidence.among(view, inTime.and(spread.withoutBacklogs(asked, now)));
     Shortfall shortfall = new Shortfall(view, now);
     if (currency == null || !shortfall.faults().isEmpty()) {
       return null;
