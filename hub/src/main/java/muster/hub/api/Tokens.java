@@ -81,7 +81,8 @@ public final class Tokens {
   private final @Nullable ClusterTokens cluster;
 
   /** By the file's content. Parsing it was a tenth of a small query's work. */
-  private final BoundedCache<Bytes, TokenFile> parsed = new BoundedCache<>(64);
+  private final BoundedCache<Bytes, TokenFile> parsed =
+      new BoundedCache<>(ApiServer.MAX_CONNECTIONS);
 
   public Tokens(Path hubFolder) {
     this(hubFolder, InstantSource.system());

@@ -31,18 +31,23 @@ final class Attester {
     this.pauses = pauses;
   }
 
-  /** {@code page} is null for a proof alone. */
+  /** {@code page} is null for a proof or a label alone. {@code authors} wrote what is shown. */
   Reading attest(
-      Basis basis, @Nullable Answered page, boolean includeProof, Published state, Moment now) {
+      Basis basis,
+      @Nullable Answered page,
+      long[] authors,
+      boolean includeProof,
+      Published state,
+      Moment now) {
     Labelling label = Labelling.of(basis, state, now, pauses);
     Proof proof = basis.proof().claim().proof();
     HubView view = state.view();
     Names names = new Names(view.roster());
     Reasons reasons = label.reasons();
     LongStream silent =
-        page == null || includeProof
+        includeProof
             ? reasons.silent().stream().mapToLong(Reasons.Silence::unit)
-            : silentUnits.named(reasons.silent(), LongStream.of(page.authors()));
+            : silentUnits.named(reasons.silent(), LongStream.of(authors));
     Evidence evidence =
         label.withdrawn()
             ? null

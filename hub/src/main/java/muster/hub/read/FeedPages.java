@@ -44,9 +44,11 @@ final class FeedPages {
    * @param heldBack as in {@link ChangeScan.Found}
    * @param slow whether it took long to make
    */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Made(
       List<JsonNode> results,
       List<KeyDoubt> doubts,
+      long[] authors,
       String cursor,
       boolean more,
       boolean readAgain,
@@ -55,7 +57,8 @@ final class FeedPages {
       boolean slow,
       long heldBytes) {
     Made withCursor(String other) {
-      return new Made(results, doubts, other, more, readAgain, lacking, heldBack, slow, heldBytes);
+      return new Made(
+          results, doubts, authors, other, more, readAgain, lacking, heldBack, slow, heldBytes);
     }
 
     /** Whether it goes all the way to its frontier. */
@@ -70,7 +73,7 @@ final class FeedPages {
   private record Salted(String token, Hash frontier) {}
 
   private static final Made NOTHING =
-      new Made(List.of(), List.of(), "", false, false, 0, Map.of(), false, 0);
+      new Made(List.of(), List.of(), new long[0], "", false, false, 0, Map.of(), false, 0);
 
   private final BoundedCache<Asked, Made> made = new BoundedCache<>(12 << 20, Made::heldBytes);
   private final BoundedCache<Salted, String> cursors = new BoundedCache<>(2 << 20, String::length);
@@ -187,6 +190,7 @@ final class FeedPages {
     return new Made(
         rows.stream().<JsonNode>map(row -> new POJONode(new WrittenJson(row))).toList(),
         doubts,
+        reports.stream().mapToLong(report -> report.id().unit()).toArray(),
         cursor,
         found.more(),
         found.readAgain(),

@@ -184,7 +184,7 @@ public final class Overview implements AutoCloseable {
         throws ApiException {
       SharedProof proof = basis.proof();
       FeedPages.Made page = read(from, proof, call == null ? null : call.units());
-      Reading label = label(basis, page.heldBack());
+      Reading label = label(basis, page.heldBack(), page.authors());
       cursor = page.cursor();
       more = page.more();
       slow = page.slow();
@@ -232,16 +232,16 @@ public final class Overview implements AutoCloseable {
                   .<JsonNode>map(kind -> ApiJson.MAPPER.createObjectNode().put("kind", kind))
                   .toList();
           return service
-              .finish(basis, null, false)
+              .finish(basis, null, new long[0], false)
               .withPage(
                   page, found.size() > KINDS_ON_A_PAGE ? found.get(KINDS_ON_A_PAGE - 1) : null);
         });
   }
 
   /** A page that holds a log back may lack saved records, however current the copy is. */
-  private Reading label(Basis basis, Map<Long, Long> heldBack) throws ApiException {
+  private Reading label(Basis basis, Map<Long, Long> heldBack, long[] authors) throws ApiException {
     if (heldBack.isEmpty()) {
-      return service.finish(basis, null, false);
+      return service.finish(basis, null, authors, false);
     }
     Map.Entry<Long, Long> first = heldBack.entrySet().iterator().next();
     Need unmet =
@@ -249,7 +249,7 @@ public final class Overview implements AutoCloseable {
             ? basis.unmet()
             : new Need(oldestAllowed(basis), first.getKey(), first.getValue(), null);
     Reading reading =
-        service.finish(new Basis(basis.proof(), basis.maxAgeMillis(), unmet), null, false);
+        service.finish(new Basis(basis.proof(), basis.maxAgeMillis(), unmet), null, authors, false);
     List<String> reasons = new ArrayList<>(reading.reasons());
     reasons.add(
         "The cursor is past records of %s that this hub lacks, so their changes are held back. Wait, or ask another hub; if no hub has them, read the whole answer again, without the cursor."

@@ -137,7 +137,7 @@ public final class ReadService implements Reads, AutoCloseable {
   @Override
   public Reading prove(ReadOptions options) throws ApiException, InterruptedException {
     try {
-      return finish(picker.pick(options, clock.get(), null, state()), null, true);
+      return finish(picker.pick(options, clock.get(), null, state()), null, new long[0], true);
     } catch (ProofPicker.Lacking e) {
       return Attester.lacking(state().view(), e);
     }
@@ -287,17 +287,18 @@ public final class ReadService implements Reads, AutoCloseable {
       Question question, @Nullable Cursor cursor, Basis basis, ReadOptions options)
       throws ApiException {
     Answered page = answerer.answer(question, cursor, basis.proof());
-    return finish(basis, page, options.includeProof());
+    return finish(basis, page, page.authors(), options.includeProof());
   }
 
   /** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */
-  Reading finish(Basis basis, @Nullable Answered page, boolean includeProof) throws ApiException {
+  Reading finish(Basis basis, @Nullable Answered page, long[] authors, boolean includeProof)
+      throws ApiException {
     reads.increment();
     picker.keep(basis.proof(), page != null && page.next() != null);
     if (includeProof) {
       sent.add(basis.proof().claim().proof());
     }
-    return attester.attest(basis, page, includeProof, state(), clock.get());
+    return attester.attest(basis, page, authors, includeProof, state(), clock.get());
   }
 
   private HubStatus.Counters counters(HubGauges measured, HubView view, Moment now) {

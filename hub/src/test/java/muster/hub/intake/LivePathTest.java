@@ -140,6 +140,23 @@ class LivePathTest {
     assertThat(hub.shownAt(240)).isEqualTo(later.get(1));
   }
 
+  @Test
+  void aConfirmationHasOnlyTheLogsThatItLacksChecked() throws IOException {
+    OneHub hub = new OneHub();
+    hub.checks.begin();
+    hub.checks.finish();
+    Sizes pushed = hub.pushMany(new Authors(new SplittableRandom(1)));
+
+    hub.plan.await(ROSTER.units().get(1).id(), pushed.get(2));
+    hub.plan.setWaiting(false, true);
+    assertThat(hub.shownAt(10)).isLessThan(pushed.get(1));
+
+    hub.plan.await(ROSTER.units().getFirst().id(), pushed.get(1));
+    hub.plan.setWaiting(true, true);
+    hub.plan.setWaiting(false, true);
+    assertThat(hub.shownAt(20)).isEqualTo(pushed.get(1));
+  }
+
   /** One that was made after the first millisecond. */
   private static ReceivedInventory inventory(Sizes sizes) {
     Hash none = Hash.ZERO;

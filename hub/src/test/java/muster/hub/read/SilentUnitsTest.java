@@ -29,6 +29,8 @@ class SilentUnitsTest {
   }
 
   private static List<Silence> evenUnits(int count) {
-    return LongStream.rangeClosed(1, count).mapToObj(i -> new Silence((2 * i) << 32, null)).toList();
+    return LongStream.rangeClosed(1, count)
+        .mapToObj(i -> new Silence((2 * i) << 32, null))
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package muster.protocol.confirm;
 
-import muster.proof.log.Sizes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Confirmation;
+import muster.proof.log.Sizes;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;

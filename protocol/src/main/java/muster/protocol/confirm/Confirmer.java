@@ -107,7 +107,7 @@ public final class Confirmer {
   private long dueAtMillis = Long.MAX_VALUE;
 
   public Confirmer(SigningKey key, Peers peers, Checks checks, Turn turn) {
- this.checks = checks;
+    this.checks = checks;
     this.key = key;
     this.peers = peers;
     this.turn = turn;
