@@ -100,6 +100,7 @@ final class EndChecks {
   private void checkSaved(int unit) {
     Prefix log = ledger.unit(unit).lastLog();
     if (log != null
+        && ledger.unit(unit).wroteInRun()
         && conditions.units().get(unit).mustSave()
         && log.last().reachedMillis(Stage.SAVED, log.size() - 1) == Stretch.NEVER) {
       String what = "u%d never had position %d saved".formatted(unit, log.size() - 1);

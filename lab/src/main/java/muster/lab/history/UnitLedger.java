@@ -26,12 +26,18 @@ final class UnitLedger {
   private @Nullable Prefix current;
 
   private boolean mayFork;
+  private boolean wroteInRun;
 
   UnitLedger(int unit, RecordSource source, Facts facts, Violations violations) {
     this.unit = unit;
     this.source = source;
     this.facts = facts;
     this.violations = violations;
+  }
+
+  /** If not, it never asks for a save, since an outbox is made with its preload marked as saved. */
+  boolean wroteInRun() {
+    return wroteInRun;
   }
 
   void replay(List<OfUnit> observations) {
@@ -96,6 +102,7 @@ final class UnitLedger {
       facts.note(stretch, start + i, record);
     }
     stretches.add(stretch);
+    wroteInRun |= began.atMillis() >= 0;
     rootAtEnd.put(stretch, log);
     current = new Prefix(stretch, stretch.end());
   }
