@@ -1,6 +1,6 @@
 # A rollback that no peer notices counts as a liar
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
 Fixed where only `data/` goes back. Proved impossible where the hub's whole folder does.
 

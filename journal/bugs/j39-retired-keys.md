@@ -1,6 +1,6 @@
 # Keys or disks of `R` retired hubs give a stale `complete` proof
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
 Proved impossible for a checker that knows only the cluster id. Fixed for all who know more.
 
