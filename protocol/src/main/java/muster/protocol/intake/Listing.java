@@ -82,8 +82,13 @@ public final class Listing {
     return held.with(shortened(), ordinal -> prefixOf(held.branchesAt(ordinal).getFirst()));
   }
 
+  /** How many records are listed of a log that is {@link #shortened}. */
+  public long listedOf(long unit) {
+    return Objects.requireNonNull(tails.get(unit)).start;
+  }
+
   private List<Branch> prefixOf(Branch whole) {
-    long size = Objects.requireNonNull(tails.get(whole.unit())).start;
+    long size = listedOf(whole.unit());
     return size == 0 ? List.of() : List.of(new BranchPrefix(whole, size));
   }
 

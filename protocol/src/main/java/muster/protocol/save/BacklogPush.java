@@ -237,12 +237,19 @@ public final class BacklogPush {
     }
   }
 
-  /** Finds the logs whose first push has reached nobody, or was never made. */
+  /**
+   * Finds the logs whose first push has reached nobody, or was never made. What is listed can be
+   * pulled, so only the rest is pushed, and only once some peer has all that comes before it.
+   */
   private void findStuckLogs() {
     long wayMillis =
         monitor.roundTripMillis() + monitor.queueMillis() + monitor.links().own().sendWaitMillis();
-    listing.shortenedFor(FIRST_PUSH_MILLIS + 2 * wayMillis).stream()
-        .forEach(ordinal -> logs.putIfAbsent(ordinal, 0L));
+    for (int ordinal : listing.shortenedFor(FIRST_PUSH_MILLIS + 2 * wayMillis).stream().toArray()) {
+      long listed = listing.listedOf(ledger.stored().unitAt(ordinal));
+      if (heard.stream().anyMatch(received -> received.sizeAt(ordinal) >= listed)) {
+        logs.putIfAbsent(ordinal, listed);
+      }
+    }
   }
 
   private void noteListed() {

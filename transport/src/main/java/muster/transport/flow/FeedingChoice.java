@@ -5,6 +5,12 @@ public final class FeedingChoice {
   /** Pushes could not wait in memory until pulls had closed a gap of this many records. */
   private static final long FAR_RECORDS = 60_000;
 
+  /** Nor for longer than this, however few records a thin link has to bring. */
+  private static final long FAR_MILLIS = 20_000;
+
+  /** A catch-up needs a few spells to gather pace. */
+  private static final int SLOW_SPELLS = 4;
+
   /** Fewer than this may be one lost bundle. */
   private static final long FEW_RECORDS = 1_000;
 
@@ -23,6 +29,7 @@ public final class FeedingChoice {
   private double newRecordsPerMilli;
   private boolean gaining;
   private int losingSpells;
+  private int slowSpells;
 
   /**
    * Where a hub stands.
@@ -54,7 +61,7 @@ public final class FeedingChoice {
     if (feeding == Feeding.PUSHED) {
       if (isOutrun(links, liars, now.atMillis) && links.mayBeOutrun() > 0) {
         stopPushes(Feeding.OUTRUN, now);
-      } else if (now.behindRecords > FAR_RECORDS) {
+      } else if (now.behindRecords > FAR_RECORDS || slowSpells >= SLOW_SPELLS) {
         stopPushes(Feeding.CATCHING_UP, now);
       }
       return;
@@ -86,13 +93,17 @@ public final class FeedingChoice {
     feeding = why;
     gaining = false;
     losingSpells = 0;
+    slowSpells = 0;
     spellStart = now;
   }
 
   private void endSpell(Progress now) {
     long stored = now.storedRecords - spellStart.storedRecords;
     long lost = now.behindRecords - spellStart.behindRecords;
-    newRecordsPerMilli = (double) (stored + lost) / (now.atMillis - spellStart.atMillis);
+    long spellMillis = now.atMillis - spellStart.atMillis;
+    newRecordsPerMilli = (double) (stored + lost) / spellMillis;
+    boolean slow = now.behindRecords > Math.max(FEW_RECORDS, stored * FAR_MILLIS / spellMillis);
+    slowSpells = slow ? slowSpells + 1 : 0;
     gaining = lost <= 0;
     losingSpells = lost > stored && now.behindRecords > FEW_RECORDS ? losingSpells + 1 : 0;
     spellStart = now;

@@ -35,6 +35,17 @@ class FeedingChoiceTest {
   }
 
   @Test
+  void aHubThatIsMinutesBehindStopsPushesHoweverFewRecordsThatIs() {
+    for (long second = 1; second <= 5; second++) {
+      stored += 50;
+      choice.review(
+          LINKS, 1, 80, new FeedingChoice.Progress(stored, 20_000 - stored, true, 1_000 * second));
+    }
+
+    assertThat(choice.feeding()).isEqualTo(Feeding.CATCHING_UP);
+  }
+
+  @Test
   void pushesBeginAgainOnlyWhenPullsHaveDoneWhatTheyCan() {
     behind = 70_000;
 
