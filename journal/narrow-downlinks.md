@@ -1,9 +1,5 @@
 # Catching up behind a long or a thin link
 
-**This change is not in the product yet.** With it, `DamagedLinksTest.aLostPushIsMadeUpForWhileMostPeersAreFarBehind` fails, and we have not found the cause.
-It also shifts the timing of the seeded latency gates, which were being mended. The commit "Catch up at the rate of a long or thin link" holds the code, tests and
-docs, and the next one takes them out. Below, "now" and "kept" describe that commit.
-
 Figures are from the timed simulator, one run each, as multiples of the time that the link needs for the missing payload. One seed moves by 0.1 with any change of
 timing, so small steps below mean little.
 

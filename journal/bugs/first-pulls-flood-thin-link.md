@@ -1,8 +1,8 @@
 # A hub that returns behind 64 kbit/s spends its first minutes on copies of the same records
 
-Status: open
+Status: fixed
 
-Two fixes were built, and neither helped reliably. Nothing is lost, and the hub says that it is `provisional`.
+Nothing was lost, and the hub said that it was `provisional`.
 
 **Found by** an independent test of links, as a lead. Repeated on five hub processes, on a busy machine.
 
@@ -22,6 +22,6 @@ Two fixes were built, and neither helped reliably. Nothing is lost, and the hub 
 
 Both ended the flood of pulls, and the other two causes then filled the link. Holding back sampling as well would delay every rebuild that withholders make necessary. Neither attempt was kept.
 
-**The way around.** Bring the hub an `export`, or widen its link.
+**Fix.** Patience doubles while no donor answers, and the first pulls are small. A hub that finds its link full [asks for fewer reports](../narrow-downlinks.md), and puts off sampling.
 
-**Test.** `FirstPullsTest.itAsksForNoMoreThanItLacks`, expected to fail. It shows the first cause.
+**Test.** `FirstPullsTest.itAsksForNoMoreThanItLacks`, and `CatchUpTest.reportsLeaveRoomForRecordsOnAVeryThinDownlink`.

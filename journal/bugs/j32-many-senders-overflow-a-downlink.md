@@ -39,5 +39,10 @@ The first failed because a standing queue is taken for distance: most senders sa
 its minute, but it cannot tell a full link from one that loses a quarter at random, which it would slow fourteenfold. Both break the bound at 10 Mbit/s, and neither helps the hub at 64 kbit/s.
 There the peers' reports fill the link, so it takes fewer links for each hub, and no window. Every hub links with every other by design.
 
+**A third attempt passed the test, and was dropped too.** A second window left time between packets for long
+streams of bulk, and started at ten packets. Without that start, loss fell to almost nothing and 42% of the bytes were still resends, of each sender's first 96 kB. But catch-ups got slower:
+2.1 times the link's need against 1.7 at 256 kbit/s, and 2.8 against 2.2 at 64. A packet that is dropped ahead of the link costs only its sender, while a sender that has slowed down leaves the
+link idle. [narrow-downlinks.md](../narrow-downlinks.md) has what did help catch-ups.
+
 **Test.** `DownlinkTest.sendersThatAlwaysHaveMoreLoseLittleOfItToTheLink`, whose bound of 13% the first row misses.
 `norToOneThatHoldsLessThanTheirLeastWindows` is expected to fail.

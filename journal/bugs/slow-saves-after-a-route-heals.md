@@ -1,12 +1,19 @@
 # Saves can stay slow for over a minute after a wide route heals
 
-Status: open
+Status: fixed
 
-**Found by** playing `DamagedLinksTest.aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed` with twelve seeds, at 32 kbit/s and 50 records a second. The test itself plays one.
+**Found by** playing `DamagedLinksTest.aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed` with twelve seeds, at 32 kbit/s and 50 records a second.
 
-**How it shows.** A save needs a hub that is reached only over a full spare link. A wide route then heals. A minute later, saves still take over 600 ms for ten seconds or more
-in one seed of the twelve (seed 7). At 41d5450c it was two (8 and 10).
+**How it showed.** A save needs a hub that is reached only over a full spare link. A wide route then heals. A minute later, saves still took over 600 ms for ten seconds or more,
+in one or two seeds of the twelve.
 
-**Cause.** Not found. In one traced run both ends took the wide route within ten seconds, and saves stayed slow for a hundred more. So the hub may go on pulling from the thin donor.
+**Causes.** A log of every pull and every change of route showed two.
 
-**A fix to try.** The rule that gives a slow donor's last pulls to an idle one, in [the catch-up that is not yet in the product](../narrow-downlinks.md).
+- A donor was drawn by its spare uplink, which says nothing of the path from there. So the hub kept asking across the thin link, and one answer that crawled held up the log for up to 15 s.
+- One end had taken a detour of three hops, whose first link was also that of the healed route. It would change only to a route with no link in common. The other end timed its queue there and back, blamed
+  the healed route, and kept going back to the full one.
+
+**Fix.** Each donor's answers are timed, and one that takes a second more than four times the quickest is asked only for what no other offers. A full route also gives way to any shorter one.
+Merely weighting the draw by those times still left two seeds slow. With both fixes, all twelve are quick within a minute of the heal.
+
+**Test.** That test, which now plays seeds 7 and 10 too.

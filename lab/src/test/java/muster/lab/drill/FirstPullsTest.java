@@ -9,14 +9,12 @@ import muster.protocol.sample.StoppingRule;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.Want;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hub returns behind a link that is so full that no part of an answer comes for ten seconds. */
 class FirstPullsTest {
   private final SamplingRig rig = new SamplingRig(5, 1, StoppingRule.DEFAULT);
 
   @Test
-  @ExpectedToFail("journal/bugs/first-pulls-flood-thin-link.md")
   void itAsksForNoMoreThanItLacks() {
     RigHub late = rig.hubs.getLast();
     MadeLog log = rig.preload(0, 1_000_000, rig.hubs.subList(0, 4));

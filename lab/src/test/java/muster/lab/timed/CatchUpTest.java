@@ -12,15 +12,16 @@ import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * A hub returns 20,000 records behind, and with 6,000 that it alone holds. One copy of those takes
- * its uplink 7.3 s, and its program runs from 3.8 s. The time is virtual.
- */
+/** A hub returns far behind. The time is virtual. */
 class CatchUpTest {
   private static final int PRELOADED_RECORDS = 26_000;
 
   @TempDir Path out;
 
+  /**
+   * It lacks 20,000 records, and has 6,000 that it alone holds. One copy of those takes its uplink
+   * 7.3 s, and its program runs from 3.8 s.
+   */
   @Test
   void bothWaysGoAtOnceAndCostOthersLittle() throws IOException {
     RunReport report = Plays.play(Plays.scenario("thin-holder"), Hardware.MEASURED, 2, out);
@@ -33,6 +34,27 @@ class CatchUpTest {
     long made = report.records().made();
     // Records of the last moments are still on their way.
     assertThat(heldInSecond(15)).hasSize(8).allMatch(held -> held > PRELOADED_RECORDS + made - 400);
+  }
+
+  @Test
+  void aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes() {
+    assertThat(Plays.median(passingRuns("satellite"), CatchUpTest::timesMinimum)).isLessThan(1.7);
+  }
+
+  @Test
+  void reportsLeaveRoomForRecordsOnAVeryThinDownlink() {
+    assertThat(Plays.median(passingRuns("thin-downlink"), CatchUpTest::timesMinimum))
+        .isLessThan(3.3);
+  }
+
+  private List<RunReport> passingRuns(String scenario) {
+    List<RunReport> runs = Plays.playSeeds(scenario, 3, out);
+    assertThat(runs).allMatch(run -> run.violations().isEmpty());
+    return runs;
+  }
+
+  private static Double timesMinimum(RunReport run) {
+    return requireNonNull(requireNonNull(run.rejoins()).hubs().getFirst().timesMinimum());
   }
 
   private List<Long> heldInSecond(int second) throws IOException {

@@ -64,16 +64,17 @@ class DamagedLinksTest {
   }
 
   /** Two hubs save. Only h1 is level with h0, and what is pushed to it for 12 s is lost. */
-  @Test
-  void aLostPushIsMadeUpForWhileMostPeersAreFarBehind() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aLostPushIsMadeUpForWhileMostPeersAreFarBehind(int seed) throws IOException {
     RunReport run =
         play(
             1_000,
             """
-            {"hubs": 4, "settle_s": 5, "preload": [{"records": 20000, "units": "u0", "hubs": "h0-1"}],
+            {"seed": %d, "hubs": 4, "settle_s": 5, "preload": [{"records": 20000, "units": "u0", "hubs": "h0-1"}],
              "links": [{"on": "h2-3", "down_mbit": 0.5}, {"on": "h0", "up_mbit": 2}],
              "events": [{"at_s": 10, "do": "partition", "sides": ["h0", "h1"], "for_s": 12}]}
-            """,
+            """.formatted(seed),
             _ -> 1);
 
     assertSavesEveryFewSeconds(run, 30);
@@ -113,19 +114,19 @@ class DamagedLinksTest {
 
   /** A save needs h3, which h0 reaches through h2 or, after 30 s, through h1. */
   @ParameterizedTest
-  @CsvSource({"0.032, 5", "0.032, 50", "0.064, 50"})
-  void aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(double mbit, int rate) throws IOException {
+  @CsvSource({"1, 0.032, 5", "1, 0.032, 50", "1, 0.064, 50", "7, 0.032, 50", "10, 0.032, 50"})
+  void aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(int seed, double mbit, int rate) throws IOException {
     RunReport run =
         play(
             100,
             """
-            {"hubs": 7, "rate": [[0, %d]], "duration_s": 150, "links": [{"on": "h*", "delay_ms": 10}],
+            {"seed": %d, "hubs": 7, "rate": [[0, %d]], "duration_s": 150, "links": [{"on": "h*", "delay_ms": 10}],
              "bottlenecks": [{"between": ["h2", "h3"], "mbit": %s}],
              "events": [{"at_s": 0, "do": "destroy", "on": "h4-6"},
                         {"at_s": 0, "do": "partition", "sides": ["h0-1", "h3"]},
                         {"at_s": 30, "do": "partition", "sides": ["h0", "h3"]}]}
             """
-                .formatted(rate, mbit));
+                .formatted(seed, rate, mbit));
 
     assertThat(run.series().subList(90, 150))
         .extracting(RunReport.Second::ackP99Ms)
@@ -161,6 +162,19 @@ class DamagedLinksTest {
 
     assertThat(run.records().saved()).isPositive().isEqualTo(run.records().made());
     assertThat(run.ackMs().p50()).isLessThan(60_000);
+  }
+
+  @Test
+  void aUnitThatAddsNothingToAnUnsavedPreloadIsNoViolation() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"rate": [[0, 2]], "units": 2, "skew": {"units": 9, "hubs": 0}, "duration_s": 5,
+             "preload": [{"records": 100, "units": "u1", "hubs": "h0"}]}
+            """);
+
+    assertThat(run.violations()).isEmpty();
   }
 
   @Test

@@ -245,6 +245,9 @@ public final class HubNode implements Node {
 
   private void linked(int hub, boolean up) {
     peers.linked(hub, up);
+    if (!up) {
+      puller.lostPeer();
+    }
     greetings.tick();
   }
 
@@ -293,6 +296,7 @@ public final class HubNode implements Node {
         listener.takeEarly(peer, share);
       }
       case PeerMessage.Room said -> room.heard(peer, said);
+      case PeerMessage.Spacing(long millis) -> peer.askSpacing(millis, turn.millis());
       case RouteQuery query -> routes.answer(peer, query);
       case RouteOffer offer -> routes.offered(peer, offer);
       case Routed routed -> routed(peer, routed, share);

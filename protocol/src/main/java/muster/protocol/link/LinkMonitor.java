@@ -51,6 +51,7 @@ public final class LinkMonitor {
   private final RateMeter records;
   private final RateMeter bytes;
   private final FeedingChoice feeding;
+  private final ThinDownlink thinDownlink;
   private LinkState links = LinkState.UNMEASURED;
   private Mesh.@Nullable Advice advised;
   private long roundTripMillis;
@@ -68,6 +69,7 @@ public final class LinkMonitor {
     this.records = new RateMeter(RATE_MEMORY_MILLIS, turn.millis());
     this.bytes = new RateMeter(RATE_MEMORY_MILLIS, turn.millis());
     this.feeding = new FeedingChoice(turn.millis());
+    this.thinDownlink = new ThinDownlink(peers, turn);
     this.tickedAtMillis = turn.millis();
   }
 
@@ -135,6 +137,16 @@ public final class LinkMonitor {
     }
   }
 
+  /** Says whether pulls in bulk are open, and how fast answers are arriving. */
+  public void pulling(boolean inBulk, double bytesPerSecond) {
+    thinDownlink.review(inBulk, links, bytesPerSecond + clusterBytesPerSecond());
+  }
+
+  /** Whether a catch-up has found the downlink so thin that reports must make room. */
+  public boolean isDownlinkThin() {
+    return thinDownlink.spacingMillis() > 0;
+  }
+
   public LinkState links() {
     return links;
   }
@@ -160,7 +172,9 @@ public final class LinkMonitor {
             : Math.max(
                 Batching.GAP_FOR_QUEUE * peer.queueMillis(),
                 Math.max(ROUTED_SPACING_MILLIS, peer.roundTripMillis() / 2));
-    return Math.clamp(millis, 0, MAX_SPACING_MILLIS);
+    long askedMillis =
+        Math.max(thinDownlink.spacingMillis(), peer.askedSpacingMillis(turn.millis()));
+    return Math.clamp(Math.max(millis, askedMillis), 0, MAX_SPACING_MILLIS);
   }
 
   /** As {@link PathState#waitMillis}, and 0 if the peer is not linked. */

@@ -60,6 +60,8 @@ public final class Peer {
   private double leastRoundTripMillis = Double.MAX_VALUE;
   private double queueMillis;
 
+  private long spacingMillis;
+  private long spacingAtMillis = NEVER;
   private long lapses;
   private long refusals;
   private long refusedAtMillis = NEVER;
@@ -129,6 +131,16 @@ public final class Peer {
   /** How much longer than its least the round trip has lately been, by the way in use. */
   int queueMillis() {
     return (int) queueMillis;
+  }
+
+  /** It has asked for this much time between reports. */
+  public void askSpacing(long millis, long nowMillis) {
+    spacingMillis = millis;
+    spacingAtMillis = nowMillis;
+  }
+
+  long askedSpacingMillis(long nowMillis) {
+    return nowMillis - spacingAtMillis < ThinDownlink.TOLD_FOR_MILLIS ? spacingMillis : 0;
   }
 
   /** It has answered a pull with none of the records that it lists, or has given some. */

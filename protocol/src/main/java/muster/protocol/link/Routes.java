@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds ways through neighbours to hubs with no direct link that works. A route is kept only while
  * fresh inventories come along it, so one that is broken, or that a liar has offered, soon gives
- * way. So does one that stays full, if another has no link in common with it.
+ * way. So does one that stays full, if another is shorter or has no link in common with it.
  */
 public final class Routes {
   private static final long ASK_EVERY_MILLIS = 500;
@@ -177,7 +177,10 @@ public final class Routes {
     boolean full =
         peer.queuedForMillis >= afterQueuedMillis
             && turn.millis() - peer.routedAtMillis >= FULL_FOR_MILLIS;
-    return !hasWay(peer) || (full && Collections.disjoint(linksOf(peer.route), linksOf(route)));
+    return !hasWay(peer)
+        || (full
+            && (route.size() < peer.route.size()
+                || Collections.disjoint(linksOf(peer.route), linksOf(route))));
   }
 
   private List<List<Integer>> linksOf(List<Integer> route) {

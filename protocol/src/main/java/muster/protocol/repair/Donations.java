@@ -22,7 +22,7 @@ public final class Donations {
   /** One answer takes the uplink no longer than this, so that askers take turns. */
   private static final long ANSWER_MILLIS = 100;
 
-  private static final int MIN_ANSWER_BYTES = 16 << 10;
+  static final int MIN_ANSWER_BYTES = 16 << 10;
 
   /** The share of the uplink on which one peer's repairs go ahead of live records. */
   private static final double REPAIR_SHARE = 0.1;

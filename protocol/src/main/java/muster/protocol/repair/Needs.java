@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
-import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.protocol.intake.ForkQuota;
 import muster.protocol.intake.Intake;
@@ -33,11 +32,6 @@ final class Needs {
   /** What comes from further beyond a gap might find no room to wait, and be fetched twice. */
   private static final long MAX_AHEAD_BYTES = 32 << 20;
 
-  /** The usual record's size is averaged over so many records, or so many bytes if that is less. */
-  private static final double MEMORY_RECORDS = 200;
-
-  private static final double MEMORY_BYTES = 200_000;
-
   /** Makes any rank less than all that are drawn. */
   private static final double FIRST = 1e-32;
 
@@ -45,12 +39,11 @@ final class Needs {
   private final Ledger ledger;
   private final Intake intake;
   private final ForkQuota forks;
+  private final RecordSize recordSize;
   private final Map<Long, List<Want>> asked = new HashMap<>();
 
   /** By hub, its last inventory that listed no more than is held. Each is offered many times. */
   private final Map<Integer, ReceivedInventory> heldWhole = new HashMap<>();
-
-  private double recordBytes = 700;
 
   /** By ordinal, how far some logs are known in this round to be held, parked or asked for. */
   private long[] coveredUpTo = new long[0];
@@ -58,7 +51,8 @@ final class Needs {
   /** The ordinals of those logs. */
   private final BitSet looked = new BitSet();
 
-  Needs(Replica replica, Ledger ledger, Intake intake, ForkQuota forks) {
+  Needs(Replica replica, Ledger ledger, Intake intake, ForkQuota forks, RecordSize recordSize) {
+    this.recordSize = recordSize;
     this.forks = forks;
     this.replica = replica;
     this.ledger = ledger;
@@ -175,8 +169,8 @@ final class Needs {
     coveredUpTo[UnitId.ordinal(unit)] = from;
     looked.set(UnitId.ordinal(unit));
     // A want for a single record passes for an audit, which no donor declines.
-    long most = Math.max(2, (long) (maxBytes / recordBytes));
-    boolean fits = (from - ledger.writtenSize(unit)) * recordBytes < MAX_AHEAD_BYTES;
+    long most = Math.max(2, (long) (maxBytes / recordSize.meanBytes()));
+    boolean fits = (from - ledger.writtenSize(unit)) * recordSize.meanBytes() < MAX_AHEAD_BYTES;
     return from < to && fits
         ? new Want(unit, from, Math.min(to, from + most), null, List.of())
         : null;
@@ -185,7 +179,8 @@ final class Needs {
   /** An answer has at least one record, however large. */
   int bytesOf(Want want, int maxBytes) {
     return (int)
-        Math.min(atLeastOneRecord(maxBytes), 200 + (want.size() - want.from()) * recordBytes);
+        Math.min(
+            atLeastOneRecord(maxBytes), 200 + (want.size() - want.from()) * recordSize.meanBytes());
   }
 
   void ask(Want want) {
@@ -198,15 +193,7 @@ final class Needs {
 
   /** What an answer of about that many bytes may well come to. */
   int atLeastOneRecord(int maxBytes) {
-    return (int) Math.max(maxBytes, recordBytes);
-  }
-
-  void observe(Run run) {
-    int count = run.records().size();
-    if (count > 0) {
-      double weight = Math.max(count / MEMORY_RECORDS, run.byteSize() / MEMORY_BYTES);
-      recordBytes += ((double) run.byteSize() / count - recordBytes) * weight / (1 + weight);
-    }
+    return (int) Math.max(maxBytes, recordSize.meanBytes());
   }
 
   /**

@@ -7,6 +7,7 @@ import muster.protocol.node.Turn;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.Lane;
 import muster.transport.flow.PullWindow;
+import muster.transport.flow.RateMeter;
 
 /**
  * Decides how long to wait for an answer. One that is given up still crosses the link, so a pull is
@@ -25,6 +26,13 @@ final class PullPatience {
   private static final long LEAST_CRAWL_MILLIS = 15_000;
 
   private static final long MAX_TURN_MILLIS = 120_000;
+
+  private static final long PEAK_MEMORY_MILLIS = 5_000;
+
+  /** On a thinner link, to fetch an answer twice costs more than to wait for it. */
+  private static final double WIDE_BYTES_PER_SECOND = 200e3;
+
+  private static final int MAX_DOUBLINGS = 5;
 
   /** Donors that share one full link may differ by less than this. */
   private static final int MUCH_FASTER = 4;
@@ -51,6 +59,13 @@ final class PullPatience {
 
   private long cutOffAtMillis = Long.MIN_VALUE / 2;
   private long cutOffMillis;
+
+  /** When the last answer came, or patience last doubled. */
+  private long settledAtMillis = Long.MIN_VALUE / 2;
+
+  private int doublings;
+  private final RateMeter peak;
+  private long busyAtMillis;
   private long tickedAtMillis;
 
   /**
@@ -62,9 +77,16 @@ final class PullPatience {
     this.witnesses = witnesses;
     this.turn = turn;
     this.tickedAtMillis = turn.millis();
+    this.peak = new RateMeter(PEAK_MEMORY_MILLIS, turn.millis());
+    this.busyAtMillis = turn.millis();
   }
 
-  void tick() {
+  void tick(boolean queued) {
+    double perSecond = bytesPerSecond();
+    peak.set(Math.max(perSecond, peak.perSecond(turn.millis())), turn.millis());
+    boolean idle =
+        !queued && peak.perSecond(turn.millis()) > 2 * Math.max(perSecond, WIDE_BYTES_PER_SECOND);
+    busyAtMillis = idle ? busyAtMillis : turn.millis();
     if (sources.stream().noneMatch(PullSource::isAnswering)) {
       cutOffMillis += turn.millis() - tickedAtMillis;
       cutOffAtMillis = turn.millis();
@@ -79,6 +101,23 @@ final class PullPatience {
 
   long waitedMillis(OpenPull asked) {
     return Math.max(0, heardMillis() - asked.heardMillis());
+  }
+
+  /** Some donor has answered, late or not. */
+  void answered() {
+    settledAtMillis = turn.millis();
+    doublings = 0;
+  }
+
+  /**
+   * A pull was overdue. If no donor has answered since it was sent, the fault is likelier to be
+   * this hub's own link, so patience doubles, as a timer of TCP does (RFC 6298, 5.5).
+   */
+  void gaveUp(OpenPull asked) {
+    if (asked.atMillis() >= settledAtMillis) {
+      settledAtMillis = turn.millis();
+      doublings = Math.min(MAX_DOUBLINGS, doublings + 1);
+    }
   }
 
   void answeredInBulk(long tookMillis) {
@@ -101,7 +140,7 @@ final class PullPatience {
     }
     long usualMillis = asked.pull().lane() == Lane.BULK ? source.answerMillis : 0;
     long patienceMillis =
-        LEAST_MILLIS + 3 * (source.peer.roundTripMillis() + window.answerMillis());
+        (LEAST_MILLIS << doublings) + 3 * (source.peer.roundTripMillis() + window.answerMillis());
     if (waitedMillis <= Math.max(patienceMillis, 2 * usualMillis)) {
       return Verdict.AWAITED;
     }
@@ -123,17 +162,26 @@ final class PullPatience {
    * has shown that the link carries far more than now comes.
    */
   private boolean outruns(PullSource other, OpenPull asked) {
-    if (other.pulls > 0
-        || other.answeredAtMillis < asked.atMillis()
-        || !other.isAnswering()
-        || other.isResting(turn.millis())) {
+    if (other.pulls > 0 || !other.isAnswering() || other.isResting(turn.millis())) {
       return false;
     }
     double needsMillis =
         asked.source().peer.roundTripMillis() + 1000.0 * asked.bytes() / other.answerBytesPerSecond;
-    return waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
-        && other.answerBytesPerSecond > MUCH_FASTER * bytesPerSecond()
-        && offers(other, asked);
+    boolean quicker =
+        other.answeredAtMillis >= asked.atMillis()
+            && waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
+            && other.answerBytesPerSecond > MUCH_FASTER * bytesPerSecond();
+    return (quicker || isStraggling(asked)) && offers(other, asked);
+  }
+
+  /** Whether its donor has far to go, while a link that has just carried much more stands empty. */
+  private boolean isStraggling(OpenPull asked) {
+    PullSource source = asked.source();
+    long againMillis = LEAST_MILLIS + 2 * source.peer.roundTripMillis();
+    double leftBytes = (double) source.askedBytes - source.arrivedBytes();
+    return Math.min(waitedMillis(asked), turn.millis() - busyAtMillis) > againMillis
+        && asked.pull().lane() == Lane.BULK
+        && leftBytes > MUCH_FASTER * source.bytesPerSecond(turn.millis()) * againMillis / 1000;
   }
 
   private boolean offers(PullSource source, OpenPull asked) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
+import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
@@ -17,8 +18,14 @@ final class PullSource {
 
   private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final long FLOW_MEMORY_MILLIS = 1_000;
+  private static final int FIRST_PULLS = 3;
+  private static final long BOOKED_MILLIS = 200;
+  private static final int BOOKED_BYTES = 64 << 10;
   private static final long DECLINE_MILLIS = 1_000;
   private static final int DECLINES_FOR_A_FAILURE = 8;
+
+  /** A slow answer is held against a donor for about so long, as each new trial may cost one. */
+  private static final double TIMING_MEMORY_MILLIS = 60_000;
 
   final Peer peer;
 
@@ -30,8 +37,14 @@ final class PullSource {
 
   int pulls;
 
+  /** A guess at what those will bring. */
+  long askedBytes;
+
   /** Its place in this round of asking. */
   double rank;
+
+  /** Whether, in this round, it is asked only for what no other donor offers. */
+  boolean reserve;
 
   /** How long its last answer in bulk took. A donor that every hub needs is slow, yet working. */
   long answerMillis;
@@ -50,15 +63,20 @@ final class PullSource {
   private final RateMeter flow;
   private boolean silent;
   private long answerBytes;
+  private long unfinishedBytes;
   private long flowedAtMillis = Long.MIN_VALUE / 2;
   private final BitSet declined = new BitSet();
   private long declinedAtMillis = Long.MIN_VALUE / 2;
+  private double expectedMillis;
+  private long timedAtMillis;
+  private long servedAtMillis = Long.MIN_VALUE / 2;
   private int declines;
   private int failures;
   private long failedAtMillis = Long.MIN_VALUE / 2;
 
   PullSource(Peer peer, long nowMillis) {
     this.peer = peer;
+    this.timedAtMillis = nowMillis;
     this.flow = new RateMeter(FLOW_MEMORY_MILLIS, nowMillis);
   }
 
@@ -71,6 +89,24 @@ final class PullSource {
       flowedAtMillis = nowMillis;
     }
     answerBytes = totalBytes;
+    unfinishedBytes = path == null ? 0 : path.unfinishedBytes();
+  }
+
+  /** How much of what it was asked for has come, in answers that are not yet whole. */
+  long arrivedBytes() {
+    return Math.min(askedBytes, unfinishedBytes);
+  }
+
+  /** Until something has come from it, a few pulls may already be more than the link can take. */
+  int mostPulls() {
+    return answerBytes == 0 && answeredId == 0 ? FIRST_PULLS : Wire.MAX_PULLS;
+  }
+
+  /** Whether another pull would only wait there, and keep the window from quicker donors. */
+  boolean isBooked(long nowMillis) {
+    double soonBytes =
+        bytesPerSecond(nowMillis) * (BOOKED_MILLIS + 2 * peer.roundTripMillis()) / 1000;
+    return pulls > 1 && askedBytes - arrivedBytes() > Math.max(BOOKED_BYTES, soonBytes);
   }
 
   /** A pull for a peer that is not would wait in the link, and be answered when nobody needs it. */
@@ -83,8 +119,22 @@ final class PullSource {
     answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
     answeredId = Math.max(answeredId, pullId);
     answeredAtMillis = nowMillis;
+    unfinishedBytes = Math.max(0, unfinishedBytes - bytes);
     answerBytesPerSecond =
         1000.0 * bytes / Math.max(1, Math.max(tookMillis, peer.roundTripMillis()));
+  }
+
+  /** A pull has been answered, or given up, after so long. */
+  void timed(long tookMillis, long nowMillis) {
+    expectedMillis = (expectedMillis(nowMillis) + tookMillis) / 2;
+    timedAtMillis = nowMillis;
+  }
+
+  /** How long a pull is likely to take. Its room says nothing of the path from there. */
+  double expectedMillis(long nowMillis) {
+    return Math.max(
+        (double) peer.roundTripMillis(),
+        expectedMillis * StrictMath.exp((timedAtMillis - nowMillis) / TIMING_MEMORY_MILLIS));
   }
 
   /** Such an answer says nothing of this hub's link, and ends no rest. */
@@ -119,7 +169,12 @@ final class PullSource {
     failedAtMillis = nowMillis;
   }
 
-  void served(OpenPull asked) {
+  long servedAtMillis() {
+    return servedAtMillis;
+  }
+
+  void served(OpenPull asked, long nowMillis) {
+    servedAtMillis = nowMillis;
     failures = wasOutrun(asked) ? failures : 0;
     declines = 0;
   }

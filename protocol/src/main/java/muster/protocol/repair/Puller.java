@@ -2,7 +2,6 @@ package muster.protocol.repair;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +31,6 @@ import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
-import muster.transport.flow.HubLoad;
 import muster.transport.flow.PullWindow;
 
 /**
@@ -42,9 +40,9 @@ import muster.transport.flow.PullWindow;
 public final class Puller {
 
   private static final int MAX_LIVE_BYTES = 32 << 10;
-  private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
 
+  private static final long FAR_MILLIS = 200;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
   private static final long CRAWL_MEMORY_MILLIS = 5_000;
@@ -65,6 +63,7 @@ public final class Puller {
   private final RandomGenerator random;
   private final Turn turn;
   private final ForkQuota forks;
+  private final RecordSize recordSize = new RecordSize();
   private final Needs needs;
   private final PullWindow window;
   private final PullPatience patience;
@@ -102,7 +101,7 @@ public final class Puller {
     this.random = new SplittableRandom(random.nextLong());
     this.turn = turn;
     this.forks = new ForkQuota(ledger, witnesses, this.random);
-    this.needs = new Needs(replica, ledger, intake, forks);
+    this.needs = new Needs(replica, ledger, intake, forks, recordSize);
     this.window = new PullWindow();
     this.patience = new PullPatience(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
@@ -136,6 +135,10 @@ public final class Puller {
     }
   }
 
+  public void lostPeer() {
+    grace.lostPeer(turn.millis());
+  }
+
   public void tick() {
     if (turn.millis() - awaitedSinceMillis > AWAITED_MILLIS) {
       awaited.clear();
@@ -144,12 +147,18 @@ public final class Puller {
     for (PullSource source : sources.values()) {
       source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
     }
-    patience.tick();
-    crawledAtMillis = isThinFlow() ? turn.millis() : crawledAtMillis;
+    patience.tick(monitor.links().own().pullQueueMillis() > PullWindow.QUEUE_MILLIS);
+    monitor.pulling(isPullingInBulk(), patience.bytesPerSecond());
+    if (monitor.isDownlinkThin()) {
+      window.fitThinLink(patience.bytesPerSecond());
+    }
+    crawledAtMillis = isThinFlow() || monitor.isDownlinkThin() ? turn.millis() : crawledAtMillis;
     if (monitor.takesPushes() && !tookPushes) {
       window.giveWay();
     } else if (tookPushes && !monitor.takesPushes()) {
-      window.takeOver(monitor.clusterBytesPerSecond() * 2 * monitor.roundTripMillis() / 1000);
+      double perSecond =
+          Math.max(2 * monitor.clusterBytesPerSecond(), monitor.links().arrivingBytesPerSecond());
+      window.takeOver(perSecond * monitor.roundTripMillis() / 1000);
     }
     tookPushes = monitor.takesPushes();
     grace.review(intake.addedBytes(), receivedBytes, intake.repeatedBytes(), turn.millis());
@@ -168,6 +177,7 @@ public final class Puller {
     list.remove(pulled.id());
     long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
     receivedBytes += bytes;
+    patience.answered();
     if (!late) {
       close(asked);
     }
@@ -177,7 +187,7 @@ public final class Puller {
     if (intake.room().mendsOnly()
         || intake.room().pullsWhileFull()
         || asked.pull().wants().stream().allMatch(want -> intake.room().hasRoomFor(want.unit()))) {
-      take(asked, pulled.runs());
+      take(asked, pulled.runs(), bytes);
     }
     if (asked.pull().lane() == Lane.BULK
         && (open.size() < FEW_PULLS || turn.millis() - plannedAtMillis >= REPLAN_MILLIS)) {
@@ -202,28 +212,32 @@ public final class Puller {
           asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
     }
     if (bytes > 0) {
-      window.waited(tookMillis - 4 * asked.source().peer.roundTripMillis());
+      asked.source().timed(tookMillis, turn.millis());
+      window.waited(
+          tookMillis - 4 * asked.source().peer.roundTripMillis(), patience.bytesPerSecond());
     }
   }
 
-  private void take(OpenPull asked, List<Run> runs) {
+  private void take(OpenPull asked, List<Run> runs, long bytes) {
     PullSource source = asked.source();
     long before = intake.addedRecords();
     long bytesBefore = intake.addedBytes();
     boolean bulk = asked.pull().lane() == Lane.BULK;
+    // A donor stops where its answer is full, and has declined nothing beyond that.
+    boolean mayBeFull = bytes >= Donations.MIN_ANSWER_BYTES;
     boolean helpful = false;
     int index = 0;
     for (Want want : asked.pull().wants()) {
       if (index < runs.size() && runs.get(index).unit() == want.unit()) {
         helpful |= take(source, want, runs.get(index++));
-      } else if (bulk) {
+      } else if (bulk && (index < runs.size() || !mayBeFull)) {
         source.declinedLogs(turn.millis()).set(UnitId.ordinal(want.unit()));
       }
     }
     pulledRecords += intake.addedRecords() - before;
     pulledBytes += intake.addedBytes() - bytesBefore;
     if (helpful) {
-      source.served(asked);
+      source.served(asked, turn.millis());
       source.peer.noteGiving(true, turn.millis());
     } else if (bulk && runs.isEmpty() && asked.pull().wants().stream().allMatch(Handouts::counts)) {
       source.declinedAll(turn.millis());
@@ -240,10 +254,8 @@ public final class Puller {
         || (!probe && run.start() != want.from())) {
       return false;
     }
-    needs.observe(run);
-    if (!intake.room().writable()
-        && !intake.room().hasRoomFor(run.unit())
-        && !intake.room().fitsWhileFull(run)) {
+    recordSize.add(run.records().size(), run.byteSize(), window.bytes());
+    if (!intake.room().writable() && !intake.room().hasRoomFor(run.unit()) && !intake.room().fitsWhileFull(run)) {
       intake.mend(run);
       return true;
     }
@@ -279,6 +291,11 @@ public final class Puller {
   }
 
   private void plan() {
+    // A thin link's own queue passes for distance, and a window that grew would overflow it.
+    boolean longAndWide = isFar() && patience.bytesPerSecond() >= THIN_BYTES_PER_SECOND;
+    window.arriving(
+        longAndWide ? sources.values().stream().mapToLong(PullSource::arrivedBytes).sum() : 0,
+        monitor.links().own().pullQueueMillis());
     boolean mends = intake.room().mendsOnly() && !replica.damage().isEmpty();
     if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
@@ -292,11 +309,7 @@ public final class Puller {
       }
     }
     window.shareAmong((int) order.stream().filter(source -> source.pulls > 0).count());
-    // The more room a donor has, the likelier it is to be asked first.
-    order.forEach(source -> source.rank = random.nextExponential() / roomOf(source));
-    order.sort(
-        Comparator.<PullSource, Boolean>comparing(source -> source.isResting(turn.millis()))
-            .thenComparingDouble(source -> source.rank));
+    DonorOrder.sort(order, monitor, random, turn.millis());
     List<Damage> damage = isPressed() && !mends ? List.of() : replica.damage();
     BitSet offeredByRested = new BitSet();
     long agedMillis = turn.millis() - graceMillis();
@@ -308,6 +321,11 @@ public final class Puller {
     }
   }
 
+  /** Near its peers, a hub loses little by waiting for whole answers, and spares live records. */
+  private boolean isFar() {
+    return monitor.roundTripMillis() >= FAR_MILLIS;
+  }
+
   /** Whether the disk is too full or too far behind for more of any unit's log. */
   private boolean isPressed() {
     return intake.room().pressure() > MAX_PRESSURE && !intake.room().pullsWhileFull();
@@ -317,14 +335,8 @@ public final class Puller {
   private long graceMillis() {
     long queueMillis = monitor.queueMillis() + monitor.links().own().intakeMillis();
     return monitor.takesPushes()
-        ? grace.millis(monitor.roundTripMillis() + queueMillis)
+        ? grace.millis(monitor.roundTripMillis() + queueMillis, turn.millis())
         : 2L * monitor.links().own().lagMillis();
-  }
-
-  /** A peer that has stopped answering has none. */
-  private double roomOf(PullSource source) {
-    HubLoad load = monitor.loadOf(source.peer);
-    return load == null ? 1 : load.roomBytesPerSecond();
   }
 
   private void pullFrom(
@@ -332,12 +344,14 @@ public final class Puller {
     boolean resting = source.isResting(turn.millis());
     BitSet lacking = isPressed() ? new BitSet() : needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
-    if (resting) {
+    if (source.reserve) {
       lacking.andNot(offeredByRested);
     } else {
       offeredByRested.or(lacking);
     }
-    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= Wire.MAX_PULLS) {
+    boolean busy =
+        source.pulls >= source.mostPulls() || (isFar() && source.isBooked(turn.millis()));
+    if (resting ? !source.isLastResort(turn.millis()) : busy) {
       return;
     }
     int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
@@ -376,9 +390,13 @@ public final class Puller {
     // The size is a guess from the usual record, so the answer gets room to be larger.
     Pull pull =
         new Pull(
-            ++lastId, lane, Math.clamp(2L * bytes, MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES), wants);
+            ++lastId,
+            lane,
+            Math.clamp(2L * bytes, Donations.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES),
+            wants);
     open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis(), patience.heardMillis()));
     source.pulls++;
+    source.askedBytes += bytes;
     window.asked(bytes);
     peers.send(source.peer, pull);
   }
@@ -390,7 +408,10 @@ public final class Puller {
         case CRAWLING -> crawledAtMillis = turn.millis();
         case OVERDUE -> {
           giveUp(asked);
-          asked.source().peer.noteLapse();
+          patience.gaveUp(asked);
+          if (!monitor.isDownlinkThin()) {
+            asked.source().peer.noteLapse();
+          }
         }
         case BROKEN_OFF -> {
           giveUp(asked);
@@ -409,6 +430,7 @@ public final class Puller {
     close(asked);
     window.abandoned(asked.bytes());
     asked.source().failed(turn.millis());
+    asked.source().timed(patience.waitedMillis(asked), turn.millis());
     givenUp.put(asked.pull().id(), asked);
     if (givenUp.size() > MAX_GIVEN_UP) {
       givenUp.pollFirstEntry();
@@ -420,11 +442,16 @@ public final class Puller {
     double perSecond = patience.bytesPerSecond();
     return perSecond > PullPatience.LEAST_BYTES_PER_SECOND
         && perSecond < THIN_BYTES_PER_SECOND
-        && open.values().stream().anyMatch(asked -> asked.pull().lane() == Lane.BULK);
+        && isPullingInBulk();
+  }
+
+  private boolean isPullingInBulk() {
+    return open.values().stream().anyMatch(asked -> asked.pull().lane() == Lane.BULK);
   }
 
   private void close(OpenPull asked) {
     asked.source().pulls--;
+    asked.source().askedBytes -= asked.bytes();
     asked.pull().wants().forEach(needs::release);
   }
 }

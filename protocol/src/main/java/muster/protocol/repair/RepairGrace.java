@@ -23,6 +23,7 @@ final class RepairGrace {
   private final RateMeter pulled;
   private final RateMeter repeated;
   private double tenthsTwice;
+  private long lostPeerAtMillis = Long.MIN_VALUE / 2;
 
   RepairGrace(long nowMillis) {
     this.added = new RateMeter(MEMORY_MILLIS, nowMillis);
@@ -39,11 +40,17 @@ final class RepairGrace {
     tenthsTwice = 10 * twice / (1 + added.perSecond(nowMillis));
   }
 
+  /** A peer's link has ended, so what was lost of its last pushes will not be sent again. */
+  void lostPeer(long nowMillis) {
+    lostPeerAtMillis = nowMillis;
+  }
+
   /**
    * @param wayMillis a round trip, with the queues that are known
    */
-  long millis(long wayMillis) {
+  long millis(long wayMillis, long nowMillis) {
     long extraMillis = (long) Math.min(MOST_MILLIS, MILLIS_FOR_A_TENTH * tenthsTwice * tenthsTwice);
-    return LEAST_MILLIS + 2 * wayMillis + extraMillis;
+    long resendMillis = LEAST_MILLIS + 2 * wayMillis;
+    return (nowMillis - lostPeerAtMillis < resendMillis ? 0 : resendMillis) + extraMillis;
   }
 }

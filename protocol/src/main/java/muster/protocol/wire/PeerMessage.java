@@ -299,4 +299,12 @@ public sealed interface PeerMessage extends Message {
       out.varint(bytes);
     }
   }
+
+  /** How much time the sender wants between reports, while they would crowd its downlink. */
+  record Spacing(long millis) implements PeerMessage {
+    @Override
+    public void write(Encoder out) {
+      out.varint(millis);
+    }
+  }
 }

@@ -123,6 +123,7 @@ public final class Wire {
       case Routed _ -> 20;
       case PeerMessage.RoutedGreeting _ -> 42;
       case PeerMessage.Room _ -> 43;
+      case PeerMessage.Spacing _ -> 49;
       case HubMessage.Credit _ -> 21;
       case UnitMessage.Reserve _ -> 28;
       case HubMessage.Reserved _ -> 29;
@@ -177,6 +178,7 @@ public final class Wire {
       case 19 -> new RouteOffer(in.list(MAX_HUBS, Wire::readHubs));
       case 42 -> PeerMessage.RoutedGreeting.read(in);
       case 43 -> new PeerMessage.Room(in.varint());
+      case 49 -> new PeerMessage.Spacing(in.varint());
       case 21 -> new HubMessage.Credit(in.varint(), in.varint(), in.varint(), in.varint());
       case 28 -> new UnitMessage.Reserve(in.varint(), in.varint());
       case 29 -> new HubMessage.Reserved(in.varint());

@@ -29,6 +29,14 @@ class RepairGraceTest {
     assertThat(graceAfter(5, 1, 100)).isLessThan(USUAL_MILLIS + 20);
   }
 
+  @Test
+  void noResendIsWaitedForJustAfterAPeerIsLost() {
+    grace.lostPeer(nowMillis);
+
+    assertThat(graceAfter(0, 0, 0)).isZero();
+    assertThat(graceAfter(1, 0, 0)).isEqualTo(USUAL_MILLIS);
+  }
+
   private long graceAfter(int seconds, int pulledPercent, int repeatedPercent) {
     for (int step = 0; step < 10 * seconds; step++) {
       nowMillis += 100;
@@ -36,6 +44,6 @@ class RepairGraceTest {
       repeatedBytes += 1_000L * repeatedPercent;
       grace.review(1_000 * nowMillis, pulledBytes, repeatedBytes, nowMillis);
     }
-    return grace.millis(100);
+    return grace.millis(100, nowMillis);
   }
 }

@@ -133,6 +133,7 @@ final class Examples {
         new PeerMessage.ReportWanted(7),
         new PeerMessage.Signing(true),
         new PeerMessage.Room(70_000),
+        new PeerMessage.Spacing(900),
         new PeerMessage.Pull(1, Lane.BULK, Wire.MAX_RUN_BYTES, List.of(named, longest)),
         new PeerMessage.Pulled(1, List.of(RUN)),
         ConfirmMessage.Confirm.of(

@@ -35,6 +35,10 @@ final class Assembly {
     return OVERHEAD_BYTES + message.length + earlyBytes;
   }
 
+  int takenBytes() {
+    return joinedBytes + earlyBytes - OVERHEAD_BYTES * early.size();
+  }
+
   boolean isWhole() {
     return joinedBytes == messageBytes;
   }

@@ -132,6 +132,11 @@ public final class Circuit {
     return receiver.takenBytes(TrafficClass.REPAIR) + receiver.takenBytes(TrafficClass.BULK);
   }
 
+  /** What has come of the messages in bulk that are not yet whole. */
+  public int unfinishedBulkBytes() {
+    return receiver.unfinishedBytes(TrafficClass.BULK);
+  }
+
   /** How long packets have lately spent in queues there and back. */
   public int queueMillis() {
     return outwardQueueMillis() + receiver.inward.usualMillis();

@@ -37,6 +37,8 @@ final class CongestionWindow {
   /** A damaged link loses up to a tenth for good, and up to half for moments. */
   private static final double HEAVY_LOSS = 0.25;
 
+  private static final long EMPTY_MICROS = 1_000_000;
+
   private static final double LOSS_MEMORY_MICROS = 1_000_000;
 
   private int bytes = BURST_BYTES;
@@ -45,11 +47,13 @@ final class CongestionWindow {
   private long roundLostBytes;
   private int leastQueueMillis = Integer.MAX_VALUE;
   private long fullAtMicros = NEVER;
+  private long queuedAtMicros;
   private boolean crowded;
   private double loss;
 
   CongestionWindow(long nowMicros) {
     this.roundSinceMicros = nowMicros;
+    this.queuedAtMicros = nowMicros;
   }
 
   int bytes() {
@@ -88,13 +92,20 @@ final class CongestionWindow {
     boolean full = leastQueueMillis > FULL_QUEUE_MILLIS && loss > FULL_LOSS;
     fullAtMicros = uplinkFull ? NEVER : full ? nowMicros : fullAtMicros;
     crowded = full || nowMicros - fullAtMicros < CROWDED_MICROS;
+    queuedAtMicros =
+        leastQueueMillis > SHORT_QUEUE_MILLIS / 4 || loss > FULL_LOSS ? nowMicros : queuedAtMicros;
     long next;
     if (isLossHeavy() && lostShare > HEAVY_LOSS) {
       next = Math.min(bytes, (long) (bytesPerMicro * emptyRoundTripMicros));
     } else if (crowded && leastQueueMillis > FULL_QUEUE_MILLIS) {
       next = (long) bytes - bytes / 8;
     } else if (crowded) {
-      next = leastQueueMillis > SHORT_QUEUE_MILLIS ? bytes : 9L * bytes / 8;
+      // With no queue for a while, the other senders have finished.
+      int growth =
+          nowMicros - queuedAtMicros > EMPTY_MICROS && roundArrivedBytes > bytes / 2
+              ? bytes / 2
+              : bytes / 8;
+      next = leastQueueMillis > SHORT_QUEUE_MILLIS ? bytes : (long) bytes + growth;
     } else {
       next =
           Math.max(

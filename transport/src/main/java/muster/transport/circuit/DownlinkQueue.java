@@ -20,6 +20,11 @@ final class DownlinkQueue {
   /** Fewer cannot tell this link's queue from their own. */
   private static final int MIN_PATHS = 3;
 
+  /** A link that was already full when its paths were first timed shows no queue. */
+  private static final int OVERFLOW_MILLIS = 400;
+
+  final DownlinkOverflow overflow;
+
   private final Runnable lengthened;
   private final SharedQueue queue = new SharedQueue();
   private int millis;
@@ -37,12 +42,15 @@ final class DownlinkQueue {
    */
   DownlinkQueue(Runnable lengthened, long nowMicros) {
     this.lengthened = lengthened;
+    this.overflow = new DownlinkOverflow(nowMicros);
     this.measuredAtMicros = nowMicros;
     this.spellSinceMicros = nowMicros;
   }
 
   int millis(long nowMicros) {
-    return nowMicros - measuredAtMicros > MEMORY_MICROS ? 0 : millis;
+    int measured = nowMicros - measuredAtMicros > MEMORY_MICROS ? 0 : millis;
+    boolean shared = nowMicros - measuredAtMicros < 4 * MEMORY_MICROS;
+    return Math.max(measured, shared && overflow.isLasting(nowMicros) ? OVERFLOW_MILLIS : 0);
   }
 
   void received(int bytes) {

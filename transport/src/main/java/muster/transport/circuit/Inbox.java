@@ -26,6 +26,7 @@ final class Inbox {
   private int next;
 
   private int heldBytes;
+  private int unfinishedBytes;
   private long takenBytes;
 
   Inbox(boolean ordered, int maxMessageBytes, Consumer<byte[]> deliver) {
@@ -37,6 +38,11 @@ final class Inbox {
   /** Of all the pieces that were new. */
   long takenBytes() {
     return takenBytes;
+  }
+
+  /** What has come of the messages that are not yet whole. */
+  int unfinishedBytes() {
+    return unfinishedBytes;
   }
 
   /** Takes the piece at the buffer's position, and says whether it was new. */
@@ -69,12 +75,14 @@ final class Inbox {
       return false;
     } else {
       heldBytes -= assembly.heldBytes();
+      unfinishedBytes -= assembly.takenBytes();
     }
     MalformedException.require(
         assembly.messageBytes() == label.messageBytes(), "a message changed its size");
     boolean fresh = assembly.add(in.array(), from, label.offset(), label.length());
     takenBytes += fresh ? label.length() : 0;
     heldBytes += assembly.heldBytes();
+    unfinishedBytes += assembly.takenBytes();
     if (assembly.isWhole()) {
       completed(serial, assembly);
     }
@@ -97,6 +105,7 @@ final class Inbox {
 
   private void release(Assembly whole) {
     heldBytes -= whole.heldBytes();
+    unfinishedBytes -= whole.takenBytes();
     deliver.accept(whole.message());
   }
 

@@ -12,20 +12,22 @@ import java.util.function.ToIntFunction;
  * @param peers by id, the hubs that are linked and answering
  * @param paths by id, the hubs that are linked
  * @param lossShare of the packets that it has lately sent
+ * @param arrivingBytesPerSecond all that its downlink has lately brought
  */
 public record LinkState(
     double uplinkBytesPerSecond,
     HubLoad own,
     Map<Integer, HubLoad> peers,
     Map<Integer, PathState> paths,
-    double lossShare) {
+    double lossShare,
+    double arrivingBytesPerSecond) {
   /** Before anything is measured, nothing is known to be short. */
   public static final LinkState UNMEASURED =
       new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 0), Map.of());
 
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
-    this(uplinkBytesPerSecond, own, peers, Map.of(), 0);
+    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0);
   }
 
   /**

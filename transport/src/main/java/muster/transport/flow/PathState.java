@@ -9,6 +9,12 @@ import muster.transport.circuit.CircuitClock;
  * @param feeding what that hub last said of it
  * @param waitMillis how much longer than distance explains a control message has lately taken
  * @param answerBytes all that has come in the classes that answer pulls, in whole messages or not
+ * @param unfinishedBytes what has come of the answers in bulk that are not yet whole
  */
 public record PathState(
-    CircuitClock clock, Feeding feeding, long roundTripMillis, int waitMillis, long answerBytes) {}
+    CircuitClock clock,
+    Feeding feeding,
+    long roundTripMillis,
+    int waitMillis,
+    long answerBytes,
+    int unfinishedBytes) {}

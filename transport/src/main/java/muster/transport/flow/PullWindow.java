@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PullWindow {
   /** Above what jitter leaves in the measure of the downlink. */
-  private static final int QUEUE_MILLIS = 25;
+  public static final int QUEUE_MILLIS = 25;
 
   /** For each window answered. It doubles with each round that meets no queue, up to 1. */
   private static final double GROWTH_AFTER_A_CUT = 0.06;
@@ -22,6 +22,9 @@ public final class PullWindow {
   /** Answers that wait longer than this show a link too thin for the window, whatever its queue. */
   private static final long SLOW_MILLIS = 2_000;
 
+  /** Answers that come sooner than this show a link that is not thin. */
+  private static final long QUICK_MILLIS = 200;
+
   private static final int MIN_PULL_BYTES = 8 << 10;
   private static final int MAX_PULL_BYTES = 512 << 10;
   private static final int MAX_SHARES = 24;
@@ -32,6 +35,12 @@ public final class PullWindow {
   private double windowBytes = 2 * MIN_BYTES;
   private int shares = MAX_SHARES;
   private long askedBytes;
+  private long unfinishedBytes;
+  private long answeredBytes;
+
+  /** What has arrived and had its chance to grow the window. */
+  private long countedBytes;
+
   private boolean inUse;
   private double answerMillis;
   private double growth = 1;
@@ -39,8 +48,12 @@ public final class PullWindow {
   private long roundSinceMillis;
   private int leastQueueMillis = Integer.MAX_VALUE;
 
+  public long bytes() {
+    return (long) windowBytes;
+  }
+
   public boolean isOpen() {
-    return askedBytes < windowBytes;
+    return askedBytes - unfinishedBytes < windowBytes;
   }
 
   /** Small on a slow link or from a thin donor, so that no one answer holds up a log for long. */
@@ -48,7 +61,18 @@ public final class PullWindow {
     double donors =
         donor == null ? MAX_PULL_BYTES : donor.roomBytesPerSecond() * DONOR_MILLIS / 1000;
     return Math.clamp(
-        (long) Math.min(donors, windowBytes / shares), MIN_PULL_BYTES, MAX_PULL_BYTES);
+        (long) Math.min(donors, windowBytes / shares), MIN_PULL_BYTES, mostPullBytes());
+  }
+
+  /** Nothing is known of the link at first, so pulls start small and grow with what has come. */
+  private int mostPullBytes() {
+    boolean quick = answerMillis > 0 && answerMillis < QUICK_MILLIS;
+    return quick ? MAX_PULL_BYTES : Math.clamp(countedBytes / 2, MIN_PULL_BYTES, MAX_PULL_BYTES);
+  }
+
+  /** The link is full although so little arrives, so a queue is no guide to its size. */
+  public void fitThinLink(double bytesPerSecond) {
+    shrink(0, Math.max(2 * MIN_PULL_BYTES, bytesPerSecond * SLOW_MILLIS / 1000));
   }
 
   /** With few donors each pull must be larger, or they could never fill the window. */
@@ -74,16 +98,29 @@ public final class PullWindow {
 
   public void asked(int bytes) {
     askedBytes += bytes;
-    inUse = askedBytes > windowBytes / 2;
+    inUse = askedBytes - unfinishedBytes > windowBytes / 2;
+  }
+
+  /**
+   * So much of what was asked for has come, in answers that are not yet whole. It has left the
+   * link, so one that waits a round trip for a lost packet holds up neither the next pull nor
+   * growth.
+   */
+  public void arriving(long bytes, int queueMillis) {
+    unfinishedBytes = bytes;
+    long arrivedBytes = answeredBytes + unfinishedBytes;
+    if (queueMillis <= QUEUE_MILLIS && inUse && arrivedBytes > countedBytes) {
+      windowBytes = Math.min(MAX_BYTES, windowBytes + (arrivedBytes - countedBytes) * growth);
+    }
+    countedBytes = Math.max(countedBytes, arrivedBytes);
   }
 
   public void answered(int bytes, long tookMillis, int queueMillis, long nowMillis) {
     answerMillis += (tookMillis - answerMillis) / (answerMillis == 0 ? 1 : 8);
     leastQueueMillis = Math.min(leastQueueMillis, queueMillis);
     mostQueueMillis = Math.max(mostQueueMillis, queueMillis);
-    if (queueMillis <= QUEUE_MILLIS && inUse) {
-      windowBytes = Math.min(MAX_BYTES, windowBytes + bytes * growth);
-    }
+    answeredBytes += bytes;
+    arriving(Math.max(0, unfinishedBytes - bytes), queueMillis);
     if (nowMillis - roundSinceMillis > answerMillis) {
       endRound(nowMillis);
     }
@@ -92,11 +129,11 @@ public final class PullWindow {
 
   /**
    * An answer, timely or late, took this much longer than its round trips, with those of its
-   * resends.
+   * resends. If the window would soon arrive at the present rate, only its donor was slow.
    */
-  public void waited(long millis) {
+  public void waited(long millis, double arrivingBytesPerSecond) {
     if (Math.min(millis, answerMillis()) > SLOW_MILLIS) {
-      shrink(0.5, MIN_PULL_BYTES);
+      shrink(0.5, Math.max(MIN_PULL_BYTES, arrivingBytesPerSecond * SLOW_MILLIS / 1000));
     }
   }
 
@@ -119,7 +156,7 @@ public final class PullWindow {
     answerMillis = Math.max(answerMillis, tookMillis / 3.0);
   }
 
-  private void shrink(double share, int leastBytes) {
+  private void shrink(double share, double leastBytes) {
     windowBytes = Math.min(windowBytes, Math.max(leastBytes, share * windowBytes));
   }
 

@@ -289,7 +289,7 @@ public final class Mesh {
     lostPackets.follow(tally.packetsLost(), nowMicros / 1000);
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
-    state = new LinkState(uplink, own, peers, paths, loss);
+    state = new LinkState(uplink, own, peers, paths, loss, stream);
     broadcaster.tick(state, stream, (long) (STRAIN_WEIGHT * strainMillis), answering, nowMicros);
   }
 

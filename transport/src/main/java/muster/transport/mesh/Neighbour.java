@@ -85,7 +85,8 @@ final class Neighbour {
         load().feeding(),
         circuit.roundTripMicros() / 1000,
         (int) waitMillis,
-        circuit.answerBytes());
+        circuit.answerBytes(),
+        circuit.unfinishedBulkBytes());
   }
 
   /** How long it says that a chunk would wait there. */
