@@ -74,7 +74,8 @@ relay held arrives within 300 ms, not 450. In the crowd, report-to-proof away fr
 - **A backlog's own bursts then held it back.** Its bundles were sized by an uplink that was only guessed, so each of 120 kB made a queue of 190 ms, and cut the rate. Five of nine seeds took 30 s, not 17.
   With bundles of at most 120 ms of the release (59207a6e), wire bytes went from 5.96 to 5.42. The median rose from 167 to 202 ms, since the links are in use.
   That cap was taken out again. Behind a thin uplink it took others' p99 past the 260 ms of `CatchUpTest` in two of seven seeds, as did 250 ms. With 500 ms or no cap, none went past it.
-  On the final build the gate has no need of it: 177/392 ms and 5.48 wire bytes over 27 seeds. The slow backlogs were not measured again.
+  A large first bundle is what shows a thin uplink in time. So the first is now sized by the uplink, and the rest are at most 200 ms of the release. That gives 5.15 to 5.55 wire bytes over 13 seeds,
+  and 176 to 199 ms in `CatchUpTest` over seven. With the first one capped too, that was 170 to 371.
 - **A longer path made hubs turn to relays,** whose ways were just as long. The budget for copies now stands for 2 s while most hubs see a delay: the acknowledgment's p99 went from 1,130 to 846 ms.
   A delay that is level, and the same both ways, counts as a longer path after one round, not two.
 

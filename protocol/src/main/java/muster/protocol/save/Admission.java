@@ -128,6 +128,10 @@ public final class Admission {
     return control.allowsBacklog(turn.millis());
   }
 
+  double releaseBytesPerSecond() {
+    return control.backlogBytesPerSecond();
+  }
+
   void released(int bytes) {
     control.released(bytes, turn.millis());
   }

@@ -45,6 +45,9 @@ public final class BacklogPush {
   /** A bundle takes the uplink about this long. */
   private static final long BUNDLE_MILLIS = 30;
 
+  /** Larger bundles would each make a queue by themselves, and so keep the rate from growing. */
+  private static final long MAX_SPACING_MILLIS = 200;
+
   private static final long HEARD_MILLIS = 4_000;
 
   /** A peer that links after the first pushes would have to pull them. */
@@ -78,6 +81,7 @@ public final class BacklogPush {
   private final Deque<Sent> unlisted = new ArrayDeque<>();
   private List<ReceivedInventory> heard = List.of();
   private boolean joined;
+  private boolean begun;
   private @Nullable Want fetching;
   private int mostHeard;
   private long gatheredAtMillis;
@@ -129,6 +133,7 @@ public final class BacklogPush {
     }
     if (logs.isEmpty()) {
       unlisted.clear();
+      begun = false;
       mostHeard = heardBefore;
       movedAtMillis = turn.millis();
     }
@@ -173,6 +178,7 @@ public final class BacklogPush {
       boolean endsLog = run.end() == size;
       if (logs.replace(ordinal, endsLog ? Long.MAX_VALUE : run.end()) != null) {
         send(run);
+        begun = true;
         admission.released(run.byteSize());
         unlisted.add(new Sent(ordinal, run.end(), endsLog));
         fetch();
@@ -277,14 +283,18 @@ public final class BacklogPush {
         .ifPresent(ordinal -> {
           long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByEnough(ordinal));
           Want want = new Want(held.unitAt(ordinal), from, held.sizeAt(ordinal), null, List.of());
-          int bytes =
-              Math.clamp(
-                  (long) (monitor.links().uplinkBytesPerSecond() * BUNDLE_MILLIS / 1000),
-                  MIN_BUNDLE_BYTES,
-                  MAX_BUNDLE_BYTES);
           fetching = want;
-          turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bytes, List.of(want))));
+          turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bundleBytes(), List.of(want))));
         });
+  }
+
+  /** The first is not held to the rate, so that it shows at once if the uplink is thin. */
+  private int bundleBytes() {
+    double bytes = monitor.links().uplinkBytesPerSecond() * BUNDLE_MILLIS / 1000;
+    if (begun) {
+      bytes = Math.min(bytes, admission.releaseBytesPerSecond() * MAX_SPACING_MILLIS / 1000);
+    }
+    return Math.clamp((long) bytes, MIN_BUNDLE_BYTES, MAX_BUNDLE_BYTES);
   }
 
   /** How many of a log's records no peer lists. */

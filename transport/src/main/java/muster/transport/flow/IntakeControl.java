@@ -99,6 +99,10 @@ public final class IntakeControl {
     return uplinkRoomBytes > liveRoomBytes && backlog.allows(nowMillis);
   }
 
+  public double backlogBytesPerSecond() {
+    return backlog.bytesPerSecond();
+  }
+
   public void took(int bytes, boolean isBacklog, long nowMillis) {
     (isBacklog ? backlog : live).took(bytes, nowMillis);
     (isBacklog ? ownBacklog : ownLive).add(bytes, nowMillis);
@@ -127,8 +131,9 @@ public final class IntakeControl {
     uplinkRoomBytes =
         links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - links.own().sendWaitMillis()) / 1000
             - unsentBytes;
-    liveRoomBytes =
-        links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - BACKLOG_WAIT_MILLIS) / 1000;
+    // On a very long path bundles are far apart, and a short wait would leave the link idle.
+    long backlogWaitMillis = Math.clamp(roundTripMillis / 25, BACKLOG_WAIT_MILLIS, UPLINK_WAIT_MILLIS);
+    liveRoomBytes = links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - backlogWaitMillis) / 1000;
     this.clusterBytesPerSecond = clusterBytesPerSecond;
     long roundMillis = ROUND_MILLIS + 2 * roundTripMillis;
     int hubs = links.peers().size() + 1;
