@@ -1,5 +1,7 @@
 # Catching up behind a long or a thin link
 
+This work was once taken out again, because it failed a seeded test. That test [had passed by luck](bugs/lost-push-waits-for-lagging-hubs.md).
+
 Figures are from the timed simulator, one run each, as multiples of the time that the link needs for the missing payload. One seed moves by 0.1 with any change of
 timing, so small steps below mean little.
 

@@ -74,7 +74,8 @@ class DamagedLinksTest {
             {"seed": %d, "hubs": 4, "settle_s": 5, "preload": [{"records": 20000, "units": "u0", "hubs": "h0-1"}],
              "links": [{"on": "h2-3", "down_mbit": 0.5}, {"on": "h0", "up_mbit": 2}],
              "events": [{"at_s": 10, "do": "partition", "sides": ["h0", "h1"], "for_s": 12}]}
-            """.formatted(seed),
+            """
+                .formatted(seed),
             _ -> 1);
 
     assertSavesEveryFewSeconds(run, 30);
@@ -115,7 +116,8 @@ class DamagedLinksTest {
   /** A save needs h3, which h0 reaches through h2 or, after 30 s, through h1. */
   @ParameterizedTest
   @CsvSource({"1, 0.032, 5", "1, 0.032, 50", "1, 0.064, 50", "7, 0.032, 50", "10, 0.032, 50"})
-  void aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(int seed, double mbit, int rate) throws IOException {
+  void aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(int seed, double mbit, int rate)
+      throws IOException {
     RunReport run =
         play(
             100,

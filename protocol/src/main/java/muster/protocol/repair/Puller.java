@@ -255,7 +255,9 @@ public final class Puller {
       return false;
     }
     recordSize.add(run.records().size(), run.byteSize(), window.bytes());
-    if (!intake.room().writable() && !intake.room().hasRoomFor(run.unit()) && !intake.room().fitsWhileFull(run)) {
+    if (!intake.room().writable()
+        && !intake.room().hasRoomFor(run.unit())
+        && !intake.room().fitsWhileFull(run)) {
       intake.mend(run);
       return true;
     }

@@ -132,7 +132,8 @@ public final class IntakeControl {
         links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - links.own().sendWaitMillis()) / 1000
             - unsentBytes;
     // On a very long path bundles are far apart, and a short wait would leave the link idle.
-    long backlogWaitMillis = Math.clamp(roundTripMillis / 25, BACKLOG_WAIT_MILLIS, UPLINK_WAIT_MILLIS);
+    long backlogWaitMillis =
+        Math.clamp(roundTripMillis / 25, BACKLOG_WAIT_MILLIS, UPLINK_WAIT_MILLIS);
     liveRoomBytes = links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - backlogWaitMillis) / 1000;
     this.clusterBytesPerSecond = clusterBytesPerSecond;
     long roundMillis = ROUND_MILLIS + 2 * roundTripMillis;
