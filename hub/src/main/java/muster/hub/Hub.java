@@ -19,6 +19,7 @@ import muster.hub.api.SampleRoute;
 import muster.hub.attach.AttachmentLoop;
 import muster.hub.attach.AttachmentRoutes;
 import muster.hub.attach.AttachmentSampler;
+import muster.hub.attach.ErasureRoutes;
 import muster.hub.attach.ShareFiles;
 import muster.hub.index.QueryIndex;
 import muster.hub.net.Network;
@@ -179,12 +180,14 @@ public final class Hub implements AutoCloseable {
             loop::post,
             parts.disk(),
             () -> store.status().diskBytes(),
+            store::wiped,
             failure::complete));
     List<Route> more =
         new ArrayList<>(
             new TransferRoutes(() -> view, loop::ingest, attachments::neededRetiredHubs).routes());
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
+    more.addAll(new ErasureRoutes(attachments).routes());
     more.addAll(new OverviewRoutes(reads::overview).routes());
     ApiServer api =
         own(

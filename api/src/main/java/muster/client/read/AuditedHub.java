@@ -11,12 +11,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import muster.io.transfer.SignedRoster;
 import muster.proof.check.AuditSource;
 import muster.proof.check.RecordProof;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeySlot;
+import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +33,14 @@ public final class AuditedHub implements AuditSource, Closeable {
   private record Range(Entry entry, long from, long to) {}
 
   private final ReadConnection connection;
+  private final HubClient client;
   private InputStream stream = InputStream.nullInputStream();
 
   /** What {@link #stream} has still to bring. */
   private @Nullable Range rest;
 
-  AuditedHub(ReadConnection connection) {
+  AuditedHub(ReadConnection connection, HubClient client) {
+    this.client = client;
     this.connection = connection;
   }
 
@@ -73,6 +78,11 @@ public final class AuditedHub implements AuditSource, Closeable {
     return batch;
   }
 
+  @Override
+  public List<Roster> rosters() throws IOException {
+    return client.roster().stream().map(SignedRoster::roster).toList();
+  }
+
   private List<FieldRecord> readBatch(long most) throws IOException {
     List<FieldRecord> batch = new ArrayList<>();
     for (long bytes = 0; bytes < BATCH_BYTES && batch.size() < most; ) {
@@ -82,8 +92,10 @@ public final class AuditedHub implements AuditSource, Closeable {
       }
       int length = ByteBuffer.wrap(prefix).getInt();
       MalformedException.require(
-          length >= 0 && length <= FieldRecord.MAX_BYTES, "the hub sent an oversized record");
-      batch.add(FieldRecord.fromBytes(stream.readNBytes(length)));
+          length >= 0 && length <= FieldRecord.MAX_BYTES + KeySlot.BYTES,
+          "the hub sent an oversized record");
+      byte[] record = stream.readNBytes(length);
+      batch.add(FieldRecord.inPlaceWithKey(record, 0, record.length));
       bytes += length;
     }
     return batch;

@@ -17,9 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
+import muster.proof.claim.ErasureReport;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -34,7 +37,10 @@ import muster.proof.file.ShortProof;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
 import muster.proof.log.Run;
+import muster.proof.roster.Erasures;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -369,12 +375,61 @@ public final class HubClient implements HubReads {
 
   /** The hub as a checker's {@code Audit} asks it. It needs a token with the role audit. */
   public AuditedHub auditSource() {
-    return new AuditedHub(connection);
+    return new AuditedHub(connection, this);
   }
 
   /** Every branch of the hub's roster, each checked against the authority's signature. */
   public List<SignedRoster> roster() throws IOException {
     return fromRosterFile(SignedRoster::readFrom);
+  }
+
+  /**
+   * The keys of protected records, in order. Each is checked against its record's hash of it, and
+   * each erasure against the authority's orders.
+   *
+   * @throws IOException also if a key is withheld or false
+   */
+  public List<KeyState> recordKeys(Hash cluster, List<WantedKey> wanted) throws IOException {
+    return RecordKeys.checked(wanted, this::keysByItsWord, () -> orders(cluster));
+  }
+
+  /** What the hub says of those records' keys, in order and unchecked. */
+  public List<RecordKeys.Said> keysByItsWord(List<RecordId> ids) throws IOException {
+    List<RecordKeys.Said> all = new ArrayList<>();
+    for (List<RecordId> some :
+        ids.stream().gather(Gatherers.windowFixed(RecordKeys.MAX_IDS)).toList()) {
+      byte[] body =
+          some.stream().map(RecordId::text).collect(Collectors.joining("\n")).getBytes(UTF_8);
+      List<RecordKeys.Said> said =
+          json(connection.open("/v1/keys", Map.of(), body, Duration.ZERO), RecordKeys.class).keys();
+      if (said == null || said.size() != some.size() || said.stream().anyMatch(Objects::isNull)) {
+        throw new IOException(NOT_A_HUB);
+      }
+      all.addAll(said);
+    }
+    return all;
+  }
+
+  private Erasures orders(Hash cluster) throws IOException {
+    return Erasures.onAny(
+        roster().stream()
+            .map(SignedRoster::roster)
+            .filter(branch -> branch.cluster().equals(cluster))
+            .toList());
+  }
+
+  /**
+   * What this hub, and each that it has a link with, signs now of the orders that it has carried
+   * out.
+   */
+  public List<ErasureReport> erasureReports(long nonce) throws IOException {
+    byte[] reply =
+        whole(connection.open("/v1/erased", Map.of("nonce", nonce), null, Duration.ofSeconds(10)));
+    try {
+      return Decoder.whole(reply, in -> in.list(Roster.MAX_HUBS, ErasureReport::read));
+    } catch (MalformedException e) {
+      throw new IOException(NOT_A_HUB, e);
+    }
   }
 
   /** What the hub says that it holds, with no proof. */

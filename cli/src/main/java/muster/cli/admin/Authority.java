@@ -28,6 +28,14 @@ final class Authority implements Closeable {
     this.lock = lock;
   }
 
+  static boolean isAt(Path path) throws IOException {
+    if (!NodeFolder.hasKey(path) || !NodeFolder.isEnrolled(path)) {
+      return false;
+    }
+    NodeFolder folder = NodeFolder.open(path);
+    return folder.roster().authority().equals(folder.key().verifyingKey());
+  }
+
   static Authority open(Path path) throws IOException {
     if (!NodeFolder.hasKey(path) || !NodeFolder.isEnrolled(path)) {
       throw notOne(path);

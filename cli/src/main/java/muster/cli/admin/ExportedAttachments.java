@@ -15,6 +15,7 @@ import muster.client.read.AttachmentStatus;
 import muster.client.read.HubClient;
 import muster.client.read.Words;
 import muster.io.disk.FolderDisk;
+import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -23,6 +24,7 @@ import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
+import muster.proof.roster.Erasures;
 import muster.protocol.share.Attached;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class ExportedAttachments {
   private final Path export;
   private final Path folder;
   private final List<Attached> missing = new ArrayList<>();
+  private Erasures newerOrders = Erasures.NONE;
   private long doneCount;
   private long failedCount;
   private @Nullable String failure;
@@ -130,6 +133,7 @@ public final class ExportedAttachments {
 
   /** Those that are done are saved. */
   Moved giveTo(HubClient hub) throws IOException {
+    newerOrders = Erasures.onAny(hub.roster().stream().map(SignedRoster::roster).toList());
     return each((attached, copy) -> {
       if (!Files.exists(copy)) {
         return hub.attachmentStatus(attached.file().hash(), attached.kind()).saved();
@@ -176,15 +180,17 @@ public final class ExportedAttachments {
   }
 
   private Moved each(Move move) throws IOException {
+    Erasures orders =
+        Erasures.onAny(TransferFiles.rosters(export).stream().map(SignedRoster::roster).toList());
     for (Attached attached : readList(EARLIER)) {
-      apply(move, attached);
+      apply(move, attached, orders);
     }
     try (TransferReader reader = TransferFiles.open(export)) {
       for (Run run = reader.next(); run != null; run = reader.next()) {
         long position = run.start();
         for (FieldRecord record : run.records()) {
           for (Attachment file : record.details().attachments()) {
-            apply(move, new Attached(run.unit(), position, record.kind(), file));
+            apply(move, Attached.of(run.unit(), position, record, file), orders);
           }
           position++;
         }
@@ -193,7 +199,10 @@ public final class ExportedAttachments {
     return new Moved(doneCount, missing.size() - failedCount, failedCount, failure);
   }
 
-  private void apply(Move move, Attached attached) {
+  private void apply(Move move, Attached attached, Erasures orders) {
+    if (attached.isErasedBy(orders) || attached.isErasedBy(newerOrders)) {
+      return;
+    }
     try {
       if (move.of(attached, folder.resolve(attached.file().hash().hex()))) {
         doneCount++;

@@ -33,6 +33,7 @@ public final class ForkResolution {
     carry(new RosterChange.SetRelease(ReleaseLevel.highestOf(tips)));
     for (Roster tip : tips) {
       carry(tip.revokedTokens().beyond(carrying.revokedTokens()));
+      tip.orders().forEach(order -> carry(carrying.erasures().beyond(order)));
       // A revocation frees a name for the next enrolment, and an enrolment may bring one more.
       carryCutOffs(tip);
       for (FieldRecord record :
@@ -45,7 +46,10 @@ public final class ForkResolution {
     }
   }
 
-  /** The other branches' level and revocations, and enrolments that give each unit the same id. */
+  /**
+   * The other branches' level, orders and revocations, and enrolments that give each unit the same
+   * id.
+   */
   public List<RosterChange> carried() {
     return List.copyOf(carried);
   }

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import muster.cli.CommandFailure;
@@ -187,6 +188,17 @@ final class RosterText {
       case RosterChange.RevokeTokens c ->
           ((c.generation() > 0 ? "Revoke every cluster token made so far. " : "")
                   + clause("Revoke the tokens", c.ids().stream().map("@%016x"::formatted).toList()))
+              .strip();
+      case RosterChange.Erase c ->
+          ((c.keys().isEmpty()
+                      ? ""
+                      : "Erase the records of " + Words.count(c.keys().size(), "key") + ". ")
+                  + clause(
+                      "Erase the records of",
+                      c.expiries().stream()
+                          .map(each ->
+                              each.kind() + " before " + Instant.ofEpochMilli(each.beforeMillis()))
+                          .toList()))
               .strip();
       case RosterChange.ResolveFork _ -> "Resolve a fork in favour of this branch.";
       case RosterChange.Expect c when c.entries().isEmpty() && c.afresh() ->

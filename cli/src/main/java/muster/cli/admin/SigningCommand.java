@@ -29,10 +29,10 @@ abstract class SigningCommand implements Callable<Integer> {
       names = {"-o", "--output"},
       paramLabel = "CHANGE",
       description = "Where to write the signed change.")
-  private @Nullable Path file;
+  @Nullable Path file;
 
   @Option(names = "--dry-run", description = "Show what would change, and sign nothing.")
-  private boolean dryRun;
+  boolean dryRun;
 
   @Mixin Sources sources;
   @Mixin Output output;
@@ -65,7 +65,7 @@ abstract class SigningCommand implements Callable<Integer> {
   }
 
   @Override
-  public final Integer call() throws IOException {
+  public Integer call() throws IOException {
     try (Authority authority = Authority.open(dir)) {
       Roster own = authority.roster();
       List<Roster> tips = Sources.tips(own, inSight(own.cluster()));

@@ -61,7 +61,10 @@ final class UnitExport {
           if (stretch == null) {
             throw new IOException("The outbox is damaged at position " + from + ".");
           }
-          file.add(signer.run(stretch, true, now));
+          file.add(
+              signer
+                  .run(stretch, true, now)
+                  .withRecords(roster.erasures().applyTo(stretch.records())));
           records += stretch.records().size();
           from = outbox.keptFrom(stretch.after().size());
         }

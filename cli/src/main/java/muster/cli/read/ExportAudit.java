@@ -10,6 +10,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Page;
+import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
@@ -50,6 +51,11 @@ record ExportAudit(ExportChain chain) implements AuditSource {
     } catch (DamagedException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  @Override
+  public List<Roster> rosters() {
+    return chain.holdings(chain.roster()).rosterBranches();
   }
 
   @Override

@@ -24,6 +24,7 @@ import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,11 @@ final class OnlineAudit {
     @Override
     public @Nullable Peaks peaks(Entry entry, long size) throws IOException {
       return source.peaks(entry, size);
+    }
+
+    @Override
+    public List<Roster> rosters() throws IOException {
+      return source.rosters();
     }
 
     /** A hub that signed no part of the file may just be behind it. */

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
+import muster.proof.roster.Erasures;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +190,17 @@ public final class Attachments {
     if (notes.isEmpty()) {
       byHash.remove(attached.file().hash());
       Files.deleteIfExists(folder.pathOf(attached.file()));
+    }
+  }
+
+  /** Deletes the files of erased records, which no hub would take. */
+  public synchronized void erase(Erasures orders) throws IOException {
+    List<Attached> erased =
+        orders.isEmpty()
+            ? List.of()
+            : unsaved.stream().filter(each -> each.isErasedBy(orders)).toList();
+    for (Attached each : erased) {
+      saved(each, Long.MAX_VALUE);
     }
   }
 

@@ -49,7 +49,7 @@ public final class NotedRecords implements Iterator<FieldRecord> {
     FieldRecord record = records.next();
     for (Attachment file : record.details().attachments()) {
       Entry log = logBefore.get();
-      Attached attached = new Attached(log.unit(), log.size() + taken, record.kind(), file);
+      Attached attached = Attached.of(log.unit(), log.size() + taken, record, file);
       noted.add(attached);
       try {
         if (!attachments.note(attached) && !copies && record.details().origin() == null) {

@@ -9,6 +9,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import muster.proof.log.Attachment;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.attach.Uploader;
@@ -67,6 +68,7 @@ public final class UploadRunner {
           input.run();
         }
         attachments.markQueued(unit.progress().queued());
+        dropErased();
         uploader.advance(unit.link(), clock.get().millis());
         attachments.setTrouble(uploader.trouble());
       }
@@ -79,6 +81,16 @@ public final class UploadRunner {
     stopped = true;
     attachments.close();
     wake();
+  }
+
+  private void dropErased() {
+    Erasures orders = unit.roster().erasures();
+    try {
+      attachments.erase(orders);
+    } catch (IOException _) {
+      // It is tried again in a moment.
+    }
+    uploader.forget(attached -> attached.isErasedBy(orders));
   }
 
   private void wake() {

@@ -11,11 +11,13 @@ import muster.client.outbox.Frame.Body;
 import muster.client.outbox.Frame.Marks;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
+import muster.io.disk.SlotWiper;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
+import muster.proof.roster.Erasures;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,8 @@ public final class Outbox implements UnitLog, Closeable {
 
   private boolean dirty = true;
   private volatile boolean closing;
+  private volatile Erasures orders = Erasures.NONE;
+  private volatile @Nullable OutboxWipe wipe;
   private volatile @Nullable IOException failure;
 
   /** The positions {@code [from, to)} of one append, and the log just before it. */
@@ -94,6 +98,7 @@ public final class Outbox implements UnitLog, Closeable {
    * @param keptBytes how many bytes of saved records to keep; with 0, none is ever sent again
    */
   public static Outbox open(Disk disk, long unit, long keptBytes) throws IOException {
+    SlotWiper.finish(disk);
     OutboxRecovery found = OutboxRecovery.of(disk, unit);
     found.rewriteUnsure(disk);
     Segments segments = new Segments(disk);
@@ -368,6 +373,47 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
+  /**
+   * Wipes from one more file the keys that these orders erase, and writes no such key again. It
+   * says whether to call again. While an append is under way it may do nothing, so call it after
+   * each too.
+   */
+  public boolean wipeMore(Erasures all) throws IOException {
+    if (all.isEmpty()) {
+      return false;
+    }
+    OutboxWipe pass = wipe;
+    if (pass == null || !pass.isOf(all)) {
+      if (!appending.tryLock()) {
+        return false;
+      }
+      long size;
+      try {
+        orders = all;
+        size = appended.size();
+      } finally {
+        appending.unlock();
+      }
+      syncUpTo(size);
+      pass = new OutboxWipe(disk, all, size);
+      wipe = pass;
+    }
+    synchronized (this) {
+      requireUsable();
+      if (!pass.isOver()) {
+        pass.step();
+      }
+      return !pass.isOver();
+    }
+  }
+
+  /** All the steps of {@link #wipeMore}. */
+  public void wipe(Erasures all) throws IOException {
+    for (boolean more = true; more; ) {
+      more = wipeMore(all);
+    }
+  }
+
   /** For after a failed write: deletes all saved records, if the disk is nearly full. */
   public synchronized void makeRoom() throws IOException {
     trim(disk.freeBytes() < NEARLY_FULL_BYTES ? 0 : keptBytes);
@@ -444,7 +490,7 @@ public final class Outbox implements UnitLog, Closeable {
     boolean ended = false;
     try {
       for (boolean more = records.hasNext(); more; ) {
-        List<FieldRecord> frame = nextFrame(records);
+        List<FieldRecord> frame = orders.applyTo(nextFrame(records));
         idCheck.admit(frame, log.size(), before.size(), strictIds);
         log = grow(log, frame, ids);
         more = records.hasNext();

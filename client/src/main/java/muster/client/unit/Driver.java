@@ -56,6 +56,7 @@ final class Driver implements UploadRunner.RecordSide {
     this.outbox = outbox;
     this.addresses = AddressBook.on(folder.disk());
     this.node = new UnitNode(folder.key(), folder.roster(), outbox, options.checks());
+    node.rosterSealedBy(folder.rosterSeal());
     this.progress = node.progress();
     this.roster = node.roster();
     this.uploads = new UploadRunner(attachments, this, options.clock());
@@ -64,6 +65,7 @@ final class Driver implements UploadRunner.RecordSide {
   void start() {
     handle(options.hubs() == null ? TICK : new UnitEvent.UseHubs(options.hubs()));
     timer.start();
+    wantWipe();
     Thread.ofVirtual().name("unit-uploads").start(() -> runUntilStopped(uploads::run));
     Thread.ofPlatform().daemon().name("unit-sync").start(() -> runUntilStopped(this::keepSyncing));
   }
@@ -152,7 +154,10 @@ final class Driver implements UploadRunner.RecordSide {
     try {
       if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);
-        roster = node.roster();
+        if (!roster.equals(node.roster())) {
+          roster = node.roster();
+          wantWipe();
+        }
       }
       changed.signalAll();
     } finally {
@@ -251,6 +256,23 @@ final class Driver implements UploadRunner.RecordSide {
         // The outbox keeps the cause, and the tick wakes those who wait to hear it.
       }
       handle(TICK);
+      wipeMore();
+    }
+  }
+
+  private void wantWipe() {
+    if (!roster.orders().isEmpty()) {
+      syncWanted.release();
+    }
+  }
+
+  private void wipeMore() {
+    try {
+      if (!stopped && outbox.wipeMore(roster.erasures())) {
+        requestSync(true);
+      }
+    } catch (IOException diskFull) {
+      // It is tried again after the next sync, and when the unit closes.
     }
   }
 }

@@ -31,6 +31,7 @@ import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -363,6 +364,7 @@ public final class Unit implements Closeable {
   public void close() throws IOException {
     driver.stop();
     try (lock) {
+      finishErasing();
       outbox.close();
       attachments.markQueued(outbox.queued().size());
     }
@@ -376,13 +378,51 @@ public final class Unit implements Closeable {
     }
   }
 
+  private void finishErasing() {
+    try {
+      outbox.wipe(roster().erasures());
+      attachments.erase(roster().erasures());
+    } catch (IOException _) {
+      // It is tried again when the unit is next open, and must not keep records from being queued.
+    }
+  }
+
+  /** No hub would take a record that lacks its key, nor any that came after it. */
+  private FieldRecord unlessErased(FieldRecord record, boolean copy) {
+    if (record.isProtected()) {
+      Erasures orders = roster().erasures();
+      if (orders.isWithheld(record)) {
+        throw new RefusedException(
+            "A protected record of %s lacks its key, and this unit knows of no order that erases it."
+                .formatted(record.kind()),
+            "Nothing was written. If it has been erased, let the unit reach a hub first.");
+      }
+      if (!copy && record.details().origin() == null && orders.covers(record)) {
+        throw new RefusedException(
+            orders.hasExpired(record.kind(), record.timeMillis())
+                ? "The record for %s:%s is dated before that kind's expiry, so nobody could read it."
+                    .formatted(record.kind(), record.key())
+                : "The authority has erased %s:%s for good, so nobody could read this record."
+                    .formatted(record.kind(), record.key()),
+            "Nothing was written. Leave it out, or report it afresh under another key.");
+      }
+      return orders.covers(record) ? record.withRecordKey(null) : record;
+    }
+    return record;
+  }
+
   private interface OutboxWrite {
     Span of(Iterator<FieldRecord> records) throws IOException;
   }
 
   private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
       throws IOException {
-    NotedRecords noted = new NotedRecords(fitting(records), attachments, this::entry, copies);
+    NotedRecords noted =
+        new NotedRecords(
+            mapped(fitting(records), record -> unlessErased(record, copies)),
+            attachments,
+            this::entry,
+            copies);
     // The notes of a failed append must go before another takes their positions.
     writing.lock();
     try {

@@ -74,8 +74,8 @@ final class AuditRoutes {
         return;
       }
       for (FieldRecord record : batch) {
-        out.writeInt(record.encodedSize());
-        out.write(record.toArray());
+        out.writeInt(record.sizeWithKey());
+        out.write(record.toArrayWithKey());
       }
       next += batch.size();
     }

@@ -25,6 +25,7 @@ import muster.client.read.ApiException;
 import muster.io.disk.Disk;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
@@ -60,6 +61,7 @@ public final class AttachmentLoop implements AutoCloseable {
       Consumer<Event> post,
       Disk volume,
       LongSupplier recordBytes,
+      Supplier<Erasures> wipedKeys,
       Consumer<Throwable> failed) {}
 
   /** A question for the node, which it answers once. */
@@ -272,6 +274,11 @@ public final class AttachmentLoop implements AutoCloseable {
     @Override
     public long recordBytes() {
       return wiring.recordBytes().getAsLong();
+    }
+
+    @Override
+    public Erasures wipedKeys() {
+      return wiring.wipedKeys().get();
     }
 
     @Override

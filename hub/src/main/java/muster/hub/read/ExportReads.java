@@ -5,15 +5,19 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
+import muster.client.read.KeyState;
 import muster.client.read.Question;
 import muster.client.read.Reading;
+import muster.client.read.RecordKeys;
 import muster.client.read.RowTotals;
+import muster.client.read.WantedKey;
 import muster.client.read.Words;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.RocksHome;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -34,6 +38,7 @@ public final class ExportReads implements AutoCloseable {
   private record Point(Frontier frontier, Roster roster) implements ReadPoint {}
 
   private final Point point;
+  private final Holdings held;
   private final String name;
   private final List<String> gaps;
   private final @Nullable RocksHome temporary;
@@ -52,6 +57,7 @@ public final class ExportReads implements AutoCloseable {
       throws IOException {
     this.point = new Point(frontier, held.roster());
     this.name = name;
+    this.held = held;
     this.gaps = gaps;
     if (held.records() > MAX_HEAP_RECORDS) {
       loadRocksDb();
@@ -92,6 +98,14 @@ public final class ExportReads implements AutoCloseable {
     } catch (IndexBehindException | DamagedException e) {
       throw new IOException("No answer, since " + e.getMessage() + ".", e);
     }
+  }
+
+  /** As {@code HubClient.recordKeys}. An order in any of the files covers the older ones too. */
+  public List<KeyState> recordKeys(List<WantedKey> wanted) throws IOException {
+    return RecordKeys.checked(
+        wanted,
+        ids -> new KeyReader(held).keysOf(ids, _ -> true),
+        () -> Erasures.onAny(held.rosterBranches()));
   }
 
   public List<String> kinds() {

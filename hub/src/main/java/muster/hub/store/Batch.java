@@ -78,9 +78,9 @@ final class Batch {
     for (int i = 0; i < added.size(); i++) {
       FieldRecord record = added.get(i);
       int offset = BatchHeader.HEADER_BYTES + dataBytes;
-      record.copyTo(buffers.bytes, offset);
-      Checksum.endBlock(buffers.bytes, offset, record.encodedSize(), address + offset);
-      dataBytes += record.encodedSize() + Checksum.BYTES;
+      record.copyWithKeyTo(buffers.bytes, offset);
+      Checksum.endBlock(buffers.bytes, offset, record.sizeWithKey(), address + offset);
+      dataBytes += record.sizeWithKey() + Checksum.BYTES;
     }
   }
 
@@ -98,12 +98,12 @@ final class Batch {
 
   /** For a location that is not before the batch. */
   synchronized @Nullable FieldRecord recordAt(long location) {
-    return released || Location.end(location) > nextRecordAddress()
-        ? null
-        : FieldRecord.fromBytes(
-            buffers.bytes,
-            (int) (Location.address(location) - address),
-            Location.blockBytes(location) - Checksum.BYTES);
+    if (released || Location.end(location) > nextRecordAddress()) {
+      return null;
+    }
+    int offset = (int) (Location.address(location) - address);
+    return FieldRecord.fromBytesWithKey(
+        buffers.bytes, offset, Location.blockBytes(location) - Checksum.BYTES);
   }
 
   /** Gives up its records, which are now on the disk. */

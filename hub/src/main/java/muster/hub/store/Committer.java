@@ -91,7 +91,8 @@ final class Committer {
     for (long address : batch.restored()) {
       FieldRecord record = parts.cache.restored(address);
       if (record != null) {
-        blocks.put(address, Checksum.block(record.toArray(), address));
+
+        blocks.put(address, Checksum.block(record.toArrayWithKey(), address));
       }
     }
     if (!blocks.isEmpty()) {

@@ -14,7 +14,8 @@ final class Health {
     SPACE,
     READ,
     DELETED,
-    UPKEEP
+    UPKEEP,
+    WIPE
   }
 
   private final Map<Trouble, String> troubles = new EnumMap<>(Trouble.class);
@@ -49,7 +50,8 @@ final class Health {
 
   /** Derived files can wait: only the segments decide this. */
   synchronized boolean writable() {
-    return troubles.keySet().stream().allMatch(Trouble.UPKEEP::equals);
+    return troubles.keySet().stream()
+        .allMatch(each -> each == Trouble.UPKEEP || each == Trouble.WIPE);
   }
 
   synchronized DiskTrouble trouble() {

@@ -67,7 +67,7 @@ final class RecentBatches {
     int beforeEnd = Math.min(length, bytes.length - at);
     into.put(bytes, at, beforeEnd).put(bytes, 0, length - beforeEnd);
     return lock.validate(stamp)
-        ? FieldRecord.inPlace(into.array(), into.position() - length, length)
+        ? FieldRecord.inPlaceWithKey(into.array(), into.position() - length, length)
         : null;
   }
 

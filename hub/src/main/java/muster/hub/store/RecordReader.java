@@ -4,8 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeySlot;
+import muster.proof.roster.Erasures;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class RecordReader {
   private final SegmentFiles segments;
   private final RecordCache cache;
   private final DamageList damage;
+  private volatile Erasures orders = Erasures.NONE;
 
   RecordReader(SegmentFiles segments, RecordCache cache, DamageList damage) {
     this.segments = segments;
@@ -31,7 +35,33 @@ final class RecordReader {
     this.damage = damage;
   }
 
+  Erasures orders() {
+    return orders;
+  }
+
+  /** From now on it gives no key that these cover, though the disk may still have it. */
+  void obey(Erasures all) {
+    orders = all;
+  }
+
   List<FieldRecord> read(
+      StoredBranch branch, long from, long to, int maxBytes, ByteBuffer scratch) {
+    return orders.applyTo(readStored(branch, from, to, maxBytes, scratch));
+  }
+
+  /**
+   * A good copy of a damaged record, with the key that lies at its place, if that is still sound.
+   */
+  FieldRecord withStoredKey(long location, FieldRecord copy) {
+    byte[] slot = segments.tryRead(Location.address(location) + copy.encodedSize(), KeySlot.BYTES);
+    try {
+      return slot == null ? copy : copy.withKeyFrom(new Decoder(slot));
+    } catch (MalformedException _) {
+      return copy;
+    }
+  }
+
+  private List<FieldRecord> readStored(
       StoredBranch branch, long from, long to, int maxBytes, ByteBuffer scratch) {
     long[] locations = locate(branch.tree(), from, to, maxBytes);
     List<FieldRecord> records = new ArrayList<>(locations.length);
@@ -169,7 +199,7 @@ final class RecordReader {
       return null;
     }
     try {
-      return FieldRecord.fromBytes(bytes, offset, length - Checksum.BYTES);
+      return FieldRecord.fromBytesWithKey(bytes, offset, length - Checksum.BYTES);
     } catch (MalformedException notARecord) {
       return null;
     }

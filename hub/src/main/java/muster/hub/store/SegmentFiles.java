@@ -255,7 +255,7 @@ final class SegmentFiles implements Closeable {
     }
   }
 
-  private static String nameOf(long address) {
+  static String nameOf(long address) {
     return HexFormat.of().toHexDigits(address) + SUFFIX;
   }
 

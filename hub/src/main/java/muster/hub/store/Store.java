@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import muster.io.disk.Disk;
+import muster.io.disk.SlotWiper;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordRange;
 import muster.proof.log.Seal;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Subtrees;
 import muster.protocol.node.Event;
@@ -28,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Replica} on a {@link Disk}. It has no threads and no clock: nothing reaches the disk
- * unless someone calls the steps {@link #commit}, {@link #maintain} and {@link #scrub}. In a hub
- * {@link StoreThreads} does. The steps may run at the same time as each other, and as writes.
+ * unless someone calls the steps {@link #commit}, {@link #maintain}, {@link #scrub} and {@link
+ * #wipe}. In a hub {@link StoreThreads} does. The steps may run at the same time as each other, and
+ * as writes.
  */
 public final class Store implements Replica, Closeable {
   private static final long MAX_RUN_BYTES = BatchHeader.MAX_BATCH_BYTES / 4;
@@ -46,6 +49,7 @@ public final class Store implements Replica, Closeable {
   private final Committer committer;
   private final Scrubber scrubber;
   private final Upkeep upkeep;
+  private final KeyWipe wipe;
 
   private Store(Parts parts, StoreRecovery.Outcome found) {
     this.parts = parts;
@@ -60,6 +64,7 @@ public final class Store implements Replica, Closeable {
     committer = new Committer(parts, queue, durable, reserve, found.owed());
     scrubber = new Scrubber(parts, durable, found.scrubAddress());
     upkeep = new Upkeep(parts, durable, scrubber, found);
+    wipe = new KeyWipe(parts, durable);
     if (scrubber.scrub(parts.limits.startScrubBytes()) && found.scrubAddress() > 0) {
       scrubber.scrub(parts.limits.startScrubBytes());
     }
@@ -67,6 +72,11 @@ public final class Store implements Replica, Closeable {
 
   /** Opens the store in a folder, or begins an empty one. Other files there are left alone. */
   public static Store open(Disk disk, StoreLimits limits) throws IOException {
+    try {
+      SlotWiper.finish(disk);
+    } catch (IOException _) {
+      // A disk that takes no writes can still be read, and half a key shows as damage.
+    }
     try {
       return openOnce(disk, limits);
     } catch (DamagedException treeBeyondRepair) {
@@ -168,6 +178,26 @@ public final class Store implements Replica, Closeable {
     return scrubber.scrub(maxBytes);
   }
 
+  /** Wipes erased records' keys from one more segment, and says whether to call again at once. */
+  public boolean wipe() {
+    try {
+      boolean stepped = wipe.step();
+      parts.health.clear(Health.Trouble.WIPE);
+      return stepped;
+    } catch (IOException | DamagedException failure) {
+      parts.health.set(
+          Health.Trouble.WIPE,
+          "the keys of erased records cannot be wiped (%s); the hub keeps trying"
+              .formatted(failure.getMessage()));
+      return false;
+    }
+  }
+
+  /** The orders of which no key is left on the disk. */
+  public Erasures wiped() {
+    return wipe.done();
+  }
+
   public DiskTrouble trouble() {
     return parts.health.trouble();
   }
@@ -219,7 +249,7 @@ public final class Store implements Replica, Closeable {
     List<Write.Leaf> leaves = new ArrayList<>(records.size());
     for (int i = 0; i < records.size(); i++) {
       FieldRecord record = records.get(i);
-      leaves.add(new Write.Leaf(record.leafHash(), record.encodedSize()));
+      leaves.add(new Write.Leaf(record.leafHash(), record.sizeWithKey()));
     }
     int id = Forest.target(log, baseId, start);
     Write.Append write =
@@ -228,7 +258,7 @@ public final class Store implements Replica, Closeable {
     Subtrees nodes = RecordRange.of(start, records).knownSubtrees();
     queue.add(
         write,
-        records,
+        parts.reader.orders().applyTo(records),
         batch ->
             setting(
                 unit,
@@ -278,12 +308,13 @@ public final class Store implements Replica, Closeable {
       require(records.get(i).leafHash().equals(tree.node(0, position)), "a record is not the same");
       addresses[i] = Location.address(tree.location(position));
     }
+    List<FieldRecord> copies = parts.reader.orders().applyTo(records);
     queue.add(
         new Write.Restore(),
         List.of(),
         batch -> {
           for (int i = 0; i < addresses.length; i++) {
-            parts.cache.addRestored(addresses[i], records.get(i));
+            parts.cache.addRestored(addresses[i], copies.get(i));
             batch.addRestored(addresses[i]);
           }
           return _ -> {};
@@ -298,6 +329,19 @@ public final class Store implements Replica, Closeable {
     Write.Forget write = new Write.Forget(unit, owner(damage).id(), damage.from());
     List<StoredBranch> after = parts.forest.forget(live.log(unit), write);
     parts.damage.renumber(unit, () -> add(write, setting(unit, after)));
+  }
+
+  @Override
+  public void erase(Erasures orders) {
+    if (!orders.equals(parts.reader.orders())) {
+      parts.reader.obey(orders);
+      wipe.want(orders, mark());
+    }
+  }
+
+  @Override
+  public FieldRecord withStoredKey(Damage damage, long position, FieldRecord copy) {
+    return parts.reader.withStoredKey(owner(damage).tree().location(position), copy);
   }
 
   @Override

@@ -11,7 +11,7 @@ import muster.io.os.TimeSlice;
 import muster.protocol.node.Event;
 
 /**
- * Runs a store's steps on three threads, so that a commit never waits for a checkpoint or for the
+ * Runs a store's steps on four threads, so that a commit never waits for a checkpoint or for the
  * scrubber. They are never interrupted, since that would close the file that they are in.
  */
 public final class StoreThreads implements Closeable {
@@ -33,6 +33,8 @@ public final class StoreThreads implements Closeable {
   private static final Duration SCRUB_PAUSE = Duration.ofMillis(500);
   private static final Duration SCRUB_REST = Duration.ofSeconds(10);
 
+  private static final Duration WIPE_PAUSE = Duration.ofMillis(500);
+
   private final Store store;
   private final List<Thread> threads;
   private volatile boolean stopping;
@@ -43,7 +45,8 @@ public final class StoreThreads implements Closeable {
         List.of(
             thread("store-commit", this::commit, onFatal),
             thread("store-upkeep", this::maintain, onFatal),
-            thread("store-scrub", this::scrub, onFatal));
+            thread("store-scrub", this::scrub, onFatal),
+            thread("store-wipe", this::wipe, onFatal));
   }
 
   /**
@@ -124,6 +127,14 @@ public final class StoreThreads implements Closeable {
     while (!stopping) {
       boolean ended = store.scrub(SCRUB_STEP_BYTES);
       pause(ended ? SCRUB_REST : SCRUB_PAUSE);
+    }
+  }
+
+  private void wipe() {
+    while (!stopping) {
+      if (!store.wipe()) {
+        pause(WIPE_PAUSE);
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeySlot;
 import muster.proof.log.Seal;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ sealed interface Write {
   /** What the table keeps of a record, so that its hash outlives damage to its bytes. */
   record Leaf(Hash hash, int recordBytes) {
     static Leaf read(Decoder in) {
-      return new Leaf(Hash.read(in), in.count(FieldRecord.MAX_BYTES));
+      return new Leaf(Hash.read(in), in.count(FieldRecord.MAX_BYTES + KeySlot.BYTES));
     }
 
     void write(Encoder out) {

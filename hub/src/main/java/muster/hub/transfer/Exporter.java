@@ -9,6 +9,7 @@ import muster.io.transfer.TransferWriter;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
@@ -22,10 +23,12 @@ public final class Exporter {
 
   private final Holdings held;
   private final TransferWriter file;
+  private final Erasures orders;
 
   /** Starts the file with every branch of the roster, which any reader needs. */
   Exporter(Holdings held, OutputStream out) throws IOException {
     this.held = held;
+    this.orders = Erasures.onAny(held.rosterBranches());
     this.file = new TransferWriter(out, held.roster().cluster(), held.frontier());
     for (Roster branch : held.rosterBranches()) {
       for (Run run : signed(held, branch).runs()) {
@@ -54,6 +57,9 @@ public final class Exporter {
     PatientReader reader = new PatientReader(branch, RUN_BYTES);
     for (long from = start; from < branch.size(); ) {
       Run run = reader.runAt(from);
+      if (orders.isAnyWithheld(run.records())) {
+        throw new IOException("Records have been erased during the export. Run it again.");
+      }
       // With the peaks, the file can be checked without the one that it follows.
       file.add(from == start && start > 0 ? run.withBefore(Peaks.of(branch, start)) : run);
       from = run.end();

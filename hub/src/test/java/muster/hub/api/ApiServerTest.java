@@ -42,6 +42,7 @@ import muster.client.read.ReadOptions;
 import muster.hub.attach.AttachmentLoop;
 import muster.hub.attach.AttachmentRoutes;
 import muster.hub.attach.AttachmentSampler;
+import muster.hub.attach.ErasureRoutes;
 import muster.hub.read.Overview;
 import muster.hub.sample.Sampler;
 import muster.hub.transfer.TransferRoutes;
@@ -427,6 +428,7 @@ class ApiServerTest {
         SampleRoute.of(new Sampler(() -> new Moment(0, 0)), new AttachmentSampler(attachments)));
     routes.addAll(new BaseMapRoutes(folder).routes());
     routes.addAll(new AttachmentRoutes(attachments).routes());
+    routes.addAll(new ErasureRoutes(attachments).routes());
     for (Route route : routes) {
       if (!route.path().equals("/") && !route.path().startsWith("/console/")) {
         served.put(

@@ -93,10 +93,11 @@ final class ExportBranch implements Branch {
     Encoder prefix = new Encoder();
     long offset = endOffset;
     for (long position = run.end() - 1; position >= from; position--) {
-      int length = run.records().get((int) (position - run.start())).encodedSize();
+      FieldRecord record = run.records().get((int) (position - run.start()));
+      int length = record.sizeWithKey();
       space.setLong(slot(position) + OFFSET, offset - length);
       space.setLong(slot(position) + SOURCE_AND_LENGTH, ((long) source << Integer.SIZE) | length);
-      offset -= (long) length + prefix.clear().varint(length).size();
+      offset -= (long) length + prefix.clear().varint(record.encodedSize()).size();
     }
     peaks = Peaks.of(this, run.end());
     seal = run.seal();
@@ -123,7 +124,7 @@ final class ExportBranch implements Branch {
       }
       for (long position = from; position < end; position++) {
         int at = (int) (offsetOf(position) - start);
-        records.add(FieldRecord.fromBytes(bytes.array(), at, recordBytes(position)));
+        records.add(FieldRecord.fromBytesWithKey(bytes.array(), at, recordBytes(position)));
         MalformedException.require(
             records.getLast().leafHash().equals(node(0, position)), "it has changed");
       }

@@ -12,6 +12,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class TransferCheck {
   private final List<Roster> rosters;
 
   private final Set<Entry> earlier;
+  private final Erasures orders;
 
   /** The frontier's entries that no unbroken line of records has led to yet. */
   private final Set<Entry> unreached;
@@ -44,6 +46,7 @@ public final class TransferCheck {
 
   private TransferCheck(List<Roster> rosters, Frontier listed, List<Entry> earlier) {
     this.rosters = rosters;
+    this.orders = Erasures.onAny(rosters);
     this.earlier = new HashSet<>(earlier);
     this.unreached = new HashSet<>(listed.entries());
     unreached.removeIf(entry -> entry.size() == 0 || this.earlier.contains(entry));
@@ -85,6 +88,9 @@ public final class TransferCheck {
     MalformedException.require(
         previous != null || rosters.stream().anyMatch(roster -> roster.signed(run.head())),
         "it has records that no unit on its roster signed");
+    MalformedException.require(
+        !orders.isAnyWithheld(run.records()),
+        "it lacks the key of a record that no order on its roster erases");
     if (run.start() == 0) {
       begin(run, Peaks.EMPTY);
     } else if (run.before() != null || previous == null) {

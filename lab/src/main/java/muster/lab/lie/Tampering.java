@@ -87,14 +87,15 @@ final class Tampering {
     return lies.has(LieMode.CORRUPT) ? runs.stream().map(Tampering::corrupted).toList() : runs;
   }
 
-  /** Flips one bit of one record's blob. The run still parses, so only its hashes give it away. */
+  /** Flips one bit of one record's blob, or drops its key if it has one. The run still parses. */
   private static Run corrupted(Run run) {
     if (run.records().isEmpty()) {
       return run;
     }
     List<FieldRecord> records = new ArrayList<>(run.records());
     int index = records.size() / 2;
-    records.set(index, flipped(records.get(index)));
+    FieldRecord real = records.get(index);
+    records.set(index, real.recordKey() == null ? flipped(real) : real.withRecordKey(null));
     return new Run(run.start(), run.before(), records, run.seal());
   }
 

@@ -137,6 +137,7 @@ final class Calm {
 
   private void audit(SimHub hub) {
     world.judge.audit(hub, Objects.requireNonNull(hub.view()).holdings());
+    world.erasures.checkWiped(hub, hub.disk(), world.authority.roster().erasures());
   }
 
   private void await(String otherwise, BooleanSupplier condition) {
@@ -181,9 +182,15 @@ final class Calm {
       if (!view.standing().countsIn(roster, roster.quorum().epoch()) || view.damaged()) {
         return hub + " does not count: " + view.standing();
       }
+      if (!hub.hasWiped()) {
+        return hub + " has not carried out its orders";
+      }
       frontiers.add(view.holdings().frontier());
     }
     for (SimUnit unit : world.units) {
+      if (!unit.hasWiped()) {
+        return unit + " has not carried out its orders";
+      }
       UnitInfo info = roster.unit(unit.id);
       if (unit.unsaved() > 0 && info != null && !info.revoked()) {
         return unit + " has unsaved records: " + unit.trouble();

@@ -15,6 +15,7 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
@@ -185,7 +186,9 @@ final class Judge {
         throw new BrokenPromise("log " + held.unitAt(ordinal) + " has forked for no reason");
       }
       for (Branch branch : held.branchesAt(ordinal)) {
-        if (!Ledger.readAll(branch).equals(world.truth.records(branch.entry()))) {
+        List<FieldRecord> records = Ledger.readAll(branch);
+        world.erasures.checkRead(hub, held, records);
+        if (!records.equals(world.truth.records(branch.entry()))) {
           throw new BrokenPromise(hub + " does not hold what was written in " + branch.entry());
         }
       }

@@ -85,7 +85,11 @@ final class SimAuthority {
 
   /** The same, brought to one hub alone. */
   void editAt(SimHub told) {
-    sign(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
+    changeAt(told, new RosterChange.SetMaxAge(roster.maxAgeMillis()));
+  }
+
+  void changeAt(SimHub told, RosterChange change) {
+    sign(change);
     submit(roster, told);
   }
 
@@ -211,6 +215,9 @@ final class SimAuthority {
   private void sign(RosterChange change) {
     if (change instanceof ChangeHubs hubs && hubs.forced()) {
       world.judge.suspendClaimTwo(true);
+    }
+    if (change instanceof RosterChange.Erase order) {
+      world.erasures.signed(order);
     }
     world.marks.reach(change.getClass());
     long timeMillis = SimWorld.EPOCH_MILLIS + world.agenda.millis() + others.size();

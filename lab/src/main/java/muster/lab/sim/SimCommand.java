@@ -51,6 +51,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--marks", description = "Prints how often each rare path was reached.")
   private boolean showMarks;
 
+  @Option(names = "--erasing", description = "Protects half of the records, and erases some.")
+  private boolean erasing;
+
   @Mixin private Output output;
 
   @Override
@@ -78,7 +81,7 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private Optional<Failure> run(long seed, Marks marks) {
-    Simulation.Outcome outcome = Simulation.run(seed, trace ? output::progress : _ -> {});
+    Simulation.Outcome outcome = Simulation.run(seed, erasing, trace ? output::progress : _ -> {});
     marks.addAll(outcome.marks());
     String cause = outcome.failure();
     if (cause == null) {
@@ -98,7 +101,11 @@ public final class SimCommand implements Callable<Integer> {
     text.append(summary.seeds() + " seeds, " + summary.failures().size() + " failed.");
     if (!summary.failures().isEmpty()) {
       long seed = summary.failures().getFirst().seed();
-      text.append(" Replay one with: muster sim --seeds " + seed + " --trace");
+      text.append(
+          " Replay one with: muster sim --seeds "
+              + seed
+              + (erasing ? " --erasing" : "")
+              + " --trace");
     }
     return text.toString();
   }

@@ -25,6 +25,7 @@ import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.confirm.Gathered;
@@ -216,6 +217,9 @@ final class SimHub extends Machine {
     }
     handle(new Event.Tick());
     later(300_000, this::upkeep);
+    if (world.erasures.isOn()) {
+      wipeKeys();
+    }
   }
 
   void cutPower() {
@@ -408,6 +412,24 @@ final class SimHub extends Machine {
     if (!world.wasEverHarmed(this) && !everSynced.stream().allMatch(isHeld)) {
       throw new BrokenPromise(this + " has come back without records that it had synced");
     }
+  }
+
+  /** Whether it is done with all the orders that it has. */
+  boolean hasWiped() {
+    return program != null
+        && view != null
+        && program.store().wiped().equals(Erasures.onAny(view.holdings().rosterBranches()));
+  }
+
+  void wipeKeys() {
+    guard(live -> {
+      Erasures before = live.store().wiped();
+      boolean more = live.store().wipe();
+      if (!live.store().wiped().equals(before)) {
+        world.erasures.checkWiped(this, disk, live.store().wiped());
+      }
+      later(more ? 10_000 : 500_000, this::wipeKeys);
+    });
   }
 
   private void upkeep() {

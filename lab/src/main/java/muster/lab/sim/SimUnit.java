@@ -12,6 +12,8 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
@@ -40,6 +42,8 @@ final class SimUnit extends Machine {
 
   private Roster roster;
   private MemoryDisk disk;
+  private Seal rosterSeal;
+  private Erasures wiped = Erasures.NONE;
   private boolean dying;
   private List<Integer> homes;
   private @Nullable Program program;
@@ -52,6 +56,7 @@ final class SimUnit extends Machine {
     this.key = key;
     this.roster = roster;
     this.homes = homes;
+    this.rosterSeal = world.authority.signed(roster).seal();
     this.disk = new MemoryDisk(world.random.nextLong());
     this.keptBytes = world.random.nextBoolean() ? 0 : 1 << 20;
   }
@@ -86,6 +91,9 @@ final class SimUnit extends Machine {
       try {
         Outbox outbox = Outbox.open(disk, id, keptBytes);
         program = new Program(outbox, new UnitNode(key, roster, outbox, new SharedChecks()));
+        program.node().rosterSealedBy(rosterSeal);
+        wiped = Erasures.NONE;
+        wipeSoon();
         if (queued != null
             && !world.truth.prefixes(Entry.of(id, outbox.queued())).contains(queued)) {
           throw new BrokenPromise(name + " has come back without " + queued + ", which was queued");
@@ -127,6 +135,7 @@ final class SimUnit extends Machine {
   void rejoin(Roster newer) {
     cutPower();
     roster = newer;
+    rosterSeal = world.authority.signed(newer).seal();
   }
 
   /** How many of its records are not yet saved. */
@@ -192,6 +201,26 @@ final class SimUnit extends Machine {
     }
   }
 
+  boolean hasWiped() {
+    return program == null || roster.orders().stream().allMatch(wiped::includes);
+  }
+
+  private void wipeSoon() {
+    if (!roster.orders().isEmpty()) {
+      later(world.random.nextLong(200, 20_000), this::wipeKeys);
+    }
+  }
+
+  private void wipeKeys() {
+    try {
+      Objects.requireNonNull(program).outbox().wipe(roster.erasures());
+      wiped = roster.erasures();
+      world.erasures.checkWiped(this, disk, wiped);
+    } catch (IOException e) {
+      diskFailed(e);
+    }
+  }
+
   private void diskFailed(IOException e) {
     if (!dying) {
       throw new BrokenPromise(name + " cannot go on with a sound disk: " + e.getMessage());
@@ -219,7 +248,11 @@ final class SimUnit extends Machine {
           connection.close(this);
         }
       }
-      case UnitEffect.StoreRoster(Run run) -> roster = Roster.of(run.records());
+      case UnitEffect.StoreRoster(Run run) -> {
+        roster = Roster.of(run.records());
+        rosterSeal = run.seal();
+        wipeSoon();
+      }
       case UnitEffect.Report report ->
           world.judge.saved(
               new Entry(id, report.progress().saved(), report.progress().savedRoot()));

@@ -26,7 +26,10 @@ final class SimWorkload {
 
   void append(SimUnit unit) {
     int count = random.nextInt(12) == 0 ? random.nextInt(5, 40) : random.nextInt(1, 3);
-    unit.append(IntStream.range(0, count).mapToObj(_ -> record(unit)).toList());
+    unit.append(
+        IntStream.range(0, count)
+            .mapToObj(_ -> world.erasures.perhapsProtected(record(unit)))
+            .toList());
   }
 
   /** Appends more than a slow link carries in a few seconds. */

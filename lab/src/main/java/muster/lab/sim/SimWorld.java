@@ -30,6 +30,7 @@ final class SimWorld {
   final Agenda agenda = new Agenda();
   final Marks marks = new Marks();
   final Truth truth = new Truth();
+  final SimErasures erasures = new SimErasures(this);
   final List<SimHub> hubs = new ArrayList<>();
   final List<SimUnit> units = new ArrayList<>();
   final Hash cluster;

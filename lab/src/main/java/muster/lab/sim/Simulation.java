@@ -33,11 +33,19 @@ public final class Simulation {
 
   /** Runs a seed. Seeds that end in 999 have 60 hubs, and others that end in 99 have 20. */
   public static Outcome run(long seed, Consumer<String> trace) {
-    return SignatureMemo.during(() -> outcome(seed, trace));
+    return run(seed, false, trace);
   }
 
-  private static Outcome outcome(long seed, Consumer<String> trace) {
+  /** With {@code erasing}, half of the records are protected, and the authority erases some. */
+  public static Outcome run(long seed, boolean erasing, Consumer<String> trace) {
+    return SignatureMemo.during(() -> outcome(seed, erasing, trace));
+  }
+
+  private static Outcome outcome(long seed, boolean erasing, Consumer<String> trace) {
     Simulation simulation = new Simulation(seed, trace);
+    if (erasing) {
+      simulation.world.erasures.turnOn();
+    }
     String failure = null;
     try {
       simulation.run();
@@ -88,6 +96,9 @@ public final class Simulation {
     repeat(150, endMillis, () -> read(world.anyHub()));
     repeat(random.nextInt(200, 1_500), endMillis, faults::strike);
     repeat(1_000, endMillis, () -> world.anyHub().callFormerHubs());
+    if (world.erasures.isOn()) {
+      repeat(2_500, endMillis, world.erasures::orderAny);
+    }
     world.agenda.runFor(millis + 1_100);
     world.log(null, "the faults end");
     faults.end();

@@ -12,6 +12,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.ReleaseLevel;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -54,6 +55,7 @@ final class WatchedReplica implements Replica {
   @Override
   public Branch append(
       @Nullable Branch base, long start, List<FieldRecord> records, Seal seal, Hash root) {
+    world.erasures.checkStored(records);
     Branch grown = real.append(base, start, records, seal, root);
     if (world.isValid(seal.head())) {
       unsynced.add(new Write(real.mark(), grown.entry()));
@@ -105,12 +107,23 @@ final class WatchedReplica implements Replica {
 
   @Override
   public void restore(Damage damage, List<FieldRecord> records) {
+    world.erasures.checkStored(records);
     real.restore(damage, records);
   }
 
   @Override
   public void forget(Damage damage) {
     real.forget(damage);
+  }
+
+  @Override
+  public void erase(Erasures orders) {
+    real.erase(orders);
+  }
+
+  @Override
+  public FieldRecord withStoredKey(Damage damage, long position, FieldRecord copy) {
+    return real.withStoredKey(damage, position, copy);
   }
 
   @Override

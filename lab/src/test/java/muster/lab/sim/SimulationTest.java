@@ -56,6 +56,12 @@ class SimulationTest {
   }
 
   @Test
+  void theyHoldWhileRecordsAreErased() {
+    assertThat(String.join("\n", run(LongStream.rangeClosed(1, 60), true).counts().keySet()))
+        .contains("a hub took an erased record", "ResolveFork", "since its disk is empty");
+  }
+
+  @Test
   void everySeedThatOnceFailedPasses() {
     run(LongStream.of(ONCE_FAILED));
   }
@@ -95,8 +101,12 @@ class SimulationTest {
   }
 
   private static Marks run(LongStream seeds) {
+    return run(seeds, false);
+  }
+
+  private static Marks run(LongStream seeds, boolean erasing) {
     List<Simulation.Outcome> outcomes =
-        seeds.parallel().mapToObj(seed -> Simulation.run(seed, _ -> {})).toList();
+        seeds.parallel().mapToObj(seed -> Simulation.run(seed, erasing, _ -> {})).toList();
     assertThat(outcomes)
         .filteredOn(outcome -> outcome.failure() != null)
         .extracting(outcome -> "seed " + outcome.seed() + ": " + outcome.failure())

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
@@ -24,6 +25,8 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.HeldLog;
 import muster.proof.merge.HeldRecords;
 import muster.proof.merge.Query;
+import muster.proof.roster.Erasures;
+import muster.proof.roster.Roster;
 import muster.proof.scratch.Scratch;
 import muster.proof.tree.Peaks;
 
@@ -53,10 +56,12 @@ public final class Audit {
   private final Verdict.Valid checked;
   private final AuditSource source;
   private long served;
+  private volatile Erasures orders;
 
   private Audit(Verdict.Valid checked, AuditSource source) {
     this.checked = checked;
     this.source = source;
+    this.orders = checked.roster().erasures();
   }
 
   /**
@@ -163,6 +168,7 @@ public final class Audit {
       if (proof == null || !proof.verifies(pick.entry, pick.position)) {
         throw lacks(pick.entry, pick.position);
       }
+      requireKeys(pick.entry, List.of(proof.record()));
       return proof;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -243,6 +249,7 @@ public final class Audit {
         throw lacks(entry, peaks.size());
       }
       peaks = extended(entry, peaks, FieldRecord.leafHashes(batch));
+      requireKeys(entry, batch);
       served += batch.size();
       batch.forEach(keeper);
     }
@@ -262,6 +269,21 @@ public final class Audit {
       batch.forEach(keeper);
     }
     requireRoot(entry, peaks);
+  }
+
+  private void requireKeys(Entry entry, List<FieldRecord> records) throws IOException {
+    if (orders.isAnyWithheld(records)) {
+      Roster proved = checked.roster();
+      Erasures now =
+          Erasures.onAny(
+              Stream.concat(Stream.of(proved), source.rosters().stream())
+                  .filter(branch -> branch.cluster().equals(proved.cluster()))
+                  .toList());
+      orders = now;
+      MalformedException.require(
+          !now.isAnyWithheld(records),
+          "the key of a record of " + nameOf(entry) + " was withheld, and no order erases it");
+    }
   }
 
   private void requireRoot(Entry entry, Peaks peaks) {

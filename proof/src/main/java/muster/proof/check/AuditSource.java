@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +26,12 @@ public interface AuditSource {
 
   /** The peaks of the entry's first {@code size} records; null if the hub lacks them. */
   @Nullable Peaks peaks(Entry entry, long size) throws IOException;
+
+  /**
+   * The roster's branches as they now stand, for orders that are newer than the proof. Their
+   * signatures must have been checked.
+   */
+  default List<Roster> rosters() throws IOException {
+    return List.of();
+  }
 }

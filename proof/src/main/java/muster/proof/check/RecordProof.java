@@ -24,11 +24,11 @@ public record RecordProof(FieldRecord record, List<Hash> path) {
   }
 
   public static RecordProof read(Decoder in) {
-    return new RecordProof(FieldRecord.read(in), in.list(MAX_PATH, Hash::read));
+    return new RecordProof(FieldRecord.readWithKey(in), in.list(MAX_PATH, Hash::read));
   }
 
   public void write(Encoder out) {
-    record.write(out);
+    record.writeWithKey(out);
     out.list(path, Hash::write);
   }
 

@@ -19,6 +19,8 @@ public enum Domain {
   SHARE("share"),
   GREETING("greeting"),
   TOKEN("token"),
+  ERASED_KEY("erased-key"),
+  ERASURE("erasure"),
   CONFIRMATION("confirmation"),
   SHORT("short");
 

@@ -24,7 +24,7 @@ public record Details(
     @Nullable Count count,
     List<Attachment> attachments,
     @Nullable Device device,
-    @Nullable Protection protection) {
+    @Nullable RecordProtection protection) {
   public static final int MAX_NAME_BYTES = 256;
   public static final Details NONE =
       new Details("", null, null, RecordRole.PLAIN, null, null, List.of(), null, null);
@@ -80,7 +80,7 @@ public record Details(
     return new Details(name, row, origin, role, sheet, count, attachments, other, protection);
   }
 
-  public Details withProtection(@Nullable Protection other) {
+  public Details withProtection(@Nullable RecordProtection other) {
     return new Details(name, row, origin, role, sheet, count, attachments, device, other);
   }
 
@@ -100,7 +100,7 @@ public record Details(
             case ATTACHMENTS ->
                 details.withAttachments(in.list(Attachment.MAX_IN_A_RECORD, Attachment::read));
             case DEVICE -> details.withDevice(Device.read(in));
-            case PROTECTION -> details.withProtection(Protection.read(in));
+            case PROTECTION -> details.withProtection(RecordProtection.read(in));
             default -> throw new MalformedException("unknown field " + tag + " in a record");
           };
       MalformedException.require(!details.equals(before), "a record has an empty field");

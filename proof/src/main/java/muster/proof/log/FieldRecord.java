@@ -71,14 +71,13 @@ public final class FieldRecord {
   }
 
   private FieldRecord(byte[] encoded) {
-    this(encoded, 0, encoded.length);
+    this(encoded, 0, encoded.length, false);
   }
 
-  private FieldRecord(byte[] encoded, int start, int length) {
+  private FieldRecord(byte[] encoded, int start, int length, boolean withKey) {
     this.encoded = encoded;
     this.start = start;
-    this.end = start + length;
-    recordKey = null;
+
     Decoder in = new Decoder(encoded, start, length);
     in.version(length > 0 && encoded[start] == 1 ? 1 : 2, "a record");
     op = Op.read(in);
@@ -92,15 +91,19 @@ public final class FieldRecord {
     listedIds = in.list(MAX_SUPERSEDES, RecordId::read);
     details = version() == 1 ? Details.NONE : Details.read(in);
     details.requireFits(op, !listedIds.isEmpty());
+    int slotBytes = withKey && details.protection() != null ? KeySlot.BYTES : 0;
+    end = start + length - slotBytes;
     int limit = version() == 1 ? MEBIBYTE : MEBIBYTE + ROLE_AND_END_BYTES;
     MalformedException.require(
-        length <= (details.origin() == null ? limit : MAX_BYTES), "a record may be at most 1 MiB");
+        end - start <= (details.origin() == null ? limit : MAX_BYTES),
+        "a record may be at most 1 MiB");
     bodyStart = in.position();
     int valueStart = in.skip(in.count(MAX_BYTES));
     MalformedException.require(
         op.series() != Op.ADD || isInteger(encoded, valueStart, in.position()),
         "the value of an add must be a whole number of at most " + MAX_ADD_DIGITS + " digits");
     blobStart = in.skip(in.count(MAX_BYTES));
+    recordKey = slotBytes == 0 ? null : requireOwn(KeySlot.read(in));
     in.end();
   }
 
@@ -155,6 +158,11 @@ public final class FieldRecord {
     return new FieldRecord(Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
+  /** Parses what {@link #copyWithKeyTo} gives. */
+  public static FieldRecord fromBytesWithKey(byte[] bytes, int offset, int length) {
+    return inPlaceWithKey(Arrays.copyOfRange(bytes, offset, offset + length), 0, length);
+  }
+
   public static FieldRecord read(Decoder in) {
     return new FieldRecord(in.bytes(MAX_BYTES));
   }
@@ -170,7 +178,12 @@ public final class FieldRecord {
 
   /** As {@link #fromBytes} with no copy. The bytes must not change while the record is in use. */
   public static FieldRecord inPlace(byte[] bytes, int offset, int length) {
-    return new FieldRecord(bytes, offset, length);
+    return new FieldRecord(bytes, offset, length, false);
+  }
+
+  /** The same for what {@link #copyWithKeyTo} gives. */
+  public static FieldRecord inPlaceWithKey(byte[] bytes, int offset, int length) {
+    return new FieldRecord(bytes, offset, length, true);
   }
 
   /** The same record in an array of its own. */
@@ -221,14 +234,15 @@ public final class FieldRecord {
    * @throws MalformedException if it is not the key that the header names
    */
   public FieldRecord withRecordKey(@Nullable RecordKey key) {
-    if (Objects.equals(key, recordKey)) {
-      return this;
-    }
-    Protection protection = details.protection();
+    return Objects.equals(key, recordKey) ? this : new FieldRecord(this, requireOwn(key));
+  }
+
+  private @Nullable RecordKey requireOwn(@Nullable RecordKey key) {
+    RecordProtection protection = details.protection();
     MalformedException.require(
         key == null || (protection != null && protection.keyHash().equals(key.hash())),
         "a record has come with a key that is not its own");
-    return new FieldRecord(this, key);
+    return key;
   }
 
   /** Writes {@link #encodedSize} as a varint, then the record. */
@@ -240,9 +254,24 @@ public final class FieldRecord {
     return Arrays.copyOfRange(encoded, start, end);
   }
 
+  /** What {@link #copyWithKeyTo} gives. */
+  public byte[] toArrayWithKey() {
+    byte[] bytes = new byte[sizeWithKey()];
+    copyWithKeyTo(bytes, 0);
+    return bytes;
+  }
+
   /** Copies what {@link #toArray} gives, without allocating. */
   public void copyTo(byte[] target, int offset) {
     System.arraycopy(encoded, start, target, offset, encodedSize());
+  }
+
+  /** The same, and then a {@link KeySlot} if it is protected: {@link #sizeWithKey} bytes in all. */
+  public void copyWithKeyTo(byte[] target, int offset) {
+    copyTo(target, offset);
+    if (isProtected()) {
+      System.arraycopy(KeySlot.of(recordKey), 0, target, offset + encodedSize(), KeySlot.BYTES);
+    }
   }
 
   public int encodedSize() {

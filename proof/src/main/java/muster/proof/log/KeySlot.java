@@ -1,8 +1,11 @@
 package muster.proof.log;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,70 @@ public final class KeySlot {
     int found = ByteBuffer.wrap(in.source()).getInt(in.skip(Integer.BYTES));
     MalformedException.require(found == check(in.source(), start), "a record's key is damaged");
     return (high | low) == 0 ? null : new RecordKey(high, low);
+  }
+
+  /**
+   * Gives each record that has its key, and where its slot is, if all were written with keys and
+   * end at that offset.
+   */
+  public static void locate(
+      List<FieldRecord> records, long end, ObjLongConsumer<FieldRecord> visitor) {
+    long at = end;
+    for (FieldRecord record : records.reversed()) {
+      if (record.recordKey() != null) {
+        visitor.accept(record, at - BYTES);
+      }
+      at -= record.sizeWithKey() + new Encoder(Long.BYTES + 1).varint(record.encodedSize()).size();
+    }
+  }
+
+  /**
+   * The same for damaged bytes, in which nothing says where records lie. It is slow, and would also
+   * find a record inside another's blob.
+   *
+   * @param origin is added to each offset that the visitor gets
+   */
+  public static void search(
+      byte[] bytes, int from, int to, long origin, ObjLongConsumer<FieldRecord> visitor) {
+    int earliest = from;
+    for (int slot = from; slot <= to - BYTES; slot++) {
+      if (hasKey(bytes, slot)) {
+        int least = Math.max(earliest, slot - FieldRecord.MAX_BYTES);
+        int start = slot - 1;
+        while (start >= least && !visit(bytes, start, slot + BYTES, origin, visitor)) {
+          start--;
+        }
+        earliest = start >= least ? slot + BYTES : earliest;
+      }
+    }
+  }
+
+  /**
+   * The same for bytes that may be one record with its slot. It says whether they are, and have a
+   * key.
+   */
+  public static boolean visit(
+      byte[] bytes, int from, int to, long origin, ObjLongConsumer<FieldRecord> visitor) {
+    FieldRecord record;
+    try {
+      // Only version 2 can be protected, and a refusal is slow.
+      record = bytes[from] == 2 ? FieldRecord.inPlaceWithKey(bytes, from, to - from) : null;
+    } catch (MalformedException _) {
+      return false;
+    }
+    if (record == null || record.recordKey() == null) {
+      return false;
+    }
+    visitor.accept(record, origin + to - BYTES);
+    return true;
+  }
+
+  /** Whether the bytes at an offset look like a slot with a key, as few others do. */
+  private static boolean hasKey(byte[] bytes, int offset) {
+    ByteBuffer slot = ByteBuffer.wrap(bytes, offset, BYTES);
+    long high = slot.getLong();
+    long low = slot.getLong();
+    return (high | low) != 0 && slot.getInt() == check(bytes, offset);
   }
 
   private static int check(byte[] bytes, int keyStart) {

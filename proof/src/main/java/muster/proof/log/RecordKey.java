@@ -6,6 +6,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.Sha256;
 
 /**
  * The secret under which one protected record's body is encrypted. It travels beside the record and
@@ -37,7 +38,7 @@ public record RecordKey(long high, long low) {
 
   /** What its record's header names it by. */
   public Hash hash() {
-    return Hash.of(toArray());
+    return Sha256.begin().i64(high).i64(low).finish();
   }
 
   @Override

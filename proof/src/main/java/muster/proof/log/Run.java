@@ -72,6 +72,11 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
     return new Run(start, before, own, seal);
   }
 
+  /** The same run of the same records, which may have other keys beside them. */
+  public Run withRecords(List<FieldRecord> same) {
+    return new Run(start, before, same, seal);
+  }
+
   public Run withBefore(@Nullable Peaks peaks) {
     return new Run(start, peaks, records, seal);
   }

@@ -54,6 +54,8 @@ final class ChangeFormat {
       case ResolveFork c -> out.u8(7).list(c.abandoned(), Entry::write);
       case Expect c -> out.u8(8).list(c.entries(), Entry::write).bool(c.afresh());
       case SetRelease c -> c.level().write(out.u8(9));
+      case RosterChange.Erase c ->
+          out.u8(12).list(c.keys(), ErasedKey::write).list(c.expiries(), Expiry::write);
       case RevokeTokens c ->
           out.u8(10).list(c.ids(), (id, to) -> to.i64(id)).varint(c.generation());
     }
@@ -80,6 +82,10 @@ final class ChangeFormat {
       case 8 -> new Expect(in.list(Expect.MAX_ENTRIES, Entry::read), in.bool());
       case 9 -> new SetRelease(ReleaseLevel.read(in));
       case 10 -> new RevokeTokens(in.list(RevokeTokens.MAX_IDS, Decoder::i64), in.varint());
+      case 12 ->
+          new RosterChange.Erase(
+              in.list(RosterChange.Erase.MAX_KEYS, ErasedKey::read),
+              in.list(RosterChange.Erase.MAX_EXPIRIES, Expiry::read));
       default -> throw new MalformedException("unknown type of roster change");
     };
   }

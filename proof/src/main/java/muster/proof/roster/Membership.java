@@ -45,6 +45,7 @@ final class Membership {
   final Map<VerifyingKey, Integer> hubsByKey = new HashMap<>();
   final Set<Entry> abandoned = new HashSet<>();
   final List<Entry> expected = new ArrayList<>();
+  final List<RosterChange.Erase> orders = new ArrayList<>();
   long maxAgeMillis;
   ReleaseLevel release;
   RevokedTokens revokedTokens = RevokedTokens.NONE;
@@ -70,6 +71,7 @@ final class Membership {
     hubsByKey.putAll(other.hubsByKey);
     abandoned.addAll(other.abandoned);
     expected.addAll(other.expected);
+    orders.addAll(other.orders);
     maxAgeMillis = other.maxAgeMillis;
     release = other.release;
     revokedTokens = other.revokedTokens;
@@ -87,6 +89,7 @@ final class Membership {
       case Revoke c -> revoke(c.cutOff());
       case ResolveFork c -> abandoned.addAll(c.abandoned());
       case Expect c -> expect(c);
+      case RosterChange.Erase c -> erase(c);
       case SetRelease c -> setRelease(c.level());
       case RevokeTokens c -> revokeTokens(c);
     }
@@ -213,6 +216,13 @@ final class Membership {
         cutOff.size() > 0 || cutOff.root().equals(Merkle.EMPTY),
         "a cut-off of no records must have the empty root");
     replace(new UnitInfo(old.id(), old.name(), old.region(), old.key(), old.homes(), cutOff));
+  }
+
+  private void erase(RosterChange.Erase order) {
+    MalformedException.require(
+        release.includes(ReleaseLevel.V0_4), "erasing needs a cluster at release 0.4");
+    MalformedException.require(!order.isEmpty(), "an earlier order erases all of that");
+    orders.add(order);
   }
 
   private void expect(Expect change) {

@@ -50,6 +50,7 @@ public final class Roster {
   private final Entry entry;
   private final Membership members;
   private volatile @Nullable Roster lastPrefix;
+  private volatile @Nullable Erasures erasures;
   private volatile @Nullable List<UnitInfo> revoked;
 
   /** Folds the records that have no step yet into {@code members}. */
@@ -240,6 +241,20 @@ public final class Roster {
 
   public RevokedTokens revokedTokens() {
     return members.revokedTokens;
+  }
+
+  /** The orders to erase, oldest first. */
+  public List<RosterChange.Erase> orders() {
+    return Collections.unmodifiableList(members.orders);
+  }
+
+  public Erasures erasures() {
+    Erasures known = erasures;
+    if (known == null) {
+      known = Erasures.ordered(members.orders);
+      erasures = known;
+    }
+    return known;
   }
 
   public long maxAgeMillis() {

@@ -96,6 +96,26 @@ public sealed interface RosterChange {
     public static final int MAX_IDS = 65_536;
   }
 
+  /** An order to wipe, for good, the keys of the protected records that it names. */
+  record Erase(List<ErasedKey> keys, List<Expiry> expiries) implements RosterChange {
+    /** As many as a roster can take at a time and still reach units on thin links. */
+    public static final int MAX_KEYS = 10_000;
+
+    public static final int MAX_EXPIRIES = 1_024;
+
+    public static boolean isIn(FieldRecord record) {
+      try {
+        return RosterChange.from(record) instanceof Erase;
+      } catch (MalformedException _) {
+        return false;
+      }
+    }
+
+    public boolean isEmpty() {
+      return keys.isEmpty() && expiries.isEmpty();
+    }
+  }
+
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {
     MalformedException.require(record.kind().equals(KIND), "the record is no roster change");

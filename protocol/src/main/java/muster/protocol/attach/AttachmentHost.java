@@ -1,5 +1,6 @@
 package muster.protocol.attach;
 
+import muster.proof.roster.Erasures;
 import muster.protocol.share.Attached;
 import muster.protocol.wire.AttachmentMessage;
 
@@ -13,6 +14,11 @@ public interface AttachmentHost {
 
   /** Whether this hub has the record, and it names the file. */
   boolean holds(Attached attached);
+
+  /** The orders of which no record's key is left on this hub's disk. */
+  default Erasures wipedKeys() {
+    return Erasures.NONE;
+  }
 
   long freeBytes();
 

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.proof.claim.ErasureReport;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -63,6 +64,7 @@ public final class AttachmentNode {
   private final Dispersals dispersals;
   private final UploadDesk desk;
   private final ShareSweep sweep;
+  private final ShareEraser eraser;
   private final Set<Integer> handingOver = new TreeSet<>();
   private long tickAtMillis = Long.MIN_VALUE;
 
@@ -77,6 +79,7 @@ public final class AttachmentNode {
     dispersals = new Dispersals(context, supply, room, key);
     desk = new UploadDesk(context, own, room, dispersals);
     sweep = new ShareSweep(context, own, dispersals);
+    eraser = new ShareEraser(context, own, key);
   }
 
   /** Gives the time, and the roster, which must go on from the last. */
@@ -94,6 +97,7 @@ public final class AttachmentNode {
       supply.tick();
       dispersals.tick();
       desk.tick();
+      eraser.tick();
       sweep.tick();
       room.tick();
     }
@@ -117,6 +121,7 @@ public final class AttachmentNode {
       case AttachmentMessage.AskHandOver _
           when hasHandedOver() && (hasNoShare() || !context.serves(context.self)) ->
           context.answer(hub, message, _ -> {});
+      case AttachmentMessage.AskErased request -> eraser.answer(hub, request);
       case KeepShare offer -> taker.offered(hub, offer);
       case CompareShares request -> sweep.compare(hub, request);
       case CheckCoding request -> checker.check(hub, request);
@@ -196,6 +201,11 @@ public final class AttachmentNode {
    */
   public boolean hasHandedOver() {
     return hasNoShare() || sweep.foundAllSaved();
+  }
+
+  /** Has this hub, and all in reach, sign for the orders to erase that they have carried out. */
+  public void erasureReports(long nonce, Consumer<? super List<ErasureReport>> then) {
+    eraser.gather(nonce, then);
   }
 
   /** Asks the retired hubs in reach, and gives those that must keep running for their shares. */

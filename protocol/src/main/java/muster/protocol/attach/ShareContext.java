@@ -20,6 +20,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.protocol.share.Attached;
 import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage;
@@ -74,6 +75,10 @@ final class ShareContext {
 
   boolean serves(int hub) {
     return roster.quorum().contains(hub);
+  }
+
+  boolean hasErased(Attached attached) {
+    return attached.isErasedBy(roster.erasures());
   }
 
   Keepers keepers(ShareName name) {

@@ -41,6 +41,7 @@ final class ShareTaker {
     int column = name.isOn(context.roster) ? context.keepers(name).columnOf(context.self) : -1;
     OwnShares.Header header = new OwnShares.Header(column, coding);
     if (column < 0
+        || context.hasErased(coding.attached())
         || takingFrom.containsKey(name)
         || Collections.frequency(takingFrom.values(), hub) >= MAX_FROM_A_HUB
         || context.millis < barredUntilMillis.getOrDefault(hub, Long.MIN_VALUE)
@@ -83,7 +84,7 @@ final class ShareTaker {
     String draft = coding.name().text();
     context.use(draft);
     if (stripe == coding.stripes()) {
-      end(hub, offer, own.commit(draft, header));
+      end(hub, offer, !context.hasErased(coding.attached()) && own.commit(draft, header));
       return;
     }
     supply.fetch(

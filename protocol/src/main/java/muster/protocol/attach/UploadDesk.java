@@ -66,6 +66,8 @@ final class UploadDesk {
         UnitInfo sender = context.roster.unit(unit);
         if (sender != null && sender.revoked()) {
           reply.accept(new UploadRefused(id, "the unit is revoked"));
+        } else if (context.hasErased(attached)) {
+          reply.accept(new UploadRefused(id, "its record has been erased"));
         } else if (ofUnit.remove(upload) || makeRoom(ofUnit)) {
           ofUnit.add(upload);
           upload.begin(id, attached, reply);

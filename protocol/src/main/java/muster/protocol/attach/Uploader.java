@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
@@ -122,6 +123,14 @@ public final class Uploader {
       if (!postponed.containsKey(next)) {
         begin(next);
       }
+    }
+  }
+
+  /** Gives up attachments that the source no longer has. */
+  public void forget(Predicate<Attached> gone) {
+    uploads.values().removeIf(upload -> gone.test(upload.attached));
+    if (postponed.keySet().removeIf(gone) && postponed.isEmpty()) {
+      trouble = "";
     }
   }
 

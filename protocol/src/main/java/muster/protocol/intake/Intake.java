@@ -155,8 +155,9 @@ public final class Intake {
   public Outcome take(Run run, Predicate<Entry> pastLimit) {
     listing.fromElsewhere(run);
     mend(run);
-    if (isTooNew(run)) {
-      return Outcome.TOO_NEW;
+    Outcome refusal = refusal(run);
+    if (refusal != null) {
+      return refusal;
     }
     Outcome outcome = add(run, pastLimit);
     if (outcome == Outcome.GAP) {
@@ -172,8 +173,9 @@ public final class Intake {
    * @return {@code GAP} if it is kept beyond a gap, and null if its unit has too many gaps
    */
   public @Nullable Outcome accept(Run run) {
-    if (isTooNew(run)) {
-      return Outcome.TOO_NEW;
+    Outcome refusal = refusal(run);
+    if (refusal != null) {
+      return refusal;
     }
     settle(run.unit());
     long sizeBefore = ledger.writtenSize(run.unit());
@@ -283,7 +285,7 @@ public final class Intake {
   /** Says whether the run was added. */
   private boolean addOrPark(Run run, boolean isNews) {
     listing.fromElsewhere(run);
-    if (room.pressure() >= 1 || run.records().isEmpty() || isTooNew(run)) {
+    if (room.pressure() >= 1 || run.records().isEmpty() || refusal(run) != null) {
       return false;
     }
     if (addUnchecked(run, isNews)) {
@@ -329,6 +331,16 @@ public final class Intake {
               : Costs.ofTrying(run, branches.size());
     }
     return outcome;
+  }
+
+  /**
+   * Why the roster here does not admit a run. Its sender may have a newer one, so nobody is blamed.
+   */
+  private @Nullable Outcome refusal(Run run) {
+    if (isTooNew(run)) {
+      return Outcome.TOO_NEW;
+    }
+    return ledger.erasures().isAnyWithheld(run.records()) ? Outcome.KEYLESS : null;
   }
 
   /** Hubs of the previous release could not parse it, and may still be needed. */
@@ -432,6 +444,13 @@ public final class Intake {
           FieldRecord record = run.records().get((int) (at - run.start()));
           if (!record.leafHash().equals(branch.node(0, at))) {
             break;
+          }
+          if (ledger.erasures().isWithheld(record)) {
+            // Stripes have no keys.
+            record = replica.withStoredKey(damage, at, record);
+            if (record.recordKey() == null) {
+              break;
+            }
           }
           good.add(record);
         }

@@ -225,7 +225,8 @@ final class KeptRuns {
     }
     if (run.end() > kept.chain.tip().size()) {
       bytes -= kept.chain.bytes();
-      kept.chain = kept.chain.append(run, replica);
+      kept.chain =
+          kept.chain.append(run.withRecords(ledger.erasures().applyTo(run.records())), replica);
       bytes += kept.chain.bytes();
       Encoder out = new Encoder();
       kept.chain.write(out);

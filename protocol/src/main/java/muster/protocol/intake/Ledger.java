@@ -26,8 +26,10 @@ import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -97,6 +99,7 @@ public final class Ledger {
   private final BitSet storedChanged = new BitSet();
 
   private ReleaseLevel release = ReleaseLevel.V0_3;
+  private Erasures erasures = Erasures.NONE;
   private long syncedMark;
   private long rosterChanges;
 
@@ -119,6 +122,7 @@ public final class Ledger {
     this.holdings = rebuilt(enrolled, 1);
     this.stored = holdings;
     reach(ReleaseLevel.highestOf(rosters));
+    erasures = Erasures.onAny(rosters);
   }
 
   /** What is durable, under heads that have been checked. */
@@ -183,6 +187,11 @@ public final class Ledger {
     }
   }
 
+  /** The orders on any branch of the roster, durable or not, as for {@link #release}. */
+  public Erasures erasures() {
+    return erasures;
+  }
+
   public long syncedMark() {
     return syncedMark;
   }
@@ -239,6 +248,9 @@ public final class Ledger {
     log.peaks = null;
     log.appended = true;
     noteChecked(noteAppend(log));
+    if (run.unit() == UnitId.ROSTER && fresh.stream().anyMatch(RosterChange.Erase::isIn)) {
+      erasures = Erasures.onAny(written(UnitId.ROSTER).stream().map(this::rosterOf).toList());
+    }
   }
 
   /** Writes a run with no check of its head, if it simply extends its log, and says whether. */
@@ -471,6 +483,7 @@ public final class Ledger {
     Roster chosen = Roster.choose(branches);
     Roster roster = chosen != null ? chosen : stayingOn(last, branches);
     rosters = branches;
+    replica.erase(Erasures.onAny(branches));
     dropOutgrownRosters();
     storedSeals.check(roster).forEach(this::reload);
     number(roster);

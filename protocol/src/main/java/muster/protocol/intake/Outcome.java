@@ -14,6 +14,8 @@ public enum Outcome {
   UNSIGNED,
   /** It has a record of a version that the roster here has yet to turn on. */
   TOO_NEW,
+  /** It has a record that lacks its key, and that no order here erases. */
+  KEYLESS,
   /** Its log has too many branches, or would have. */
   FORK_REFUSED;
 

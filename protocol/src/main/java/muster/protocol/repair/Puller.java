@@ -275,7 +275,9 @@ public final class Puller {
       return outcome.holds() && advance(source, want, run);
     }
 
-    return outcome != Outcome.FORK_REFUSED && outcome != Outcome.TOO_NEW;
+    return outcome != Outcome.FORK_REFUSED
+        && outcome != Outcome.TOO_NEW
+        && outcome != Outcome.KEYLESS;
   }
 
   /** Remembers how far a probe has got, since its first answers may be records that we share. */

@@ -75,9 +75,11 @@ public interface Branch extends TreeNodes {
     return read(from, to, maxBytes);
   }
 
-  /** The encoded size of one record. A store knows it without reading the record. */
+  /**
+   * The {@link FieldRecord#sizeWithKey} of one record. A store knows it without reading the record.
+   */
   default int recordBytes(long position) {
-    return read(position, position + 1, 1).getFirst().encodedSize();
+    return read(position, position + 1, 1).getFirst().sizeWithKey();
   }
 
   default Entry entry() {

@@ -8,6 +8,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,20 @@ public interface Replica {
   boolean unsure();
 
   void clearUnsure();
+
+  /**
+   * Takes all the orders, which must be durable. From now on no key that they cover is read or
+   * stored, and those on the disk are wiped, also from any extent that is a run.
+   */
+  default void erase(Erasures orders) {}
+
+  /**
+   * A good copy of a damaged record, with its key if that has survived here. It may wait for the
+   * disk.
+   */
+  default FieldRecord withStoredKey(Damage damage, long position, FieldRecord copy) {
+    return copy;
+  }
 
   /** From the next write on, no release before that one may open the store. */
   void requireRelease(ReleaseLevel level);

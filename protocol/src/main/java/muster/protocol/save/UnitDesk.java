@@ -180,6 +180,7 @@ public final class UnitDesk {
       case UnitMessage.Hello hello -> welcome(session, hello);
       case UnitMessage.Append append when session.roster != null -> append(session, append);
       case UnitMessage.Reserve reserve when session.roster != null -> memory.ask(session, reserve);
+      case UnitMessage.ShowRoster(Run run) when run.unit() == UnitId.ROSTER -> intake.pushOld(run);
       case UnitMessage.Doubt doubt when session.roster != null -> gatherer.doubt(doubt.hub());
       case UnitMessage.Inquiry inquiry when session.roster != null ->
           inquiries.putLast(session, new Asked(inquiry, turn.now()));
@@ -367,6 +368,7 @@ public final class UnitDesk {
               Cause.BUSY,
               "these records need a release that this hub's roster has yet to turn on; they stay"
                   + " queued until the change of `muster roster set --release` reaches a hub");
+      case KEYLESS -> session.refuse(Cause.BUSY, HubMessage.Refused.LACKS_ORDER.text());
       case FORK_REFUSED ->
           session.refuse(
               Cause.TOO_MANY_FORKS,

@@ -1,22 +1,70 @@
 package muster.protocol.share;
 
+import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.ErasedKey;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
 
-/** An attachment, with the place and the kind of a record that names it. */
-public record Attached(long unit, long position, String kind, Attachment file) {
+/**
+ * An attachment, with the place and the kind of a record that names it.
+ *
+ * @param erasable null if that record is plain
+ */
+public record Attached(
+    long unit, long position, String kind, Attachment file, @Nullable Erasable erasable) {
+  /** What an order knows a protected record by. */
+  public record Erasable(ErasedKey key, long timeMillis) {
+    static Erasable read(Decoder in) {
+      return new Erasable(ErasedKey.read(in), in.i64());
+    }
+
+    void write(Encoder out) {
+      key.write(out);
+      out.i64(timeMillis);
+    }
+  }
+
+  /** Of a plain record. */
+  public Attached(long unit, long position, String kind, Attachment file) {
+    this(unit, position, kind, file, null);
+  }
+
+  public static Attached of(long unit, long position, FieldRecord record, Attachment file) {
+    return new Attached(
+        unit,
+        position,
+        record.kind(),
+        file,
+        record.isProtected()
+            ? new Erasable(ErasedKey.of(record.kind(), record.key()), record.timeMillis())
+            : null);
+  }
+
   public static Attached read(Decoder in) {
     return new Attached(
-        in.i64(), in.varint(), in.text(FieldRecord.MAX_KIND_BYTES), Attachment.read(in));
+        in.i64(),
+        in.varint(),
+        in.text(FieldRecord.MAX_KIND_BYTES),
+        Attachment.read(in),
+        in.optional(Erasable::read));
   }
 
   public void write(Encoder out) {
     file.write(out.i64(unit).varint(position).text(kind));
+    out.optional(erasable, Erasable::write);
+  }
+
+  public boolean isErasedBy(Erasures orders) {
+    return erasable != null
+        && (orders.keys().contains(erasable.key) || orders.hasExpired(kind, erasable.timeMillis));
   }
 
   /**
@@ -27,7 +75,8 @@ public record Attached(long unit, long position, String kind, Attachment file) {
   }
 
   public boolean isIn(FieldRecord record) {
-    return record.details().attachments().contains(file) && record.kind().equals(kind);
+    return record.details().attachments().contains(file)
+        && equals(of(unit, position, record, file));
   }
 
   /** It may wait for the disk. */
@@ -48,7 +97,18 @@ public record Attached(long unit, long position, String kind, Attachment file) {
   }
 
   public ShareName name(int epoch, long lineage) {
-    return new ShareName(file.hash(), ShareName.tagOf(kind), epoch, lineage);
+    return new ShareName(file.hash(), tag(), epoch, lineage);
+  }
+
+  /** Shares that one order deletes must serve for no record that it leaves. */
+  private long tag() {
+    if (erasable == null) {
+      return ShareName.tagOf(kind);
+    }
+    // No kind begins with this byte, which is not UTF-8.
+    Encoder out = new Encoder().u8(0xff);
+    erasable.write(out);
+    return Hash.of(out).w0();
   }
 
   /** Whether that names a coding of its file for its kind. */
@@ -58,6 +118,8 @@ public record Attached(long unit, long position, String kind, Attachment file) {
 
   /** Whether the shares of one serve for the other. */
   public boolean sharesWith(Attached other) {
-    return file.hash().equals(other.file.hash()) && kind.equals(other.kind);
+    return file.hash().equals(other.file.hash())
+        && kind.equals(other.kind)
+        && Objects.equals(erasable, other.erasable);
   }
 }

@@ -14,7 +14,8 @@ import muster.proof.roster.Roster;
  * Names one coding of a file. Each kind has its own, so that to name a hash in a record of one kind
  * opens no file of another.
  *
- * @param kind the first eight bytes of the kind's hash
+ * @param kind the first eight bytes of the kind's hash, or for a protected record, of a hash of all
+ *     that an order knows it by
  * @param epoch the one whose hubs fixed the shape of the coding
  * @param lineage tells that epoch from one of the same number on another branch of the roster
  */

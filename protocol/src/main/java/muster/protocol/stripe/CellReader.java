@@ -104,10 +104,11 @@ final class CellReader {
   }
 
   private void append(FieldRecord record) {
-    byte[] length = new Encoder(9).varint(record.encodedSize()).toByteArray();
-    int at = reserve(length.length + record.encodedSize());
+    byte[] length = new Encoder(9).varint(record.sizeWithKey()).toByteArray();
+    int at = reserve(length.length + record.sizeWithKey());
     System.arraycopy(length, 0, buffer, at, length.length);
-    record.copyTo(buffer, at + length.length);
+    // Columns never change, so a key's slot is empty in them.
+    record.withRecordKey(null).copyWithKeyTo(buffer, at + length.length);
   }
 
   /** Lengthens the buffer's content by so many bytes, and says where they go. */

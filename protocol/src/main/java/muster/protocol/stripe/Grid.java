@@ -9,6 +9,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeySlot;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.tree.HashTree;
@@ -148,9 +149,14 @@ public final class Grid {
     Decoder in = new Decoder(content());
     in.version(CellReader.VERSION, "a stripe");
     Peaks before = Peaks.read(in);
-    List<FieldRecord> records = in.repeat((int) (stripe.to() - stripe.from()), FieldRecord::read);
+    List<FieldRecord> records = in.repeat((int) (stripe.to() - stripe.from()), Grid::readRecord);
     in.end();
     return new Run(stripe.from(), before, records, seal);
+  }
+
+  private static FieldRecord readRecord(Decoder in) {
+    byte[] bytes = in.bytes(FieldRecord.MAX_BYTES + KeySlot.BYTES);
+    return FieldRecord.inPlaceWithKey(bytes, 0, bytes.length);
   }
 
   /** A column's data cells, end to end. */

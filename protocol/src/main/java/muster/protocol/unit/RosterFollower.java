@@ -6,8 +6,10 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
+import muster.proof.tree.HashTree;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class RosterFollower {
   private final SharedChecks checks;
   private Roster roster;
+  private @Nullable Seal seal;
 
   /** Another branch, which may yet turn out to abandon this one. */
   private @Nullable Roster rival;
@@ -46,8 +49,26 @@ public final class RosterFollower {
       return null;
     }
     roster = offered;
+    seal = run.seal();
     rival = null;
     return new Run(0, Peaks.EMPTY, offered.records(), run.seal());
+  }
+
+  /** Takes the authority's signature over the roster that it began with. */
+  void sealedBy(Seal first) {
+    seal = seal == null ? first : seal;
+  }
+
+  /** The roster after its first record, a record to a run. None if its seal is unknown. */
+  List<Run> asRuns() {
+    List<FieldRecord> records = roster.records();
+    HashTree tree = HashTree.of(FieldRecord.leafHashes(records));
+    List<Run> runs = new ArrayList<>();
+
+    for (int at = 1; seal != null && at < records.size(); at++) {
+      runs.add(new Run(at, null, List.of(records.get(at)), seal.at(tree, at + 1L)));
+    }
+    return runs;
   }
 
   /** Whether the authority has signed a longer roster than this one under that head. */

@@ -1,13 +1,16 @@
 package muster.protocol.unit;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import muster.proof.claim.Copies;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -21,6 +24,7 @@ import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.HubMessage.RosterUpdate;
 import muster.protocol.wire.HubMessage.Welcome;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Hello;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +55,10 @@ public final class UnitNode {
   private boolean hubsStale = true;
   private @Nullable Ahead ahead;
   private boolean everWelcomed;
+
+  /** The hubs that lack an order by which this unit has wiped keys. */
+  private final Set<Integer> lackOrder = new HashSet<>();
+
   private long links;
   private long accepted;
   private @Nullable HubInfo acceptedBy;
@@ -121,6 +129,11 @@ public final class UnitNode {
     List<UnitEffect> due = List.copyOf(effects);
     effects.clear();
     return due;
+  }
+
+  /** Gives the authority's signature over its first roster, so that it can show that to hubs. */
+  public void rosterSealedBy(Seal seal) {
+    rosters.sealedBy(seal);
   }
 
   public Roster roster() {
@@ -265,6 +278,9 @@ public final class UnitNode {
       case Fill fill -> fill(session, fill, now);
       case HubMessage.Reserved(long bytes) -> session.reserved(bytes, now);
       case Refused refused -> {
+        if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
+          lackOrder.add(session.hub.id());
+        }
         refusal = session.hub.name() + " refused: " + refused.text();
         failover.failed(session, now.millis());
       }
@@ -318,6 +334,9 @@ public final class UnitNode {
       return;
     }
     everWelcomed = true;
+    if (lackOrder.remove(session.hub.id())) {
+      rosters.asRuns().forEach(run -> session.send(new UnitMessage.ShowRoster(run)));
+    }
     shown.noteOtherCopies(welcome.tips());
     Peaks queued = log.queued();
     Peaks tip = shown.tipAhead(welcome.ahead(), queued);

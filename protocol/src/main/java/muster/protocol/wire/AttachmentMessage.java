@@ -53,6 +53,7 @@ public sealed interface AttachmentMessage extends Message {
         out.hash(m.digest);
       }
       case AskHandOver _ -> {}
+      case AskErased m -> out.i64(m.nonce);
       case Response m -> out.optional(m.body, Bytes::write);
     }
   }
@@ -73,6 +74,7 @@ public sealed interface AttachmentMessage extends Message {
       case CompareShares _ -> 75;
       case Response _ -> 76;
       case AskHandOver _ -> 77;
+      case AskErased _ -> 78;
     };
   }
 
@@ -99,6 +101,7 @@ public sealed interface AttachmentMessage extends Message {
       case 75 -> new CompareShares(in.i64(), ShareName.read(in), ShareName.read(in), Hash.read(in));
       case 76 -> new Response(in.i64(), in.optional(from -> Bytes.read(from, Wire.MAX_RUN_BYTES)));
       case 77 -> new AskHandOver(in.i64());
+      case 78 -> new AskErased(in.i64(), in.i64());
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }
@@ -151,6 +154,9 @@ public sealed interface AttachmentMessage extends Message {
 
   /** A retired hub declines this while any of its shares is still needed. */
   record AskHandOver(long id) implements AttachmentMessage {}
+
+  /** Asks for a hub's signed word on the orders to erase that it has carried out. */
+  record AskErased(long id, long nonce) implements AttachmentMessage {}
 
   /** What a hub was asked for, or null if it declines. */
   record Response(long id, @Nullable Bytes body) implements AttachmentMessage {}

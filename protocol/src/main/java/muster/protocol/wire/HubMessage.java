@@ -172,6 +172,15 @@ public sealed interface HubMessage extends Message {
       BUSY
     }
 
+    /**
+     * A unit answers this by showing its roster. It has no cause of its own, since those of 0.3
+     * could not parse one.
+     */
+    public static final Refused LACKS_ORDER =
+        new Refused(
+            Cause.BUSY,
+            "these records have been erased by an order that this hub has yet to hear of");
+
     @Override
     public void write(Encoder out) {
       out.text(cause.name()).text(text);

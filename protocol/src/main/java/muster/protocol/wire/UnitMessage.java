@@ -122,4 +122,12 @@ public sealed interface UnitMessage extends Message {
       out.varint(hub);
     }
   }
+
+  /** Part of the roster, for a hub that lacks the order by which this unit has wiped keys. */
+  record ShowRoster(Run run) implements UnitMessage {
+    @Override
+    public void write(Encoder out) {
+      run.write(out);
+    }
+  }
 }

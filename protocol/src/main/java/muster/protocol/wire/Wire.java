@@ -128,6 +128,7 @@ public final class Wire {
       case UnitMessage.Reserve _ -> 28;
       case HubMessage.Reserved _ -> 29;
       case UnitMessage.Doubt _ -> 30;
+      case UnitMessage.ShowRoster _ -> 62;
 
       case Locate _ -> 32;
       case Located _ -> 33;
@@ -184,6 +185,7 @@ public final class Wire {
       case 29 -> new HubMessage.Reserved(in.varint());
       case 30 -> new UnitMessage.Doubt(in.count(MAX_HUBS));
 
+      case 62 -> new UnitMessage.ShowRoster(Run.read(in));
       case 32 -> Locate.read(in);
       case 33 -> new Located(in.varint(), Certificate.read(in));
       case 34 -> new Propose(in.varint(), Certificate.read(in), in.bool());

@@ -87,6 +87,7 @@ final class Examples {
         new AttachmentMessage.SendCells(1, 3, List.of(4, 5), name),
         new AttachmentMessage.CompareShares(1, name, attached.name(3, 8), hash(4)),
         new AttachmentMessage.AskHandOver(1),
+        new AttachmentMessage.AskErased(1, 2),
         new AttachmentMessage.Response(1, BYTES));
   }
 
@@ -98,6 +99,7 @@ final class Examples {
         new UnitMessage.Hello(ROSTER, ENTRY, true, 70_000),
         new UnitMessage.Append(RUN, true),
         new UnitMessage.Doubt(3),
+        new UnitMessage.ShowRoster(RUN.withBefore(null)),
         new UnitMessage.Reserve(200_000, 900_000),
         new HubMessage.Reserved(900_000),
         new HubMessage.RosterUpdate(RUN.withBefore(null)),

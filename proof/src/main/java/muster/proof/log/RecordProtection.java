@@ -5,9 +5,9 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 
 /** Says that a record's body is encrypted under the {@link RecordKey} that has this hash. */
-public record Protection(Hash keyHash) {
-  public static Protection read(Decoder in) {
-    return new Protection(Hash.read(in));
+public record RecordProtection(Hash keyHash) {
+  public static RecordProtection read(Decoder in) {
+    return new RecordProtection(Hash.read(in));
   }
 
   public void write(Encoder out) {

@@ -1,0 +1,115 @@
+package muster.cli.admin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import muster.cli.CommandFailure;
+import muster.cli.Exit;
+import muster.cli.read.Hubs;
+import muster.client.read.Words;
+import muster.proof.roster.Expiry;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code muster erase}. */
+@Command(
+    name = "erase",
+    description = {
+      "Sign an order that makes the records of some keys, or a kind's old ones, unreadable for good.",
+      "With a hub in place of AUTHDIR, write a request for the authority to sign."
+    })
+public final class EraseCommand extends SigningCommand {
+  @Mixin private KeysToErase named;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "D",
+      description = "Erase all of that kind's records that are older than this, such as 30d.")
+  private @Nullable Duration keep;
+
+  @Option(names = "--unseen", description = "Go on although the hub has no record of a key.")
+  private boolean unseen;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Authority.isAt(dir)) {
+      return super.call();
+    }
+    List<KeysToErase.Named> keys = keys();
+    if (keep != null || !sources.isEmpty()) {
+      throw CommandFailure.badInput(
+          dir + " is not the authority's folder.", "A request takes no --keep, --hub or --seen.");
+    }
+    if (file == null && !dryRun) {
+      throw CommandFailure.badInput(
+          "There is nowhere to write the request.", "Give -o FILE, or --dry-run to only look.");
+    }
+    ErasurePreview preview = preview(dir, keys);
+    List<String> lines = preview.lines();
+    if (file != null && !dryRun) {
+      KeysToErase.write(file, keys);
+      lines.add(
+          "Nothing is erased yet. The authority signs with: muster erase AUTHDIR --request "
+              + file
+              + " --hub HUB -o ORDER");
+    }
+    output.result(preview, String.join("\n", lines));
+    return Exit.DONE;
+  }
+
+  @Override
+  Draft draft(Roster own, List<Roster> tips) throws IOException {
+    List<KeysToErase.Named> keys = keys();
+    List<Expiry> expiries =
+        keep == null
+            ? List.of()
+            : List.of(
+                new Expiry(
+                    Objects.requireNonNull(named.kind),
+                    System.currentTimeMillis() - keep.toMillis()));
+    List<String> notes = new ArrayList<>();
+    Path hub = sources.hub();
+    if (!keys.isEmpty()) {
+      notes.add(
+          "The keys: " + Words.some(keys.stream().map(KeysToErase.Named::toString).toList()) + ".");
+      notes.addAll(
+          hub == null
+              ? List.of("With no --hub, nothing has checked their spelling.")
+              : preview(hub, keys).lines());
+    }
+    notes.add("An order cannot be undone, and also erases such records that come later.");
+    RosterChange.Erase order =
+        new RosterChange.Erase(keys.stream().map(KeysToErase.Named::hashed).toList(), expiries);
+    return new Draft(own, List.of(own.erasures().beyond(order)), notes);
+  }
+
+  private List<KeysToErase.Named> keys() throws IOException {
+    List<KeysToErase.Named> keys = named.all();
+    if (keep == null
+        ? keys.isEmpty() || named.hasBareKind()
+        : !keys.isEmpty() || !named.hasBareKind()) {
+      throw CommandFailure.badInput(
+          "It is not clear what to erase.",
+          "Give --kind with either --key or --keep, or give --request.");
+    }
+    return keys;
+  }
+
+  /** A misspelt key would leave someone believing that a person has been erased. */
+  private ErasurePreview preview(Path hub, List<KeysToErase.Named> keys) throws IOException {
+    ErasurePreview preview = Hubs.use(hub, client -> ErasurePreview.of(client, keys));
+    if (!unseen && !preview.unseen().isEmpty()) {
+      throw CommandFailure.badInput(
+          "The hub has no record of " + Words.some(preview.unseen()) + ".",
+          "Check the spelling. To erase records that have yet to arrive, add --unseen.");
+    }
+    return preview;
+  }
+}

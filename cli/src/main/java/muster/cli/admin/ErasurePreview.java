@@ -1,0 +1,65 @@
+package muster.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.client.read.RecordKeys;
+import muster.client.read.Words;
+import muster.proof.log.RecordId;
+
+/** What an order would do to the records that one hub holds of some keys. */
+record ErasurePreview(
+    long erasable, long attachments, long erasedBefore, long plain, List<String> unseen) {
+  static ErasurePreview of(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
+    List<RecordId> ids = new ArrayList<>();
+    List<Integer> files = new ArrayList<>();
+    List<String> unseen = new ArrayList<>();
+    for (KeysToErase.Named key : keys) {
+      int before = ids.size();
+      for (Question next = Question.historyOf(key.kind(), key.key()); next != null; ) {
+        Reading page = hub.query(next, ReadOptions.RECENT);
+        for (JsonNode record : page.results()) {
+          ids.add(RecordId.parse(record.path("record_id").asText()));
+          files.add(record.path("attachments").size());
+        }
+        next = page.cursor() == null ? null : next.withCursor(page.cursor());
+      }
+      if (ids.size() == before) {
+        unseen.add(key.toString());
+      }
+    }
+    List<String> states = hub.keysByItsWord(ids).stream().map(RecordKeys.Said::state).toList();
+    return new ErasurePreview(
+        Collections.frequency(states, RecordKeys.HELD),
+        IntStream.range(0, ids.size())
+            .filter(i -> RecordKeys.HELD.equals(states.get(i)))
+            .mapToLong(files::get)
+            .sum(),
+        Collections.frequency(states, RecordKeys.ERASED),
+        Collections.frequency(states, RecordKeys.PLAIN),
+        unseen);
+  }
+
+  List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "The hub holds %s and %s that would be erased."
+            .formatted(Words.count(erasable, "record"), Words.count(attachments, "attachment")));
+    if (plain > 0) {
+      lines.add(
+          "NOT ERASABLE: %s in the clear, which will stay readable."
+              .formatted(Words.count(plain, "record")));
+    }
+    if (!unseen.isEmpty()) {
+      lines.add("It has no record of " + Words.some(unseen) + ".");
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,167 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.HubClient;
+import muster.client.read.KeyState;
+import muster.client.read.WantedKey;
+import muster.client.unit.Unit;
+import muster.io.disk.FolderDisk;
+import muster.io.folder.NodeFolder;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.testkit.KeyedRecords;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code erase} and {@code erased} on real hubs. */
+class EraseTest extends OnAFreshCluster {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  private record Written(RecordId id, FieldRecord record) {
+    WantedKey wanted() {
+      return new WantedKey(
+          id, record.recordKey().hash(), record.kind(), record.key(), record.timeMillis());
+    }
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    site.start("h0", "h1", "h2").total("h0");
+  }
+
+  @Test
+  void aRequestAndAnOrderLeaveNoKeyAnywhereAndOldProofsStillPass() throws IOException {
+    Written gone = write("C-1", System.currentTimeMillis());
+    Written stays = write("C-2", System.currentTimeMillis());
+    Path proof = root.resolve("proof");
+    muster("query", site.dir("h2"), "--kind=casualty", "--fresh=60s", "-o", proof).exitedWith(0);
+    site.total("h0");
+    site.stop("h2");
+
+    Path request = root.resolve("request");
+    assertThat(
+            muster("erase", site.dir("h0"), "--kind=casualty", "--key=C-1", "-o", request)
+                .exitedWith(0)
+                .out())
+        .contains("1 record and 1 attachment");
+    muster("erased", site.dir("h0"), "--request", request).exitedWith(1);
+    order("--request", request).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(
+            muster("erased", site.dir("h0"), "--json")
+                .exitedWith(3)
+                .json()
+                .path("no_answer")
+                .toString())
+        .isEqualTo("[\"h2\"]");
+    site.start("h2");
+    muster("erased", site.dir("h0"), "--request", request, "--wait=60s").exitedWith(0);
+    muster("flush", site.dir("u0")).exitedWith(0);
+
+    Path export = Files.createDirectory(root.resolve("exports")).resolve("later");
+    muster("export", site.dir("h2"), "-o", export).exitedWith(0);
+    for (String folder : List.of("h0/data", "h1/data", "h2/data", "u0/data", "exports")) {
+      assertThat(
+              KeyedRecords.withKeysOn(
+                  FolderDisk.at(root.resolve(folder)), List.of(gone.record, stays.record)))
+          .as(folder)
+          .containsExactly(stays.record);
+    }
+    assertThat(keysAt("h1", gone.wanted(), stays.wanted()))
+        .containsExactly(new KeyState.Erased(), new KeyState.Held(stays.record.recordKey()));
+    assertThat(filesOf(gone)).isEmpty();
+    assertThat(filesOf(stays)).isNotEmpty();
+    muster("verify", export, "--trust", site.trust).exitedWith(0);
+    muster("verify", proof, "--trust", site.trust, "--audit", site.dir("h2")).exitedWith(0);
+    muster("verify", proof, "--trust", site.trust, "--audit", site.dir("h2"), "--full")
+        .exitedWith(0);
+    muster("verify", proof, "--trust", site.trust, "--audit", export, "--full").exitedWith(0);
+    muster("sample", site.dir("h1")).exitedWith(0);
+    assertThatThrownBy(() -> write("C-1", System.currentTimeMillis()))
+        .hasMessageContaining("erased casualty:C-1");
+  }
+
+  @Test
+  void anExpiryErasesOldRecordsAndNoOldExportBringsThemBack() throws IOException {
+    Written old = write("C-1", System.currentTimeMillis() - Duration.ofDays(31).toMillis());
+    Written recent = write("C-1", System.currentTimeMillis() - Duration.ofDays(29).toMillis());
+    Path export = root.resolve("earlier");
+    site.total("h0");
+    muster("export", site.dir("h0"), "-o", export).exitedWith(0);
+    order("--kind=casualty", "--keep=30d").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    muster("erased", site.dir("h1"), site.dir("h0"), "--wait=60s").exitedWith(0);
+    muster("ingest", site.dir("h1"), export).exitedWith(0);
+
+    assertThat(keysAt("h1", old.wanted(), recent.wanted()))
+        .containsExactly(new KeyState.Erased(), new KeyState.Held(recent.record.recordKey()));
+    assertThat(filesOf(old))
+        .allMatch(file -> file.startsWith(ExportedAttachments.folderOf(export)));
+  }
+
+  @Test
+  void mistakesSignNothing() throws IOException {
+    write("C-1", System.currentTimeMillis());
+    site.total("h0");
+    assertThat(order("--kind=casualty", "--key=c-1").exitedWith(2).err())
+        .contains("no record of casualty:c-1");
+    order("--kind=casualty").exitedWith(2);
+    order("--key=C-1").exitedWith(2);
+    order("--keep=30d").exitedWith(2);
+    order("--kind=casualty", "--key=C-1", "--keep=30d").exitedWith(2);
+    order("--request", Files.writeString(root.resolve("bad"), "C-1")).exitedWith(2);
+    assertThat(NodeFolder.open(site.authority).roster().orders()).isEmpty();
+
+    order("--kind=casualty", "--key=C-1").exitedWith(0);
+    assertThat(order("--kind=casualty", "--key=C-1").exitedWith(2).err())
+        .contains("an earlier order");
+  }
+
+  private Ran order(Object... arguments) {
+    return muster(
+        Stream.concat(
+                Stream.of("erase", site.authority, "--hub", site.dir("h0"), "-o", site.change),
+                Stream.of(arguments))
+            .toArray());
+  }
+
+  /** Saves a record with an attachment. */
+  private Written write(String key, long timeMillis) throws IOException {
+    byte[] photo = new byte[10_000];
+    random.nextBytes(photo);
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      List<Attachment> files =
+          List.of(unit.attachments().add(new ByteArrayInputStream(photo), null));
+      FieldRecord bare = KeyedRecords.entry("casualty", key, timeMillis, 40, random);
+      FieldRecord record = bare.with(bare.details().withAttachments(files));
+      RecordId id = unit.append(record);
+      assertThat(unit.attachments().awaitSaved(files, Duration.ofMinutes(1))).isTrue();
+      return new Written(id, record);
+    }
+  }
+
+  private List<KeyState> keysAt(String hub, WantedKey... wanted) throws IOException {
+    return HubClient.open(site.dir(hub))
+        .recordKeys(site.view(hub).roster().cluster(), List.of(wanted));
+  }
+
+  private List<Path> filesOf(Written written) throws IOException {
+    String hash = written.record.details().attachments().getFirst().hash().hex();
+    try (Stream<Path> all = Files.walk(root)) {
+      return all.filter(file -> file.toString().contains(hash)).toList();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package muster.client.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import muster.io.disk.Disk;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.ErasedKey;
+import muster.proof.roster.Erasures;
+import muster.testkit.KeyedRecords;
+import muster.testkit.MemoryDisk;
+import org.junit.jupiter.api.Test;
+
+class OutboxWipeTest {
+  private static final long UNIT = 1L << 32;
+  private static final Erasures ORDERS =
+      new Erasures(Set.of(ErasedKey.of("casualty", "p1")), Map.of());
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<FieldRecord> records = new ArrayList<>();
+  private final MemoryDisk disk = new MemoryDisk(1);
+
+  @Test
+  void aPowerCutAtAnyCallLosesNoRecordAndTheNextOpeningFinishes() throws IOException {
+    fill(300, 100);
+    for (int call = 0; call < 300; call++) {
+      MemoryDisk dying = disk.afterPowerCut();
+      Outbox outbox = open(dying);
+      dying.dieAtCall(dying.calls() + 2L * call);
+      try {
+        outbox.wipe(ORDERS);
+      } catch (IOException e) {
+        assertThat(call).as("the last wipe must end").isLessThan(299);
+      }
+      MemoryDisk after = dying.afterPowerCut();
+      try (Outbox again = open(after)) {
+        again.wipe(ORDERS);
+        assertThat(again.read(0, 300, 1 << 20).records()).isEqualTo(records);
+      }
+      assertOnlyTheRightKeysAreOn(after);
+    }
+  }
+
+  @Test
+  void everyFileIsWipedAndOnlyTheLastIsReadAgainForTheSameOrders() throws IOException {
+    fill(60, 100_000);
+    try (Outbox outbox = open(disk)) {
+      assertThat(outbox.wipeMore(ORDERS)).isTrue();
+      outbox.wipe(ORDERS);
+      outbox.append(more(6, 100).iterator(), null);
+    }
+    assertOnlyTheRightKeysAreOn(disk);
+    try (Outbox outbox = open(disk)) {
+      assertThat(outbox.wipeMore(ORDERS)).isFalse();
+    }
+  }
+
+  @Test
+  void keysAfterDamageToSavedRecordsAreWipedToo() throws IOException {
+    fill(60, 50_000);
+    try (Outbox outbox = open(disk)) {
+      outbox.markSaved(60);
+    }
+    disk.rot(Segment.name(0), 1_000);
+    try (Outbox outbox = open(disk)) {
+      outbox.wipe(ORDERS);
+    }
+    assertOnlyTheRightKeysAreOn(disk);
+  }
+
+  private void fill(int count, int blobBytes) throws IOException {
+    try (Outbox outbox = open(disk)) {
+      outbox.append(more(count, blobBytes).iterator(), null);
+    }
+  }
+
+  private List<FieldRecord> more(int count, int blobBytes) {
+    List<FieldRecord> more =
+        IntStream.range(0, count)
+            .mapToObj(n -> KeyedRecords.entry("casualty", "p" + n % 3, n, blobBytes, random))
+            .toList();
+    records.addAll(more);
+    return more;
+  }
+
+  private static Outbox open(Disk on) throws IOException {
+    return Outbox.open(on, UNIT, Long.MAX_VALUE);
+  }
+
+  private void assertOnlyTheRightKeysAreOn(MemoryDisk on) throws IOException {
+    assertThat(KeyedRecords.withKeysOn(on.afterPowerCut(), records))
+        .isEqualTo(records.stream().filter(record -> !record.key().equals("p1")).toList());
+  }
+}
