@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
@@ -217,11 +218,28 @@ final class ClusterConnection implements ReadConnection {
     return remember(
         anyAnswer(
             last.hub(),
-            hub ->
-                hub.equals(last.hub())
-                    ? read.at(hub, options)
-                    : held(read.at(hub, ReadOptions.RECENT.at(frontier)))),
+            hub -> hub.equals(last.hub()) ? read.at(hub, options) : pageAt(frontier, hub, read)),
         frontier);
+  }
+
+  /**
+   * A hub whose index is behind answers at an older frontier, so it is asked until it has caught
+   * up.
+   */
+  private Reading pageAt(Frontier frontier, HubConnection hub, Read<Reading> read)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    do {
+      Reading page = held(read.at(hub, ReadOptions.RECENT.at(frontier)));
+      if (page.root().equals(frontier.root().hex())) {
+        return page;
+      }
+      LockSupport.parkNanos(QUIET.toNanos());
+    } while (!Thread.currentThread().isInterrupted()
+        && System.nanoTime() - startNanos < timeout.toNanos());
+    throw new ApiException(
+        HttpURLConnection.HTTP_UNAVAILABLE,
+        "The hub that gave the first pages is gone, and another has yet to index their records. Read again from the first page.");
   }
 
   /** Or else an empty page with no cursor would pass for the end of the answer. */

@@ -62,6 +62,7 @@ final class ShareCluster {
     final List<AttachmentMessage> heard = new ArrayList<>();
     @Nullable AttachmentNode node;
     long receivedBytes;
+    int callsToRetiredHubs;
     long capacityBytes = 1L << 40;
 
     /** What it sends in place of each message; null for nothing. */
@@ -133,7 +134,9 @@ final class ShareCluster {
     }
 
     @Override
-    public void callRetiredHubs() {}
+    public void callRetiredHubs() {
+      callsToRetiredHubs++;
+    }
   }
 
   ShareCluster(long seed, int count, int crashes, int liars) {

@@ -30,6 +30,24 @@ class SharesTest {
   private final ShareCluster cluster = new ShareCluster(1, 12, 2, 1);
 
   @Test
+  void retiredHubsThatOweSharesAreCalledAgainOnceTheirLinksLapse() {
+    ShareCluster small = new ShareCluster(1, 5, 1, 1);
+    small.attach(1_000);
+    small.saveAll();
+    List<Integer> retired = small.roster.quorum().hubs();
+    small.changeHubs(5, retired, 1, 1);
+    small.serving().forEach(hub -> hub.capacityBytes = 0);
+    ShareCluster.Member asker = small.serving().getFirst();
+    assertThat(small.<List<Integer>>await(asker.node()::neededRetiredHubs)).isEqualTo(retired);
+
+    retired.forEach(hub -> small.hubs.get(hub).crash());
+    asker.callsToRetiredHubs = 0;
+
+    assertThat(small.<List<Integer>>await(asker.node()::neededRetiredHubs)).isEqualTo(retired);
+    assertThat(asker.callsToRetiredHubs).isPositive();
+  }
+
+  @Test
   void atSixtyHubsAPhotoCostsEachATwentieth() {
     ShareCluster large = new ShareCluster(1, 60, 18, 1);
     Attached photo = large.attach(3_000_000);

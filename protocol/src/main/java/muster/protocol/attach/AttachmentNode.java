@@ -224,7 +224,6 @@ public final class AttachmentNode {
           done -> {
             if (done == null) {
               handingOver.add(hub);
-              context.host.callRetiredHubs();
             } else {
               handingOver.remove(hub);
             }
@@ -238,6 +237,10 @@ public final class AttachmentNode {
 
   /** Up to {@code f} may have died before they were done. */
   private List<Integer> stillNeeded() {
+    if (!handingOver.isEmpty()) {
+      // One whose link has lapsed could otherwise never say that it is done.
+      context.host.callRetiredHubs();
+    }
     List<Integer> inReach = handingOver.stream().filter(context::reaches).toList();
     return handingOver.size() - inReach.size() > context.roster.quorum().crashes()
         ? List.copyOf(handingOver)
