@@ -124,7 +124,7 @@ public final class LargeStoreCommand implements Callable<Integer> {
     return found;
   }
 
-  private static ClusterPlan plan(int port) {
+  static ClusterPlan plan(int port) {
     return ClusterPlan.of(ClusterPlan.loopback(1, port), Writers.DISPATCHER + 1, 0, 0)
         .withSecret(Hash.of(new Encoder().text("large-store")), 0);
   }

@@ -42,6 +42,11 @@ final class Writers {
   private static final int RECORD_OVERHEAD_BYTES = 40;
   private static final long MAX_UNINDEXED_RECORDS = 300_000;
 
+  /** Gives the record at a position of a unit's log. Several threads call it. */
+  interface Author {
+    FieldRecord at(int unit, long position);
+  }
+
   private final SoleHub hub;
   private final ExpectedAnswers ledger;
   private final int payloadBytes;
@@ -99,10 +104,15 @@ final class Writers {
 
   /** Writes as fast as the store and the index take records, until there are at least so many. */
   void fillTo(long records) throws IOException, InterruptedException {
-    long perRound = ROUND_BYTES / (payloadBytes + RECORD_OVERHEAD_BYTES);
+    fillTo(records, payloadBytes, this::drawn);
+  }
+
+  /** The same with records that the ledger does not know. */
+  void fillTo(long records, int bytesEach, Author author) throws IOException, InterruptedException {
+    long perRound = ROUND_BYTES / (bytesEach + RECORD_OVERHEAD_BYTES);
     while (records() < records) {
       int[] counts = deal((int) Math.min(perRound, records - records()));
-      IntStream.range(0, LANES).parallel().forEach(lane -> send(counts, lane, LANES));
+      IntStream.range(0, LANES).parallel().forEach(lane -> send(counts, lane, LANES, author));
       hub.awaitIndex(MAX_UNINDEXED_RECORDS);
     }
     hub.awaitIndex(0);
@@ -113,7 +123,7 @@ final class Writers {
     Timings timings = new Timings();
     for (long dueNanos = System.nanoTime(); goOn.getAsBoolean(); dueNanos += TICK.toNanos()) {
       LockSupport.parkNanos(dueNanos - System.nanoTime());
-      timings.add(send(deal(RECORDS_PER_TICK), 0, 1));
+      timings.add(send(deal(RECORDS_PER_TICK), 0, 1, this::drawn));
     }
     return timings;
   }
@@ -127,11 +137,11 @@ final class Writers {
   }
 
   /** Returns the nanoseconds that the hub took. */
-  private long send(int[] counts, int lane, int lanes) {
+  private long send(int[] counts, int lane, int lanes, Author author) {
     List<Run> runs = new ArrayList<>();
     for (int unit = lane; unit < UNITS; unit += lanes) {
       if (counts[unit] > 0) {
-        runs.add(grow(unit, counts[unit]));
+        runs.add(grow(unit, counts[unit], author));
       }
     }
     try {
@@ -146,13 +156,17 @@ final class Writers {
     }
   }
 
-  private Run grow(int unit, int count) {
+  private FieldRecord drawn(int unit, long position) {
+    Draw next = Draw.at(unit, position);
+    ledger.add(next);
+    return next.record(payloadBytes);
+  }
+
+  private Run grow(int unit, int count, Author author) {
     long from = logs[unit].size();
     List<FieldRecord> records = new ArrayList<>(count);
     for (long position = from; position < from + count; position++) {
-      Draw draw = Draw.at(unit, position);
-      ledger.add(draw);
-      records.add(draw.record(payloadBytes));
+records.add(author.at(unit, position));
     }
     logs[unit] = logs[unit].appendAll(FieldRecord.leafHashes(records));
     Head head =
