@@ -15,6 +15,8 @@ final class Entries {
   private final List<Pair> pairs = new ArrayList<>();
   private final List<Slot> touched = new ArrayList<>(0);
 
+  private final List<TableNews> marks = new ArrayList<>(0);
+
   /** The values that {@link #get} has found or {@link #put} was given. */
   private final Map<Bytes, byte[]> values = new HashMap<>();
 
@@ -37,8 +39,14 @@ final class Entries {
     return touched;
   }
 
+  /** For {@link KindTables}. */
+  List<TableNews> marks() {
+    return marks;
+  }
+
   /** Has readers judge a record of a series by itself. */
   void mark(byte[] series, Slot slot) {
+    marks.add(new TableNews(series, slot, null));
     pairs.add(new Pair(IndexKeys.mark(series, slot), new byte[0]));
     if (HeavySeries.notesSeries(slot.position())) {
       pairs.add(new Pair(IndexKeys.heavy(series), new byte[0]));
@@ -47,6 +55,7 @@ final class Entries {
 
   /** The same for a record that the hub lacks, in whichever series it turns out to be. */
   void markUnknown(Slot slot) {
+    marks.add(new TableNews(new byte[0], slot, null));
     pairs.add(new Pair(IndexKeys.mark(IndexKeys.unknownSeries(), slot), new byte[0]));
   }
 

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.hub.index.column.FieldColumns;
 import java.util.HashSet;
 import java.util.Set;
 import muster.proof.field.FieldName;
@@ -25,7 +26,16 @@ final class FieldScan {
   }
 
   /** See {@link QueryIndex#fieldsOf}. */
-  static @Nullable Set<String> of(String kind, Set<String> sought, RowSource source) {
+  static @Nullable Set<String> of(String kind, Set<String> sought, QuerySource source) {
+    Set<String> ofTable =
+        source.tables().has(kind)
+            ? source.withTable(kind, table -> table.caughtUp(source::pace).fields()).map(FieldColumns::names).orElse(null)
+            : null;
+    Set<String> read = read(kind, ofTable == null ? sought : Set.of(), new IndexedRows(source));
+    return read == null || ofTable == null ? read : ofTable;
+  }
+
+  private static @Nullable Set<String> read(String kind, Set<String> sought, RowSource source) {
     FieldScan scan = new FieldScan(sought);
     source.visit(
         new Query.Select(Keys.all(kind), true, Filter.NONE, null, Page.FIRST),

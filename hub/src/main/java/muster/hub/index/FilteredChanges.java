@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.merge.SelectedRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,10 +65,10 @@ public record FilteredChanges(List<Report> listed, Set<RecordId> unmatched, int 
   }
 
   private static boolean isShown(Series set, Filter filter, QuerySource source) {
-    Query query =
+    Query.Select query =
         new Query.Select(
             Keys.one(set.kind(), set.key()), false, filter, Grouping.COUNT, Page.FIRST);
-    return Objects.requireNonNull(new Lookup(query, source).answer().summary())
+    return Objects.requireNonNull(SelectedRows.answer(query, new IndexedRows(source)).summary())
             .groups()
             .getFirst()
             .count()

@@ -55,6 +55,7 @@ final class Follower {
 
   private final BufferedStore store;
   private final IndexHelpers helpers;
+  private final KindTables tables;
   private final Map<Long, IndexedLog> logs = new ConcurrentHashMap<>();
 
   /** Strands from the store that have not yet been matched against the replica. */
@@ -80,7 +81,8 @@ final class Follower {
   private long longestGap;
   private long longestGapThisRound;
 
-  Follower(BufferedStore store, IndexProgress stored, IndexHelpers helpers) {
+  Follower(BufferedStore store, IndexProgress stored, IndexHelpers helpers, KindTables tables) {
+    this.tables = tables;
     this.store = store;
     this.helpers = helpers;
     this.unmatched = stored.strandsByUnit();
@@ -272,7 +274,7 @@ final class Follower {
       store.judgements().touches().note(entries.touched(), holdings);
       indexedRecords.addAndGet(run.items().size());
       strandCount = Math.max(strandCount, strand.id() + 1);
-      logs.put(log.unit(), log.with(strand, gap.branch()));
+      tables.note(log.unit(), entries, () -> logs.put(log.unit(), log.with(strand, gap.branch())));
       return true;
     } catch (DamagedException _) {
       return false;

@@ -43,6 +43,11 @@ sealed interface ImportBatch {
     return new Old(old, name == null ? null : name.role());
   }
 
+  /** Null if the group is in none. */
+  static @Nullable ImportBatch of(Group group, BufferedStore store) {
+    return group.batch() == Group.NO_BATCH ? null : decode(store.required(IndexKeys.batch(group.strand(), group.batch())));
+  }
+
   default byte[] encode() {
     Encoder out = new Encoder();
     return switch (this) {

@@ -57,7 +57,7 @@ public final class Index implements AutoCloseable {
     try {
       OpenIndex index = open;
       if (index == null) {
-        index = new OpenIndex(home.open(), tuning, helpers);
+        index = new OpenIndex(home, tuning, helpers);
         open = index;
       }
       return index.step(holdings);
@@ -92,7 +92,7 @@ public final class Index implements AutoCloseable {
     return ifOpen(index -> index.heavyAfter(after));
   }
 
-  private <T> @Nullable T ifOpen(Function<OpenIndex, @Nullable T> reader) {
+  <T> @Nullable T ifOpen(Function<OpenIndex, @Nullable T> reader) {
     inUse.readLock().lock();
     try {
       OpenIndex index = open;

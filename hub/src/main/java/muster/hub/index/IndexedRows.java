@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import java.util.function.Consumer;
+import muster.proof.log.Op;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -19,16 +21,49 @@ import org.jspecify.annotations.Nullable;
 
 /** The series of the index, as a question reads them one at a time. */
 final class IndexedRows implements RowSource {
+  /** It has read as many {@code set} values and records as it may. */
+  static final class TooManyRows extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooManyRows() {
+      super(null, null, false, false);
+    }
+  }
+
   private final QuerySource source;
+  private long rowsLeft;
 
   IndexedRows(QuerySource source) {
+    this(source, Long.MAX_VALUE);
+  }
+
+  IndexedRows(QuerySource source, long maxRows) {
     this.source = source;
+    this.rowsLeft = maxRows;
   }
 
   @Override
   public void visit(Query.Select query, BiPredicate<Series, Rows> visitor) {
     new Lookup(query, source)
-        .open(query.keys(), open -> visitor.test(open.series(), new OneSeries(query, open)));
+        .open(
+            query.keys(),
+            (series, view) -> {
+              spend(series.op() == Op.SET ? 1 : 0);
+              return visitor.test(series, rowsOf(query, series, view, null));
+            });
+  }
+
+  /** If {@code listed} is given, only the records that it offers are read. */
+  Rows rowsOf(Query.Select query, Series series, StoreView view, @Nullable Consumer<FirstSlots> listed) {
+    return new OneSeries(query, series, view, listed);
+  }
+
+  private void spend(int rows) {
+    source.pace();
+    rowsLeft -= rows;
+    if (rowsLeft < 0) {
+      throw new TooManyRows();
+    }
   }
 
   @Override
@@ -38,12 +73,17 @@ final class IndexedRows implements RowSource {
 
   private final class OneSeries implements Rows {
     private final Query.Select query;
-    private final OpenSeries open;
+    private final Series series;
+    private final StoreView view;
+    private final @Nullable Consumer<FirstSlots> listed;
+    private @Nullable OpenSeries open;
     private @Nullable SetReader set;
 
-    OneSeries(Query.Select query, OpenSeries open) {
+    OneSeries(Query.Select query, Series series, StoreView view, @Nullable Consumer<FirstSlots> listed) {
       this.query = query;
-      this.open = open;
+      this.series = series;
+      this.view = view;
+      this.listed = listed;
     }
 
     @Override
@@ -61,7 +101,7 @@ final class IndexedRows implements RowSource {
 
     @Override
     public Result.Sum sum() {
-      return new SumReader(open).value();
+      return new SumReader(open()).value();
     }
 
     @Override
@@ -91,18 +131,29 @@ final class IndexedRows implements RowSource {
       Lister lister = new Lister(source, page, wanted.blobs());
       Place after = wanted.after();
       RecordId resume =
-          after != null && open.series().equals(after.series()) ? after.record() : null;
-      if (query.history()) {
-        lister.listAll(open, resume);
+          after != null && series.equals(after.series()) ? after.record() : null;
+      if (listed != null) {
+ lister.listOffered(listed, resume);
+ } else if (query.history()) {
+        lister.listAll(open(), resume);
       } else {
-        lister.listCounted(open, resume);
+        lister.listCounted(open(), resume);
       }
-      return page.build();
+      Answer some = page.build();
+      spend(series.op() == Op.ADD ? 0 : some.results().size());
+      return some;
+    }
+
+    private OpenSeries open() {
+      if (open == null) {
+        open = new OpenSeries(source, view, series);
+      }
+      return open;
     }
 
     private SetReader set() {
       if (set == null) {
-        set = new SetReader(open);
+        set = new SetReader(open());
       }
       return set;
     }

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,6 +73,13 @@ final class Lister {
     if (stop != null) {
       list(series.selector().first(ByStatus.COUNTED, stop, slotsWanted()), _ -> true);
     }
+  }
+
+  /** Lists the records that are offered, which must be of one series. */
+  void listOffered(Consumer<FirstSlots> offer, @Nullable RecordId resume) {
+    FirstSlots first = new FirstSlots(Slot.of(resume), slotsWanted());
+    offer.accept(first);
+    list(first, _ -> true);
   }
 
   /** Lists a selection of one series together with a few more of its records. */

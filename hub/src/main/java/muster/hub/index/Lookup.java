@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,7 +45,10 @@ final class Lookup {
   Answer answer() {
     switch (query) {
       case Query.Select select -> {
-        return SelectedRows.answer(select, new IndexedRows(source));
+        return QuestionReader.answer(select, source);
+      }
+      case Query.Contested contested -> {
+        return new ContestedReader(contested, source).answer();
       }
       case Query.Doubts doubts when doubts.rules() != DoubtRules.THIRD -> {
         return FormerDoubts.answer(doubts, source);
@@ -54,7 +58,6 @@ final class Lookup {
       case Query.Values _,
           Query.History _,
           Query.Overruled _,
-          Query.Contested _,
           Query.Newest _,
           Query.Counts _,
           Query.Sheets _ ->
@@ -78,8 +81,8 @@ final class Lookup {
     return lookup.page.build();
   }
 
-  /** Opens the series that the page may have rows of, in order, until the visitor says false. */
-  void open(Keys keys, Predicate<OpenSeries> visitor) {
+  /** Gives the series that the page may have rows of, in order, until the visitor says false. */
+  void open(Keys keys, BiPredicate<Series, StoreView> visitor) {
     if (keys.exact()) {
       try (StoreView view = source.store().view()) {
         for (Op op : List.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)) {
@@ -166,9 +169,9 @@ final class Lookup {
     };
   }
 
-  private boolean open(StoreView view, Series series, Predicate<OpenSeries> visitor) {
+  private boolean open(StoreView view, Series series, BiPredicate<Series, StoreView> visitor) {
     boolean ahead = series.equals(after.series()) || page.wants(new Place(series, null));
-    return !ahead || !wants(series.op()) || visitor.test(new OpenSeries(source, view, series));
+    return !ahead || !wants(series.op()) || visitor.test(series, view);
   }
 
   private void visit(StoreView view, Series series) {
@@ -176,8 +179,8 @@ final class Lookup {
   }
 
   /** Returns whether the page takes more. */
-  private boolean add(OpenSeries open) {
-    Series series = open.series();
+  private boolean add(Series series, StoreView view) {
+    OpenSeries open = new OpenSeries(source, view, series);
     RecordId resume = series.equals(after.series()) ? after.record() : null;
     switch (query) {
       case Query.History _ -> lister.listAll(open, resume);

@@ -1,5 +1,8 @@
 package muster.hub.index;
 
+import muster.proof.merge.Answer;
+import muster.proof.cache.BoundedCache;
+import muster.hub.index.kv.StoreHome;
 import java.util.Map;
 import java.util.function.Function;
 import muster.hub.index.kv.OrderedStore;
@@ -15,10 +18,11 @@ final class OpenIndex implements AutoCloseable {
   private final BufferedStore store;
   private final Follower follower;
   private final Scopes scopes;
+  private final KindTables tables;
   private volatile @Nullable StoreException corruption;
 
-  /** Takes over the store, and closes it if it cannot be read. */
-  OpenIndex(OrderedStore opened, Tuning tuning, IndexHelpers helpers) {
+  OpenIndex(StoreHome home, Tuning tuning, IndexHelpers helpers) {
+    OrderedStore opened = home.open();
     IndexProgress stored;
     try {
       stored = IndexProgress.load(opened);
@@ -27,7 +31,8 @@ final class OpenIndex implements AutoCloseable {
       throw e;
     }
     store = new BufferedStore(opened, stored.nextEpoch(), tuning, helpers.writer());
-    follower = new Follower(store, stored, helpers);
+    tables = new KindTables(home, store);
+    follower = new Follower(store, stored, helpers, tables);
     scopes = new Scopes(follower.logs());
   }
 
@@ -38,6 +43,14 @@ final class OpenIndex implements AutoCloseable {
     }
     return follower.step(holdings);
   }
+
+  BufferedStore store() {
+ return store;
+ }
+
+ KindTables tables() {
+ return tables;
+ }
 
   Map<Long, IndexedLog> logs() {
     return follower.logs();
@@ -63,7 +76,7 @@ final class OpenIndex implements AutoCloseable {
     if (scope == null) {
       return null;
     }
-    try (QuerySource source = new QuerySource(store, scope, follower.logs())) {
+    try (QuerySource source = new QuerySource(store, scope, follower.logs(), tables)) {
       return reader.apply(source);
     } catch (StoreException e) {
       if (!e.corrupt()) {
@@ -77,6 +90,7 @@ final class OpenIndex implements AutoCloseable {
   /** Writes out what is in memory, so that the next opening need not index it again. */
   @Override
   public void close() {
+    tables.close();
     store.close(follower::progress);
   }
 }

@@ -83,7 +83,11 @@ public final class QueryIndex implements AutoCloseable {
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
   private final Thread readingAhead = new Thread(this::readAhead, "query-index-reader");
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  private final Thread keepingTables = Thread.ofPlatform().name("query-tables").priority(Thread.MIN_PRIORITY).unstarted(this::keepTables);
+
   private final LongReads longReads;
+  private final QuestionThreads questions;
   private final AtomicInteger waiting = new AtomicInteger();
   private volatile @Nullable Holdings holdings;
   private volatile @Nullable Holdings gatheringSince;
@@ -96,6 +100,7 @@ public final class QueryIndex implements AutoCloseable {
 
   private QueryIndex(StoreHome home, Supplier<? extends Loan> lendTurn) {
     this.longReads = new LongReads(lendTurn);
+    this.questions = new QuestionThreads(lendTurn);
     this.index =
         new Index(
             home,
@@ -119,7 +124,7 @@ public final class QueryIndex implements AutoCloseable {
 
   private static QueryIndex start(StoreHome home, Supplier<? extends Loan> lendTurn) {
     QueryIndex started = new QueryIndex(home, lendTurn);
-    for (Thread own : List.of(started.thread, started.readingAhead)) {
+    for (Thread own : List.of(started.thread, started.readingAhead, started.keepingTables)) {
       own.setDaemon(true);
       own.start();
     }
@@ -160,7 +165,10 @@ public final class QueryIndex implements AutoCloseable {
    * @throws DamagedException if the answer needs a record that the replica cannot read
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {
-    return read(frontier, roster, wait, source -> new Lookup(query, source).answer());
+    Function<QuerySource, Answer> reader = source -> new Lookup(query, source).answer();
+    return query instanceof Query.Select || query instanceof Query.Contested
+        ? readAside(frontier, roster, wait, reader)
+        : read(frontier, roster, wait, reader);
   }
 
   /** Whether it reflects all of a frontier that the hub holds, or comes to within the wait. */
@@ -263,12 +271,24 @@ public final class QueryIndex implements AutoCloseable {
    */
   public @Nullable Set<String> fieldsOf(
       String kind, Set<String> sought, Frontier frontier, Roster roster) {
-    return read(
-            frontier,
-            roster,
-            Duration.ZERO,
-            source -> Optional.ofNullable(FieldScan.of(kind, sought, new IndexedRows(source))))
+    return readAside(frontier, roster, Duration.ZERO, source -> Optional.ofNullable(FieldScan.of(kind, sought, source)))
         .orElse(null);
+  }
+
+  /** For a read that may pass over a whole kind. */
+  private <T> T readAside(Frontier frontier, Roster roster, Duration wait, Function<QuerySource, T> reader) {
+    var _ = read(frontier, roster, wait, _ -> true);
+    T answer = questions.run(pace -> {
+      try {
+        return index.read(frontier, roster, source -> reader.apply(source.pacedBy(pace)));
+      } catch (StoreException e) {
+        throw behind(e.getMessage());
+      }
+    });
+    if (answer == null) {
+      throw behind(trouble);
+    }
+    return answer;
   }
 
   private <T> T read(
@@ -326,9 +346,12 @@ public final class QueryIndex implements AutoCloseable {
     closed = true;
     LockSupport.unpark(thread);
     LockSupport.unpark(readingAhead);
+    LockSupport.unpark(keepingTables);
+    questions.close();
     try {
       thread.join();
       readingAhead.join();
+      keepingTables.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -375,6 +398,20 @@ public final class QueryIndex implements AutoCloseable {
     writer.close();
     readers.close();
     nextStep.countDown();
+  }
+
+  private void keepTables() {
+    TableUpkeep upkeep = new TableUpkeep();
+    while (!closed) {
+      Holdings held = holdings;
+      boolean more = false;
+      try {
+        more = held != null && !givingWay && Boolean.TRUE.equals(index.ifOpen(open -> upkeep.round(open, held.records(), this::backlogRecords)));
+      } catch (StoreException | DamagedException _) {
+        // The index or the replica mends that, and a later round goes on.
+      }
+      LockSupport.parkNanos(more ? 0 : TableUpkeep.PERIOD.toNanos());
+    }
   }
 
   /** After a short round it rests four times as long. */

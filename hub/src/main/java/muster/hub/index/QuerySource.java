@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.Optional;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,7 @@ final class QuerySource implements AutoCloseable {
   private final BufferedStore store;
   private final Scope scope;
   private final Map<Long, IndexedLog> logs;
+  private final KindTables tables;
   private final long since;
   private final Relations relations;
   private final Verdicts verdicts;
@@ -40,8 +42,10 @@ final class QuerySource implements AutoCloseable {
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
   private long workLeft = Long.MAX_VALUE;
+  private Runnable pace = () -> {};
 
-  QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs) {
+  QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs, KindTables tables) {
+    this.tables = tables;
     this.store = store;
     this.scope = scope;
     this.logs = logs;
@@ -84,6 +88,28 @@ final class QuerySource implements AutoCloseable {
   QuerySource limitedTo(long work) {
     workLeft = work;
     return this;
+  }
+
+  /** See {@link QuestionThreads#run}. */
+  QuerySource pacedBy(Runnable check) {
+    pace = check;
+    return this;
+  }
+
+  /** A read that may be long calls this often. It may wait, or throw. */
+  void pace() {
+    pace.run();
+  }
+
+  KindTables tables() {
+    return tables;
+  }
+
+  /** Empty if the kind can have no table now. */
+  <T> Optional<T> withTable(String kind, Function<LiveTable, T> reader) {
+    try (LiveTable table = tables.ask(kind, logs)) {
+      return tables.unlessItFails(table, reader);
+    }
   }
 
   void spend(long work) {
@@ -166,7 +192,7 @@ final class QuerySource implements AutoCloseable {
     }
     return batches.get(
         new Spot(group.strand(), group.batch()),
-        () -> ImportBatch.decode(store.required(IndexKeys.batch(group.strand(), group.batch()))));
+        () -> Objects.requireNonNull(ImportBatch.of(group, store)));
   }
 
   /** Made from the record, so it lacks the traits that only doubts and dates go by. */

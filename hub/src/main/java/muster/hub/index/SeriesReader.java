@@ -45,6 +45,14 @@ final class SeriesReader {
     return 0;
   }
 
+  /** Visits every posting, newest first. */
+  void visitAll(Consumer<Postings> visitor) {
+    visit(unstored, 0, visitor);
+    for (byte[] key = newestChunk(); isChunk(key); key = view.chunks().step()) {
+      visitChunk(view.chunks().value(), visitor);
+    }
+  }
+
   SubtotalTree tree(Tuning tuning) {
     return new SubtotalTree(view, series, this, tuning);
   }

@@ -27,9 +27,11 @@ public record TemporaryScratch(Path folder) implements Scratch {
    */
   @Override
   public MemorySegment allocate(long bytes) {
-    if (bytes <= HEAP_BYTES) {
-      return HEAP.allocate(bytes);
-    }
+    return bytes <= HEAP_BYTES ? HEAP.allocate(bytes) : map(bytes, Arena.ofAuto());
+  }
+
+  /** The same in a file of any size, which goes when the arena is closed. */
+  public MemorySegment map(long bytes, Arena arena) {
     try (FileChannel file =
         FileChannel.open(
             Files.createTempFile(folder, "muster-", ""), READ, WRITE, DELETE_ON_CLOSE)) {
@@ -38,7 +40,7 @@ public record TemporaryScratch(Path folder) implements Scratch {
       for (long written = 0; written < bytes; ) {
         written += file.write(zeros.clear());
       }
-      return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+      return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
     } catch (IOException e) {
       throw new UncheckedIOException(
           new IOException("cannot keep working files in " + folder + ", so set TMPDIR: " + e, e));

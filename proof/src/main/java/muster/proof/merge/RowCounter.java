@@ -111,7 +111,7 @@ public final class RowCounter {
     }
   }
 
-  void noteDoubted(String key) {
+  public void noteDoubted(String key) {
     if (doubted.add(key) && doubted.size() > RowSummary.MAX_DOUBTED) {
       doubted.removeLast();
     }

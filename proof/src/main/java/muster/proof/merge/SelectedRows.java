@@ -9,20 +9,19 @@ public final class SelectedRows {
 
   /** Throws {@link RowCounter.TooManyGroupsException} if there is no answer. */
   public static Answer answer(Query.Select query, RowSource source) {
-    return answer(query, source, counter -> count(query, source, counter));
-  }
-
-  /**
-   * The same with another way to count. The source may then pass over series that have no match.
-   */
-  public static Answer answer(Query.Select query, RowSource source, Consumer<RowCounter> counting) {
     RowCounter counter = new RowCounter(query);
     if (query.page().after() == null) {
-      counting.accept(counter);
+      count(query, source, counter);
     }
+    return answer(query, source, counter);
+  }
+
+  /** The same once the rows are counted. The source may now pass over series that have no match. */
+  public static Answer answer(Query.Select query, RowSource source, RowCounter counter) {
     if (query.grouping() != null) {
       return new Answer(List.of(), null, counter.summary());
     }
+    RowCounter onPage = new RowCounter(query);
     PageBuilder page = new PageBuilder(query);
     source.visit(
         query,
@@ -31,18 +30,15 @@ public final class SelectedRows {
           int before = page.rows();
           selected.list(page);
           if (page.rows() > before && selected.inDoubt()) {
-            counter.noteDoubted(series.key());
+            onPage.noteDoubted(series.key());
           }
           return !page.closed();
         });
     Answer listed = page.build();
-    RowSummary summary = counter.summary();
     return new Answer(
         listed.results(),
         listed.next(),
-        query.page().after() == null
-            ? summary
-            : new RowSummary(List.of(), List.of(), summary.doubted()));
+        query.page().after() == null ? counter.summary() : new RowSummary(List.of(), List.of(), onPage.summary().doubted()));
   }
 
   /** Adds all of the query's rows to a count. */

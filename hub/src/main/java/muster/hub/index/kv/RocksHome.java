@@ -1,5 +1,9 @@
 package muster.hub.index.kv;
 
+import java.lang.foreign.MemorySegment;
+import muster.io.disk.TemporaryScratch;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +14,8 @@ import muster.io.disk.NodeOwner;
 public record RocksHome(Path folder) implements StoreHome {
   /** Enough to flush every write buffer, so that reopening is not wasted. */
   private static final long ROOM_BYTES = 64 << 20;
+
+  private static final long ROOM_FOR_RECORDS_BYTES = 1 << 30;
 
   /** Opening for writes takes room, so on a full disk the store opens but refuses all writes. */
   @Override
@@ -40,6 +46,14 @@ public record RocksHome(Path folder) implements StoreHome {
     } catch (IOException e) {
       throw new StoreException("cannot empty " + folder + ": " + e.getMessage(), false, e);
     }
+  }
+
+  @Override
+  public MemorySegment scratch(long bytes, Arena arena) {
+    if (folder.toFile().getUsableSpace() < ROOM_FOR_RECORDS_BYTES) {
+      throw new UncheckedIOException(new IOException("the disk has under 1 GiB free"));
+    }
+    return new TemporaryScratch(folder).map(bytes, arena);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package muster.hub.index.kv;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 /** Where an ordered store lives between one opening and the next. */
 public interface StoreHome {
   /** Opens the store, which is empty at first. */
@@ -10,4 +12,13 @@ public interface StoreHome {
 
   /** Whether a store that has refused writes is worth opening again. */
   boolean hasRoom();
+
+  /**
+   * Zeros for working data that need not outlast the arena.
+   *
+   * @throws java.io.UncheckedIOException if there is no room
+   */
+  default MemorySegment scratch(long bytes, Arena arena) {
+    return arena.allocate(bytes);
+  }
 }

@@ -1,0 +1,47 @@
+package muster.hub.index;
+
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.TreeSet;
+import muster.proof.merge.Keys;
+import java.util.List;
+import java.util.Arrays;
+import java.util.Deque;
+/** Names the series of some kinds, in order. It keeps no cursor open between calls. */
+final class KindSeries {
+  private final Deque<byte[]> prefixes = new ArrayDeque<>();
+  private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
+  private byte[] from = {};
+
+  /** The kinds must be in order. */
+  KindSeries(BufferedStore store, List<String> kinds) {
+    for (String kind : kinds) {
+      prefixes.add(IndexKeys.prefix(Keys.all(kind)));
+      ahead.addAll(store.unstoredSeries(prefixes.getLast()));
+    }
+  }
+
+  boolean isDone() {
+    return prefixes.isEmpty();
+  }
+
+  /** The view must be newer than this object. */
+  byte @Nullable [] next(StoreView view) {
+    for (; !isDone(); prefixes.removeFirst()) {
+      byte[] prefix = prefixes.getFirst();
+      byte[] chunk = view.chunks().moveTo(IndexKeys.startsWith(from, prefix) ? from : prefix);
+      byte[] series = chunk != null && IndexKeys.startsWith(chunk, prefix) ? IndexKeys.seriesOfChunk(chunk) : null;
+      if (!ahead.isEmpty()
+          && IndexKeys.startsWith(ahead.first(), prefix)
+          && (series == null || Arrays.compareUnsigned(ahead.first(), series) <= 0)) {
+        series = ahead.removeFirst();
+      }
+      if (series != null) {
+        from = IndexKeys.pastSeries(series);
+        return series;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,263 @@
+package muster.hub.index;
+
+import muster.hub.index.column.FieldColumns;
+import muster.hub.index.column.ColumnSpace;
+import java.lang.invoke.VarHandle;
+import muster.proof.crypto.Hash;
+import java.util.stream.IntStream;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import muster.hub.index.column.ColumnRows;
+import java.util.ArrayList;
+import muster.hub.index.column.IntColumn;
+import muster.protocol.replica.Branch;
+import java.util.List;
+import java.util.SplittableRandom;
+import muster.proof.log.Op;
+import muster.proof.merge.Spelling;
+import muster.hub.index.column.LongColumn;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.RowReport;
+import muster.hub.index.column.SeriesNumbers;
+import java.util.Map;
+import java.util.Collections;
+import muster.proof.codec.Encoder;
+/**
+ * The {@code set} and {@code log} records of a kind and of those that look like it, a row for each.
+ * It holds only what is true at every frontier. One thread at a time adds rows and flags, and any may
+ * read the rows below its {@link #extent}.
+ */
+final class KindTable implements ColumnRows {
+  static final int NO_ROW = -1;
+
+  /** The rows whose highest time is kept. */
+  static final int ZONE_ROWS = 1024;
+
+  /** Of a row: others may bear on its record. Of a series: on some record, or it has a look-alike. */
+  private static final int MARKED = 1;
+
+  /** Of a row: see {@link #hasEarlier}. Of a series: see {@link #opaque}. */
+  private static final int INCOMPLETE = 2;
+
+  private static final int IS_SET = 4;
+
+  /** What many rows share. */
+  record Origin(long unit, Group group, @Nullable ImportBatch batch) {}
+
+  private final Map<Long, IndexedLog> logs;
+  private final SeriesNumbers numbers;
+  private final FieldColumns fields;
+  private final List<Origin> origins = Collections.synchronizedList(new ArrayList<>());
+
+  // By row.
+  private final IntColumn series;
+  private final IntColumn originNumbers;
+  private final IntColumn flags;
+  private final IntColumn previousPlusOne;
+  private final LongColumn positions;
+  private final LongColumn times;
+  private final LongColumn digests;
+
+  // By series.
+  private final IntColumn lastPlusOne;
+  private final IntColumn seriesFlags;
+
+  /** By zone, with the sign bit turned, so that 0 stands for no time yet. */
+  private final LongColumn newest;
+
+  /** Units must not be able to make two reports that differ and have one digest. */
+  private final long digestKey = new SplittableRandom().nextLong();
+
+  private final IntColumn opaque;
+  private int opaqueCount;
+  private int added;
+  private volatile Extent extent = new Extent(0, 0);
+
+  /** How many rows, and how many opaque series, may be read. */
+  record Extent(int rows, int opaque) {}
+
+  KindTable(ColumnSpace space, Map<Long, IndexedLog> logs) {
+    this.logs = logs;
+    numbers = new SeriesNumbers(space, name -> Spelling.fold(IndexKeys.parse(name).key()), this::markSeries);
+    fields = new FieldColumns(space);
+    series = new IntColumn(space);
+    originNumbers = new IntColumn(space);
+    flags = new IntColumn(space);
+    previousPlusOne = new IntColumn(space);
+    positions = new LongColumn(space);
+    times = new LongColumn(space);
+    digests = new LongColumn(space);
+    lastPlusOne = new IntColumn(space);
+    seriesFlags = new IntColumn(space);
+    newest = new LongColumn(space);
+    opaque = new IntColumn(space);
+  }
+
+  /** The number of a series, by its key in the index. Only for the thread that adds. */
+  int numberOf(byte[] name) {
+    return numbers.numberOf(name);
+  }
+
+  int add(Origin origin) {
+    origins.add(origin);
+    return origins.size() - 1;
+  }
+
+  /** The row must then be {@linkplain #fill filled}, or its series made opaque. */
+  int add(int number, Op op, int origin, long position) {
+    int row = added++;
+    series.set(row, number);
+    originNumbers.set(row, origin);
+    flags.set(row, op == Op.SET ? IS_SET : 0);
+    positions.set(row, position);
+    previousPlusOne.set(row, lastPlusOne.get(number));
+    VarHandle.releaseFence();
+    lastPlusOne.set(number, row + 1);
+    return row;
+  }
+
+  void fill(int row, FieldRecord record) {
+    long millis = record.timeMillis();
+    int zone = row / ZONE_ROWS;
+    times.set(row, millis);
+    newest.set(zone, Math.max(newestIn(zone), millis) ^ Long.MIN_VALUE);
+    fields.put(row, RowReport.of(record));
+    if (isSet(row)) {
+      digests.set(row, Hash.of(new Encoder().i64(digestKey).bytes(record.value()).raw(record.blob())).w0());
+    }
+  }
+
+  void mark(int row) {
+    flags.flag(row, MARKED);
+    markSeries(series.get(row));
+  }
+
+  void markSeries(int number) {
+    seriesFlags.flag(number, MARKED);
+  }
+
+  void noteEarlier(int row) {
+    flags.flag(row, INCOMPLETE);
+  }
+
+  void makeOpaque(int number) {
+    if (!seriesFlags.has(number, INCOMPLETE)) {
+      seriesFlags.flag(number, INCOMPLETE);
+      opaque.set(opaqueCount++, number);
+    }
+  }
+
+  int added() {
+    return added;
+  }
+
+  /** Lets readers see all rows, which must be filled. */
+  void publish() {
+    extent = new Extent(added, opaqueCount);
+  }
+
+  Extent extent() {
+    return extent;
+  }
+
+  /** The series whose rows say nothing: sums, sheets, and those with a record that could not be read. */
+  BitSet opaque(Extent within) {
+    BitSet numbered = new BitSet();
+    IntStream.range(0, within.opaque).map(opaque::get).forEach(numbered::set);
+    return numbered;
+  }
+
+  List<Origin> origins() {
+    return List.copyOf(origins);
+  }
+
+  int originNumber(int row) {
+    return originNumbers.get(row);
+  }
+
+  Origin origin(int row) {
+    return origins.get(originNumber(row));
+  }
+
+  long position(int row) {
+    return positions.get(row);
+  }
+
+  Spot spot(int row) {
+    return new Spot(origin(row).group.strand(), position(row));
+  }
+
+  Branch carrier(int row) {
+    Origin origin = origin(row);
+    return Objects.requireNonNull(logs.get(origin.unit)).carrier(origin.group.strand());
+  }
+
+  boolean isSet(int row) {
+    return flags.has(row, IS_SET);
+  }
+
+  boolean isMarked(int row) {
+    return flags.has(row, MARKED);
+  }
+
+  /** Whether older {@code set} records before it in its strand and series have no rows. */
+  boolean hasEarlier(int row) {
+    return flags.has(row, INCOMPLETE);
+  }
+
+  /** The same for {@code set} records that agree. */
+  long digest(int row) {
+    return digests.get(row);
+  }
+
+  int seriesOf(int row) {
+    return series.get(row);
+  }
+
+  byte[] name(int number) {
+    return numbers.name(number);
+  }
+
+  boolean isSeriesMarked(int number) {
+    return seriesFlags.has(number, MARKED);
+  }
+
+  /** With {@link #previous}, it gives the rows of a series, in no order of their records. */
+  int last(int number, Extent within) {
+    int row = lastPlusOne.get(number) - 1;
+    VarHandle.acquireFence();
+    while (row >= within.rows) {
+      row = previous(row);
+    }
+    return row;
+  }
+
+  int previous(int row) {
+    return previousPlusOne.get(row) - 1;
+  }
+
+  long newestIn(int zone) {
+    return newest.get(zone) ^ Long.MIN_VALUE;
+  }
+
+  @Override
+  public FieldColumns fields() {
+    return fields;
+  }
+
+  @Override
+  public long timeMillis(int row) {
+    return times.get(row);
+  }
+
+  @Override
+  public String key(int row) {
+    return IndexKeys.parse(name(seriesOf(row))).key();
+  }
+
+  @Override
+  public RowReport read(int row) {
+    return RowReport.of(carrier(row).read(position(row), position(row) + 1, 1).getFirst());
+  }
+}

@@ -1,0 +1,154 @@
+package muster.hub.index;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
+import muster.hub.index.kv.OrderedStore;
+import java.util.function.Function;
+import java.util.List;
+import muster.hub.index.kv.StoreHome;
+import java.util.HashMap;
+import muster.proof.merge.Spelling;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.Map;
+import java.util.Collections;
+/** The {@link LiveTable}s of one opening of the index, by the folds of their kinds. Thread-safe. */
+final class KindTables implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(KindTables.class.getName());
+
+  static final int MAX_TABLES = 24;
+  private static final int MAX_NEWS_BYTES = 24 << 20;
+  private static final int MAX_FOLDS = 1024;
+
+  private final StoreHome home;
+  private final BufferedStore store;
+
+  /** The one that was asked about last comes last. */
+  private final SequencedMap<String, LiveTable> tables = new LinkedHashMap<>();
+
+  private final Map<String, Long> askedNanos = new HashMap<>();
+  private final Map<String, String> folds = new HashMap<>();
+  private final AtomicBoolean warned = new AtomicBoolean();
+  private int notedSinceCheck;
+
+  KindTables(StoreHome home, BufferedStore store) {
+    this.home = home;
+    this.store = store;
+  }
+
+  /**
+   * Notes what a unit's run has added to the store.
+   *
+   * @param publish shows the run in the indexed logs, so a new table has it in exactly one way
+   */
+  synchronized void note(long unit, Entries entries, Runnable publish) {
+    publish.run();
+    if (tables.isEmpty()) {
+      return;
+    }
+    for (OrderedStore.Pair pair : entries.postings()) {
+      LiveTable table = IndexKeys.isRequest(pair.key()) ? null : tableOf(pair.key());
+      if (table != null) {
+        Postings posting = new Postings(pair.value(), 0);
+        posting.next();
+        table.note(new TableNews(pair.key(), new Slot(unit, posting.position()), posting.group()));
+      }
+    }
+    for (TableNews mark : entries.marks()) {
+      (mark.series().length == 0 ? tables.values().stream() : Stream.ofNullable(tableOf(mark.series())))
+          .forEach(table -> table.note(mark));
+    }
+    notedSinceCheck += entries.postings().size() + entries.marks().size();
+    if (notedSinceCheck > 1024) {
+      notedSinceCheck = 0;
+      if (tables.values().stream().mapToInt(LiveTable::newsBytes).sum() > MAX_NEWS_BYTES) {
+        drop(Collections.max(tables.values(), Comparator.comparingInt(LiveTable::newsBytes)));
+      }
+    }
+  }
+
+  synchronized boolean has(String kind) {
+    return tables.containsKey(foldOf(kind));
+  }
+
+  /** The table for a question, which must close it. It is begun if there is none. */
+  synchronized LiveTable ask(String kind, Map<Long, IndexedLog> logs) {
+    String fold = foldOf(kind);
+    if (!tables.containsKey(fold) && tables.size() == MAX_TABLES) {
+      drop(tables.firstEntry().getValue());
+    }
+    begin(kind, logs);
+    LiveTable table = Objects.requireNonNull(tables.get(fold));
+    tables.putLast(fold, table);
+    askedNanos.put(fold, System.nanoTime());
+    return table.retained();
+  }
+
+  /** Begins one that nobody has asked for yet, if there is room. */
+  synchronized void begin(String kind, Map<Long, IndexedLog> logs) {
+    if (!has(kind) && tables.size() < MAX_TABLES) {
+      tables.putFirst(foldOf(kind), new LiveTable(foldOf(kind), home, store, logs));
+    }
+  }
+
+  /** Those that were or were not asked about within that time. Each must be closed. */
+  synchronized List<LiveTable> retained(boolean asked, Duration within) {
+    long sinceNanos = System.nanoTime() - within.toNanos();
+    return tables.entrySet().stream()
+        .filter(one -> asked == (askedNanos.getOrDefault(one.getKey(), sinceNanos) - sinceNanos > 0))
+        .map(one -> one.getValue().retained())
+        .toList();
+  }
+
+  /** Begins afresh each that {@link LiveTable#isSpent}. */
+  synchronized void renew(Map<Long, IndexedLog> logs) {
+    for (Map.Entry<String, LiveTable> one : tables.entrySet()) {
+      if (one.getValue().isSpent()) {
+        one.setValue(new LiveTable(one.getKey(), home, store, logs)).close();
+      }
+    }
+  }
+
+  /** Empty if the table has no room, or its file cannot be read. It is then dropped. */
+  <T> Optional<T> unlessItFails(LiveTable table, Function<LiveTable, T> use) {
+    try {
+      return Optional.of(use.apply(table));
+    } catch (UncheckedIOException | InternalError e) {
+      drop(table);
+      if (!warned.getAndSet(true)) {
+        LOG.log(System.Logger.Level.WARNING, "Filters and counts may be slow: " + e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Those who hold it may go on, since it has all the news of their frontiers. */
+  private synchronized void drop(LiveTable table) {
+    if (tables.values().remove(table)) {
+      askedNanos.keySet().retainAll(tables.keySet());
+      table.close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    List.copyOf(tables.values()).forEach(this::drop);
+  }
+
+  private @Nullable LiveTable tableOf(byte[] series) {
+    return tables.get(foldOf(IndexKeys.kindOf(series)));
+  }
+
+  private String foldOf(String kind) {
+    if (folds.size() == MAX_FOLDS) {
+      folds.clear();
+    }
+    return folds.computeIfAbsent(kind, Spelling::fold);
+  }
+}

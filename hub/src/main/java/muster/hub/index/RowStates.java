@@ -1,0 +1,191 @@
+package muster.hub.index;
+
+import muster.proof.merge.Series;
+import java.util.List;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.BitSet;
+import muster.proof.log.SheetRow;
+import org.jspecify.annotations.Nullable;
+import muster.proof.merge.Keys;
+import java.util.Optional;
+import java.util.Map;
+import muster.proof.merge.SheetChoice;
+/**
+ * What the merge makes of a {@link KindTable}'s rows at one frontier, wherever that is plain. For all
+ * else it says that the index must be asked.
+ */
+final class RowStates {
+  enum State {
+    /** Beyond the frontier. */
+    ABSENT,
+    /** It does not count, and is behind no doubt. */
+    UNCOUNTED,
+    /** It counts, is not superseded, and is behind no doubt unless a wrong clock hides it. */
+    COUNTED,
+    UNSURE
+  }
+
+  private final KindTable table;
+  private final KindTable.Extent extent;
+  private final QuerySource source;
+  private final String kind;
+  private final List<KindTable.Origin> origins;
+  private final Map<String, Optional<SheetChoice>> plainSheets = new HashMap<>();
+
+  // By origin.
+  private final long[] ends;
+  private final long[] standingEnds;
+  private final State[] ifStanding;
+  private final State[] ifExcluded;
+
+  /** Whether a unit's last record on a key is its only last report: it has no fork, and this is no phone's. */
+  private final boolean[] oneVoice;
+
+  private final BitSet opaque;
+
+  /** The series with a row that is unsure for its origin's sake. */
+  private final BitSet unsure = new BitSet();
+
+  /** By strand, the last row of the series in hand, plus one, and its highest time. */
+  private final int[] lastPlusOne;
+
+  private final long[] newest;
+
+  RowStates(KindTable table, String kind, QuerySource source) {
+    this.table = table;
+    this.kind = kind;
+    this.source = source;
+    extent = table.extent();
+    opaque = table.opaque(extent);
+    origins = table.origins();
+    ends = new long[origins.size()];
+    standingEnds = new long[ends.length];
+    ifStanding = new State[ends.length];
+    ifExcluded = new State[ends.length];
+    oneVoice = new boolean[ends.length];
+    boolean anyUnsure = false;
+    int strands = 0;
+    for (int i = 0; i < ends.length; i++) {
+      KindTable.Origin origin = origins.get(i);
+      int strand = origin.group().strand();
+      ends[i] = source.scope().end(strand);
+      standingEnds[i] = source.scope().standingEnd(strand);
+      ifStanding[i] = ends[i] == 0 ? State.ABSENT : ifStanding(origin);
+      ifExcluded[i] = origin.batch() == null ? State.UNCOUNTED : State.UNSURE;
+      oneVoice[i] = ends[i] > 0 && source.scope().isAlone(strand) && !origin.group().has(Trait.OF_DEVICE);
+      anyUnsure |= ifStanding[i] == State.UNSURE || (standingEnds[i] < ends[i] && ifExcluded[i] == State.UNSURE);
+      strands = Math.max(strands, strand + 1);
+    }
+    lastPlusOne = new int[strands];
+    newest = new long[strands];
+    IntStream.range(0, anyUnsure ? extent.rows() : 0)
+        .filter(row -> of(row) == State.UNSURE)
+        .map(table::seriesOf)
+        .forEach(unsure::set);
+  }
+
+  int rows() {
+    return extent.rows();
+  }
+
+  /** See {@link KindTable#opaque}. */
+  BitSet opaque() {
+    return opaque;
+  }
+
+  IntStream rowsOf(int series) {
+    return IntStream.iterate(table.last(series, extent), row -> row != KindTable.NO_ROW, table::previous);
+  }
+
+  boolean isOnlyRow(int row, int series) {
+    return table.previous(row) == KindTable.NO_ROW && table.last(series, extent) == row && !table.hasEarlier(row);
+  }
+
+  State of(int row) {
+    int origin = table.originNumber(row);
+    long position = table.position(row);
+    if (position >= ends[origin]) {
+      return State.ABSENT;
+    }
+    return table.isMarked(row) ? State.UNSURE : position < standingEnds[origin] ? ifStanding[origin] : ifExcluded[origin];
+  }
+
+  /** False if only a wrong clock can put the series' key in doubt. */
+  boolean mayBeInDoubt(int series) {
+    return table.isSeriesMarked(series) || unsure.get(series);
+  }
+
+  /** Whether the row surely overtakes the older {@code set} records before it in its strand. */
+  boolean overtakesEarlier(int row) {
+    return of(row) == State.COUNTED && oneVoice[table.originNumber(row)];
+  }
+
+  /** The rows of a {@code set} value's candidates. Null if it is unsure, or a report may be hidden. */
+  int @Nullable [] candidates(int series) {
+    int[] strands = new int[4];
+    int count = 0;
+    boolean sure = !opaque.get(series);
+    for (int row = table.last(series, extent); sure && row != KindTable.NO_ROW; row = table.previous(row)) {
+      if (!overtakesEarlier(row)) {
+        sure = (of(row) == State.ABSENT || of(row) == State.UNCOUNTED) && !table.hasEarlier(row);
+        continue;
+      }
+      int strand = origins.get(table.originNumber(row)).group().strand();
+      int last = lastPlusOne[strand] - 1;
+      if (last == KindTable.NO_ROW) {
+        strands = count < strands.length ? strands : Arrays.copyOf(strands, 4 * count);
+        strands[count++] = strand;
+        newest[strand] = Long.MIN_VALUE;
+      }
+      if (last == KindTable.NO_ROW || table.position(last) < table.position(row)) {
+        lastPlusOne[strand] = row + 1;
+      }
+      newest[strand] = Math.max(newest[strand], table.timeMillis(row));
+    }
+    int[] lasts = new int[count];
+    for (int i = 0; i < count; i++) {
+      lasts[i] = lastPlusOne[strands[i]] - 1;
+      lastPlusOne[strands[i]] = 0;
+      sure &= table.timeMillis(lasts[i]) == newest[strands[i]];
+    }
+    return sure ? lasts : null;
+  }
+
+  /** The higher of two candidates, of which the first may be {@link KindTable#NO_ROW}. */
+  int higher(int one, int other) {
+    int order = one == KindTable.NO_ROW ? -1 : Long.compare(table.timeMillis(one), table.timeMillis(other));
+    return (order == 0 ? slotOf(one).compareTo(slotOf(other)) : order) > 0 ? one : other;
+  }
+
+  Slot slotOf(int row) {
+    return new Slot(origins.get(table.originNumber(row)).unit(), table.position(row));
+  }
+
+  private State ifStanding(KindTable.Origin origin) {
+    Scope scope = source.scope();
+    if (origin.batch() == null ? scope.lacksCutOff(origin.group().strand()) : !scope.lackingCutOff().isEmpty()) {
+      return State.UNSURE;
+    }
+    Optional<Boolean> listed =
+        switch (origin.batch()) {
+          case null -> Optional.of(true);
+          case ImportBatch.Part(SheetRow row) ->
+              plainSheets.computeIfAbsent(row.sheet(), _ -> unlessInDoubt(SheetReader.seriesOf(kind, row))).map(sheet -> sheet.counts(row));
+          case ImportBatch.Old _ ->
+              Optional.of(!source.verdicts().isLeftOut(IndexKeys.prefix(Keys.all(kind)), origin.group()));
+        };
+    return listed
+        .map(counts -> counts && !origin.group().has(Trait.REPEAT) ? State.COUNTED : State.UNCOUNTED)
+        .orElse(State.UNSURE);
+  }
+
+  private Optional<SheetChoice> unlessInDoubt(Series sheet) {
+    return Optional.of(source.sheets().choice(sheet))
+        .filter(choice ->
+            choice.rivals().isEmpty()
+                && !source.holds(new SheetReader.HasLookAlike(sheet))
+                && !source.holds(new SheetReader.IsSuperseded(sheet)));
+  }
+}

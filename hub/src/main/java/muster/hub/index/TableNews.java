@@ -1,0 +1,21 @@
+package muster.hub.index;
+
+import org.jspecify.annotations.Nullable;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+/**
+ * A posting or a mark that the index has gained, on its way to a {@link KindTable}.
+ *
+ * @param series empty for a mark on a record whose series is not known
+ * @param group null for a mark
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record TableNews(byte[] series, Slot slot, @Nullable Group group) {
+  void write(Encoder out) {
+    out.bytes(series).i64(slot.unit()).varint(slot.position()).optional(group, Group::write);
+  }
+
+  static TableNews read(Decoder in) {
+    return new TableNews(in.bytes(in.remaining()), new Slot(in.i64(), in.varint()), in.optional(Group::read));
+  }
+}

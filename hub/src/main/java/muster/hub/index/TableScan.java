@@ -1,0 +1,191 @@
+package muster.hub.index;
+
+import muster.hub.index.column.ColumnCounter;
+import muster.proof.merge.Series;
+import java.util.HashSet;
+import muster.proof.merge.Query;
+import muster.proof.log.Op;
+import java.util.Arrays;
+import muster.hub.index.column.ColumnFilter;
+import muster.proof.merge.RowCounter;
+import java.util.BitSet;
+import java.util.Objects;
+import muster.proof.merge.Filter;
+import java.util.Set;
+import muster.proof.merge.DoubtedKey;
+import muster.proof.merge.Keys;
+/**
+ * One pass of a question over a {@link KindTable}. It counts the plain rows itself, and finds the
+ * series that have a match, or that only the index can judge and that may have one.
+ */
+final class TableScan {
+  private final Query.Select query;
+  private final KindTable table;
+  private final RowStates states;
+  private final QuerySource source;
+  private final ColumnFilter filter;
+  private final RowCounter counter;
+  private final ColumnCounter columns;
+  private final byte[] prefix;
+  private final long afterMillis;
+
+  private final BitSet matching = new BitSet();
+
+  /** Those that must be judged as a whole, and of those, the ones that are left to the index. */
+  private final BitSet whole = new BitSet();
+
+  private final BitSet undecided = new BitSet();
+
+  TableScan(Query.Select query, KindTable table, RowStates states, QuerySource source, RowCounter counter) {
+    this.query = query;
+    this.table = table;
+    this.states = states;
+    this.source = source;
+    this.counter = counter;
+    filter = new ColumnFilter(query.filter(), table);
+    columns = new ColumnCounter(counter, table);
+    byte[] start = IndexKeys.prefix(query.keys());
+    prefix = query.keys().exact() ? Arrays.copyOf(start, start.length + 1) : start;
+    afterMillis = Objects.requireNonNullElse(query.filter().afterMillis(), Long.MIN_VALUE);
+  }
+
+  void run() {
+    for (int start = 0; start < states.rows(); start += KindTable.ZONE_ROWS) {
+      if (table.newestIn(start / KindTable.ZONE_ROWS) >= afterMillis) {
+        source.pace();
+        scan(start, Math.min(start + KindTable.ZONE_ROWS, states.rows()));
+      }
+    }
+    whole.stream().forEach(this::judgeWhole);
+    states.opaque().stream().filter(this::isWanted).filter(series -> query.history() || IndexKeys.opOf(table.name(series)) != Op.SHEET).forEach(undecided::set);
+    matching.or(undecided);
+  }
+
+  /** The series that may have a matching row. */
+  BitSet matching() {
+    return matching;
+  }
+
+  /** Those of them that it has not counted. */
+  BitSet undecided() {
+    return undecided;
+  }
+
+  /** Whether a log entry, or a record of a history, is in the answer. Its series must be decided. */
+  boolean isListed(int row) {
+    return filter.lacked(row) == 0 && isRow(row);
+  }
+
+  private void scan(int start, int end) {
+    for (int row = start; row < end; row++) {
+      int lacked = filter.lacked(row);
+      if (lacked != Filter.FAILS || table.hasEarlier(row)) {
+        judge(row, lacked);
+      }
+    }
+  }
+
+  private void judge(int row, int lacked) {
+    boolean hides =
+        table.hasEarlier(row) && (query.history() || !states.overtakesEarlier(row)) && table.timeMillis(row) >= afterMillis;
+    if (lacked == Filter.FAILS && !hides) {
+      return;
+    }
+    int series = table.seriesOf(row);
+    if (whole.get(series) || states.opaque().get(series) || !isWanted(series)) {
+      return;
+    }
+    if (table.isSet(row) ? states.isOnlyRow(row, series) && isPlain(series) : isPlain(series)) {
+      count(row, lacked, false);
+    } else {
+      whole.set(series);
+    }
+  }
+
+  private boolean isPlain(int series) {
+    return query.history() || !states.mayBeInDoubt(series);
+  }
+
+  private void judgeWhole(int series) {
+    source.pace();
+    Series name = IndexKeys.parse(table.name(series));
+    undecided.set(series, !(query.history() ? countHistory(series) : name.op() == Op.SET ? countSet(series) : countLog(series, name)));
+  }
+
+  /** This and its like return false if they leave the series to the index. */
+  private boolean countHistory(int series) {
+    if (states.rowsOf(series).anyMatch(row -> table.hasEarlier(row) && table.timeMillis(row) >= afterMillis)) {
+      return false;
+    }
+    states.rowsOf(series).forEach(row -> count(row, filter.lacked(row), false));
+    return true;
+  }
+
+  private boolean countLog(int series, Series name) {
+    DoubtedKey doubts = new DoubtedKey(Keys.one(name.kind(), name.key()), query.filter(), new IndexedRows(source));
+    if (doubts.hasMatch(Op.LOG)) {
+      return false;
+    }
+    states.rowsOf(series).forEach(row -> count(row, filter.lacked(row), doubts.inDoubt()));
+    if (doubts.inDoubt() && matching.get(series)) {
+      counter.noteDoubted(name.key());
+    }
+    return true;
+  }
+
+  private boolean countSet(int series) {
+    int[] candidates = states.mayBeInDoubt(series) ? null : states.candidates(series);
+    if (candidates == null) {
+      return false;
+    }
+    int best = KindTable.NO_ROW;
+    int lackedByAny = 0;
+    boolean contested = false;
+    Set<RowCounter.Figures> reported = new HashSet<>();
+    for (int row : candidates) {
+      int lacked = filter.lacked(row);
+      contested = contested || table.digest(row) != table.digest(candidates[0]);
+      if (lacked == 0) {
+        best = states.higher(best, row);
+        reported.add(columns.groupOf(row));
+      } else if (lacked != Filter.FAILS) {
+        lackedByAny |= lacked;
+      }
+    }
+    if (best == KindTable.NO_ROW) {
+      counter.leaveOut(lackedByAny);
+    } else {
+      columns.add(best, contested, false).noteRivals(reported);
+      matching.set(series);
+    }
+    return true;
+  }
+
+  private void count(int row, int lacked, boolean inDoubt) {
+    if (lacked == Filter.FAILS || !isRow(row)) {
+      return;
+    }
+    if (lacked == 0) {
+      columns.add(row, false, inDoubt);
+      matching.set(table.seriesOf(row));
+    } else {
+      counter.leaveOut(lacked);
+    }
+  }
+
+  private boolean isRow(int row) {
+    return switch (states.of(row)) {
+      case ABSENT -> false;
+      case COUNTED -> true;
+      case UNCOUNTED -> query.history();
+      case UNSURE -> {
+        source.pace();
+        yield query.history() || ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(source.postingAt(table.spot(row)), source.verdicts());
+      }
+    };
+  }
+
+  private boolean isWanted(int series) {
+    return IndexKeys.startsWith(table.name(series), prefix);
+  }
+}

@@ -1,0 +1,104 @@
+package muster.hub.index;
+
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.util.List;
+import muster.proof.log.Op;
+import muster.proof.merge.RowReport;
+import java.util.ArrayList;
+import java.util.function.LongSupplier;
+/**
+ * Spares questions the wait for a {@link KindTable}. It keeps up those that were asked about lately.
+ * While the hub is quiet it keeps up the rest too, and makes one for each large kind with fields.
+ */
+final class TableUpkeep {
+  static final Duration PERIOD = Duration.ofMillis(250);
+
+  private static final Duration WANTED_FOR = Duration.ofHours(1);
+  private static final Duration RESIDENT_FOR = Duration.ofSeconds(30);
+  private static final long QUIET_RECORDS_PER_SECOND = 2_000;
+  private static final long ROUND_NANOS = 1_000_000_000;
+
+  /** A kind with fewer records gets its table within a question. */
+  private static final int LARGE_RECORDS = 4096;
+
+  private static final class RoundEnded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RoundEnded() {
+      super(null, null, false, false);
+    }
+  }
+
+  private long lastNanos = System.nanoTime();
+  private long lastRecords;
+  private long recordsAtLastLook;
+
+  /** Works for a second at most, and returns whether more is left. */
+  boolean round(OpenIndex index, long heldRecords, LongSupplier unindexedRecords) {
+    long startNanos = System.nanoTime();
+    double seconds = (double) (startNanos - lastNanos) / 1e9;
+    boolean quiet =
+        (double) (heldRecords - lastRecords) <= QUIET_RECORDS_PER_SECOND * seconds;
+    lastNanos = startNanos;
+    lastRecords = heldRecords;
+    KindTables tables = index.tables();
+    if (quiet && heldRecords - recordsAtLastLook >= Math.clamp(heldRecords / 20, LARGE_RECORDS, 50_000) && unindexedRecords.getAsLong() < LARGE_RECORDS) {
+      recordsAtLastLook = heldRecords;
+      KindScan.first(index.store(), null, _ -> true, 4 * KindTables.MAX_TABLES).stream()
+          .filter(kind -> !tables.has(kind) && isLargeWithFields(kind, index))
+          .forEach(kind -> tables.begin(kind, index.logs()));
+    }
+    tables.renew(index.logs());
+    List<LiveTable> due = new ArrayList<>(tables.retained(true, WANTED_FOR));
+    due.addAll(quiet ? tables.retained(false, WANTED_FOR) : List.of());
+    List<LiveTable> unused = tables.retained(false, RESIDENT_FOR);
+    try {
+      due.stream().filter(table -> !table.isCaughtUp()).forEach(table -> catchUp(table, tables, startNanos + ROUND_NANOS));
+      unused.forEach(LiveTable::unload);
+      return false;
+    } catch (RoundEnded _) {
+      return true;
+    } finally {
+      Stream.concat(due.stream(), unused.stream()).forEach(LiveTable::close);
+    }
+  }
+
+  private static void catchUp(LiveTable table, KindTables tables, long endNanos) {
+    var _ =
+        tables.unlessItFails(
+            table,
+            _ ->
+                table.caughtUp(() -> {
+                  if (System.nanoTime() - endNanos > 0) {
+                    throw new RoundEnded();
+                  }
+                }));
+  }
+
+  /** It goes by one record's value. */
+  private static boolean isLargeWithFields(String kind, OpenIndex index) {
+    KindSeries all = new KindSeries(index.store(), List.of(kind));
+    List<Spot> first = new ArrayList<>();
+    try (StoreView view = index.store().view()) {
+      byte[] series;
+      for (int seen = 0; seen < 2 * LARGE_RECORDS && first.size() < LARGE_RECORDS && (series = all.next(view)) != null; seen++) {
+        if (IndexKeys.opOf(series) == Op.SET || IndexKeys.opOf(series) == Op.LOG) {
+          index.store().read(view, series).visitAll(posting -> {
+            if (first.size() < LARGE_RECORDS) {
+              first.add(new Spot(posting.strand(), posting.position()));
+            }
+          });
+        }
+      }
+    }
+    return first.size() == LARGE_RECORDS && hasFields(first.getLast(), index);
+  }
+
+  private static boolean hasFields(Spot spot, OpenIndex index) {
+    return index.logs().values().stream()
+        .filter(log -> log.strands().stream().anyMatch(one -> one.id() == spot.strand() && spot.position() < one.end()))
+        .map(log -> log.carrier(spot.strand()).read(spot.position(), spot.position() + 1, 1).getFirst())
+        .anyMatch(record -> RowReport.of(record).value().isObject());
+  }
+}

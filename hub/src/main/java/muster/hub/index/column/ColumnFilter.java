@@ -1,0 +1,35 @@
+package muster.hub.index.column;
+
+import muster.proof.merge.Filter;
+import java.util.ArrayList;
+import muster.proof.field.Circle;
+import muster.proof.merge.Match;
+import java.util.List;
+/** A filter on a table's rows, for one thread. */
+public final class ColumnFilter {
+  private final Filter filter;
+  private final ColumnRows rows;
+  private final boolean timed;
+  private final List<CellMeanings<Match>> comparisons = new ArrayList<>();
+
+  public ColumnFilter(Filter filter, ColumnRows rows) {
+    this.filter = filter;
+    this.rows = rows;
+    timed = filter.afterMillis() != null || filter.beforeMillis() != null;
+    filter.where().forEach(one -> comparisons.add(new CellMeanings<>(rows, one.field(), one::match)));
+  }
+
+  /** What {@link Filter#lacked} gives for the row's record. */
+  public int lacked(int row) {
+    int lacked = !timed || filter.hasTime(rows.timeMillis(row)) ? 0 : Filter.FAILS;
+    for (int i = 0; i < comparisons.size() && lacked != Filter.FAILS; i++) {
+      lacked |= Filter.bits(comparisons.get(i).of(row), i);
+    }
+    Circle near = filter.near();
+    if (near == null || lacked == Filter.FAILS) {
+      return lacked;
+    }
+    Match match = rows.fields().places().isNear(row, near);
+    return match == null ? filter.lacked(rows.read(row)) : lacked | Filter.bits(match, comparisons.size());
+  }
+}

@@ -1,0 +1,196 @@
+package muster.hub.index;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.concurrent.ExecutorService;
+import muster.hub.index.kv.StoreHome;
+import java.lang.foreign.MemorySegment;
+import muster.proof.merge.Filter;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import muster.hub.index.kv.OrderedStore;
+import java.io.UncheckedIOException;
+import muster.protocol.replica.DamagedException;
+import java.io.IOException;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import muster.client.input.QuestionText;
+import java.nio.file.Path;
+import java.util.concurrent.Future;
+import muster.hub.index.kv.MemoryHome;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Grouping;
+import muster.proof.log.Op;
+import java.util.function.Function;
+import muster.proof.merge.Answer;
+import muster.hub.read.Caller;
+import muster.proof.log.FieldRecord;
+import java.time.Duration;
+import muster.hub.index.kv.RocksHome;
+import java.lang.foreign.Arena;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import java.math.BigDecimal;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import muster.proof.merge.Query;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CountDownLatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** What a table spares a question, and that the answer is the same when it cannot help. */
+class KindTablesTest {
+  private static final int ROWS = 9_000;
+  private static final Keys KIND = Keys.all("casualty");
+  private static final Grouping BY_WARD = new Grouping(List.of("ward"), "age");
+
+  private final RandomLogs logs = new RandomLogs(0);
+
+  @ParameterizedTest
+  @EnumSource(names = {"SET", "LOG"})
+  void aQuestionReadsOnlyTheRecordsThatItListsAndThoseThatAreNew(Op op) {
+    RandomLogs.Cut before = rows(ROWS - 10, op, _ -> "");
+    RandomLogs.Cut all = rows(ROWS, op, _ -> "");
+    try (Index index = new Index(new MemoryHome())) {
+      IndexTest.catchUp(index, logs.holdings(before));
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, before)).isGreaterThanOrEqualTo(ROWS - 10);
+      IndexTest.catchUp(index, logs.holdings(all));
+
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isEqualTo(10);
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, before)).isZero();
+      assertThat(recordsRead(index, Filter.NONE.between(ROWS - 20L, null), null, all)).isLessThanOrEqualTo(20);
+      assertThat(recordsRead(index, where("age=4711"), null, all)).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void longValuesAndFieldsWithNoColumnAreReadFromTheirRecords() {
+    String note = "long".repeat(30);
+    RandomLogs.Cut all = rows(600, Op.LOG, i -> ",'note':'%s%d','f%d':1,'half':'\\ud800'".formatted(note, i % 3, i));
+    try (Index index = new Index(new MemoryHome())) {
+      IndexTest.catchUp(index, logs.holdings(all));
+
+      for (String comparison : List.of("note=" + note + 1, "f0=1", "f599=1", "half=?")) {
+        assertThat(recordsRead(index, where(comparison), new Grouping(List.of("note"), "f598"), all)).isPositive();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDiskWithNoRoomForTheTableCostsOnlyTime(int slabs) {
+    AtomicInteger left = new AtomicInteger(slabs);
+    MemoryHome memory = new MemoryHome();
+    StoreHome home =
+        new StoreHome() {
+          @Override
+          public OrderedStore open() {
+            return memory.open();
+          }
+
+          @Override
+          public void erase() {}
+
+          @Override
+          public boolean hasRoom() {
+            return true;
+          }
+
+          @Override
+          public MemorySegment scratch(long bytes, Arena arena) {
+            if (left.decrementAndGet() < 0) {
+              throw new UncheckedIOException(new IOException("full"));
+            }
+            return arena.allocate(bytes);
+          }
+        };
+    RandomLogs.Cut all = rows(ROWS, Op.LOG, i -> ",'f%d':1".formatted(i % 30));
+    try (Index index = new Index(home)) {
+      IndexTest.catchUp(index, logs.holdings(all));
+
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isGreaterThanOrEqualTo(ROWS);
+      assertThat(left).hasNegativeValue();
+    }
+  }
+
+  @Test
+  void aDamagedRecordIsNeverLeftOutAndCountsOnceItIsRepaired() {
+    RandomLogs.Cut all = rows(600, Op.LOG, _ -> "");
+    try (Index index = new Index(new MemoryHome())) {
+      IndexTest.catchUp(index, logs.holdings(all));
+      logs.damaged.add(all.logs().getFirst().records().get(599));
+      assertThatThrownBy(() -> recordsRead(index, Filter.NONE, BY_WARD, all)).isInstanceOf(DamagedException.class);
+      logs.damaged.clear();
+
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void readersCountTheirOwnFrontiersWhileRecordsArrive(@TempDir Path folder) throws Exception {
+    RandomLogs.Cut all = rows(2 * ROWS, Op.LOG, _ -> "");
+    Query count = new Query.Select(KIND, false, Filter.NONE, new Grouping(List.of(), "age"), Page.FIRST);
+    Map<Integer, Future<Answer>> answers = new HashMap<>();
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder));
+        ExecutorService readers = Executors.newFixedThreadPool(4)) {
+      for (int size = 200; size <= 2 * ROWS; size += 200) {
+        RandomLogs.Cut at = new RandomLogs.Cut(List.of(all.logs().getFirst().first(size)), all.roster());
+        index.follow(logs.holdings(at));
+        answers.put(size, readers.submit(() -> index.answer(count, at.frontier(), at.roster(), Duration.ofMinutes(1))));
+        assertThat(index.reaches(at.frontier(), at.roster(), Duration.ofMinutes(1))).isTrue();
+      }
+      for (int size : answers.keySet()) {
+        assertThat(answers.get(size).get().summary().groups().getFirst().sum()).isEqualTo(BigDecimal.valueOf(size * (size - 1L) / 2));
+      }
+    }
+  }
+
+  @Test
+  void aQuestionEndsWhenItsReaderLeavesAndHoldsUpNoOtherMeanwhile() throws Exception {
+    Caller reader = new Caller();
+    CountDownLatch begun = new CountDownLatch(1);
+    CountDownLatch ended = new CountDownLatch(1);
+    Function<Runnable, String> endless = pace -> {
+      try {
+        for (begun.countDown(); ; ) {
+          pace.run();
+        }
+      } finally {
+        ended.countDown();
+      }
+    };
+    try (QuestionThreads threads = new QuestionThreads(() -> () -> {})) {
+      Future<?> asked = CompletableFuture.runAsync(() -> reader.serve(() -> threads.run(endless)));
+      begun.await();
+      assertThat(threads.<String>run(_ -> "answered")).isEqualTo("answered");
+
+      reader.hangUp();
+
+      ended.await();
+      assertThatThrownBy(asked::get).hasCauseInstanceOf(IndexBehindException.class);
+    }
+  }
+
+  /** It checks the answer too. */
+  private long recordsRead(Index index, Filter filter, Grouping grouping, RandomLogs.Cut at) {
+    logs.recordsRead.set(0);
+    IndexTest.assertPagesMatch(index, new Query.Select(KIND, false, filter, grouping, Page.FIRST), at, "");
+    return logs.recordsRead.get();
+  }
+
+  private RandomLogs.Cut rows(int count, Op op, IntFunction<String> moreFields) {
+    IntFunction<FieldRecord> row = i -> {
+      String value = "{'age':%d,'ward':%d%s}".formatted(i, i % 7, moreFields.apply(i)).replace('\'', '"');
+      return FieldRecord.of(KIND.kind(), "c" + i, op, i, "", List.of(), value.getBytes(UTF_8), new byte[0]);
+    };
+    return logs.of(List.of(IntStream.range(0, count).mapToObj(row).toList()));
+  }
+
+  private static Filter where(String comparison) {
+    return new QuestionText(List.of(comparison), null, null, null).filter(0);
+  }
+}
