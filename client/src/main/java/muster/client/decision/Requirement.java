@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import muster.proof.merge.Match;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import java.time.Duration;
@@ -115,7 +116,7 @@ public record Requirement(Item item, Comparison comparison) {
   private @Nullable String objectionTo(List<JsonNode> values, Occasion occasion) {
     for (JsonNode value : values) {
       JsonNode found = fieldOf(value, occasion);
-      if (!comparison.isMetBy(found, occasion.version())) {
+      if (comparison.matcher(occasion.version()).match(found) != Match.YES) {
         return "it " + describe(found);
       }
     }

@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import java.util.Objects;
+import java.util.function.Supplier;
 import muster.proof.merge.Series;
 import java.util.Comparator;
 import muster.proof.merge.Content;
@@ -23,8 +25,14 @@ final class ContestedReader {
   /** A key with fewer candidates is as quickly read from the index. */
   private static final int FEW_CANDIDATES = 2;
 
+  private interface Sides {
+    /** Null if no record of the series counts. */
+    Result.@Nullable Latest of(Series series, StoreView view);
+  }
+
   private final Query.Contested query;
   private final QuerySource source;
+  private long extraCandidates;
 
   ContestedReader(Query.Contested query, QuerySource source) {
     this.query = query;
@@ -33,58 +41,64 @@ final class ContestedReader {
 
   Answer answer() {
     String kind = query.keys().kind();
-    long allowed = source.tables().has(kind) ? 0 : source.store().tuning().postingsPerListing();
-    return read(allowed, _ -> null)
-        .or(() -> source.withTable(kind, this::read))
-        .or(() -> read(Long.MAX_VALUE, _ -> null))
-        .orElseThrow();
+    Answer answer = source.tables().has(kind) ? null : read(source.store().tuning().postingsPerListing(), this::fromIndex);
+    return answer != null
+        ? answer
+        : source.withTable(kind, this::fromTable).orElseGet(() -> readAll(this::fromIndex));
   }
 
-  private Answer read(LiveTable live) {
-    KindTable table = live.caughtUp(source::pace);
-    RowStates states = new RowStates(table, query.keys().kind(), source);
-    return read(
-            Long.MAX_VALUE,
-            series -> {
-              int[] rows = states.candidates(live.numberOf(IndexKeys.series(series)));
-              if (rows == null || rows.length <= FEW_CANDIDATES) {
-                return null;
-              }
-              int winner = Arrays.stream(rows).reduce(KindTable.NO_ROW, states::higher);
-              long said = table.digest(winner);
-              int rival = Arrays.stream(rows).filter(row -> table.digest(row) != said).reduce(KindTable.NO_ROW, states::higher);
-              return new Result.Latest(
-                  series,
-                  IntStream.of(winner, rival)
-                      .filter(row -> row != KindTable.NO_ROW)
-                      .mapToObj(row -> candidateAt(table.spot(row)))
-                      .sorted(Comparator.comparing(Candidate::id))
-                      .toList());
-            })
-        .orElseThrow();
+  private Answer readAll(Sides sides) {
+    return Objects.requireNonNull(read(Long.MAX_VALUE, sides));
   }
 
-  /** Empty if the index would have to give more candidates than are allowed. */
-  private Optional<Answer> read(long allowed, Function<Series, Result.@Nullable Latest> known) {
+  /** Null if the index has had to give more candidates than are allowed. */
+  private @Nullable Answer read(long allowed, Sides sides) {
     PageBuilder page = new PageBuilder(query);
-    AtomicLong left = new AtomicLong(allowed);
     new Lookup(query, source)
         .open(
             query.keys(),
             (series, view) -> {
               source.pace();
-              Result.Latest sides = known.apply(series);
-              if (sides == null) {
-                SetReader set = new SetReader(new OpenSeries(source, view, series));
-                left.addAndGet(-Math.max(0, set.tips().size() - FEW_CANDIDATES));
-                sides = set.tips().isEmpty() ? null : set.row(set.candidates(), query);
+              Result.Latest row = sides.of(series, view);
+              if (row != null) {
+                page.add(row);
               }
-              if (sides != null) {
-                page.add(sides);
-              }
-              return !page.closed() && left.get() >= 0;
+              return !page.closed() && extraCandidates <= allowed;
             });
-    return left.get() < 0 ? Optional.empty() : Optional.of(page.build());
+    return extraCandidates <= allowed ? page.build() : null;
+  }
+
+  private Result.@Nullable Latest fromIndex(Series series, StoreView view) {
+    SetReader set = new SetReader(new OpenSeries(source, view, series));
+    extraCandidates += Math.max(0, set.tips().size() - FEW_CANDIDATES);
+    return set.tips().isEmpty() ? null : set.row(set.candidates(), query);
+  }
+
+  private Answer fromTable(LiveTable live) {
+    KindTable table = live.caughtUp(source::pace);
+    RowStates states = new RowStates(table, query.keys().kind(), source);
+    return readAll((series, view) -> {
+      int number = live.numberOf(IndexKeys.series(series));
+      int[] rows = states.candidates(number);
+      if (rows == null || rows.length == 0) {
+        return fromIndex(series, view);
+      }
+      int winner = Arrays.stream(rows).reduce(KindTable.NO_ROW, states::higher);
+      long said = table.digest(winner);
+      int rival = Arrays.stream(rows).filter(row -> table.digest(row) != said).reduce(KindTable.NO_ROW, states::higher);
+      Supplier<Result> make =
+          () ->
+              rows.length <= FEW_CANDIDATES
+                  ? Objects.requireNonNull(fromIndex(series, view))
+                  : new Result.Latest(
+                      series,
+                      IntStream.of(winner, rival)
+                          .filter(row -> row != KindTable.NO_ROW)
+                          .mapToObj(row -> candidateAt(table.spot(row)))
+                          .sorted(Comparator.comparing(Candidate::id))
+                          .toList());
+      return (Result.Latest) (query.page().blobs() ? make.get() : live.sides(number, winner, rival, make));
+    });
   }
 
   private Candidate candidateAt(Spot spot) {

@@ -1,5 +1,8 @@
 package muster.hub.index;
 
+import muster.proof.merge.Content;
+import java.util.Arrays;
+import muster.proof.merge.Keys;
 import muster.hub.index.column.FieldColumns;
 import muster.hub.index.column.ColumnSpace;
 import java.lang.invoke.VarHandle;
@@ -32,7 +35,7 @@ final class KindTable implements ColumnRows {
   static final int NO_ROW = -1;
 
   /** The rows whose highest time is kept. */
-  static final int ZONE_ROWS = 1024;
+  static final int ZONE_ROWS = 128;
 
   /** Of a row: others may bear on its record. Of a series: on some record, or it has a look-alike. */
   private static final int MARKED = 1;
@@ -72,6 +75,7 @@ final class KindTable implements ColumnRows {
   private final IntColumn opaque;
   private int opaqueCount;
   private int added;
+  private volatile byte @Nullable [] onlyKind;
   private volatile Extent extent = new Extent(0, 0);
 
   /** How many rows, and how many opaque series, may be read. */
@@ -96,7 +100,17 @@ final class KindTable implements ColumnRows {
 
   /** The number of a series, by its key in the index. Only for the thread that adds. */
   int numberOf(byte[] name) {
+    if (onlyKind == null) {
+      onlyKind = IndexKeys.prefix(Keys.all(IndexKeys.kindOf(name)));
+    } else if (!IndexKeys.startsWith(name, onlyKind)) {
+      onlyKind = new byte[0];
+    }
     return numbers.numberOf(name);
+  }
+
+  /** Whether all series are of the kind with this {@link IndexKeys#prefix}. */
+  boolean hasOnly(byte[] kind) {
+    return Arrays.equals(kind, onlyKind);
   }
 
   int add(Origin origin) {
@@ -124,7 +138,7 @@ final class KindTable implements ColumnRows {
     newest.set(zone, Math.max(newestIn(zone), millis) ^ Long.MIN_VALUE);
     fields.put(row, RowReport.of(record));
     if (isSet(row)) {
-      digests.set(row, Hash.of(new Encoder().i64(digestKey).bytes(record.value()).raw(record.blob())).w0());
+      digests.set(row, Hash.of(Content.of(record, false).writeWhatItSays(new Encoder().i64(digestKey))).w0());
     }
   }
 

@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import muster.proof.merge.Result;
+import muster.hub.index.column.KeptResults;
 import java.util.concurrent.atomic.AtomicBoolean;
 import muster.hub.index.column.ColumnSpace;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,6 +23,7 @@ final class LiveTable implements AutoCloseable {
   private final ColumnSpace space;
   private final KindTable table;
   private final TableLoader loader;
+  private final KeptResults sides;
   private final Lock loading = new ReentrantLock(true);
   private final AtomicInteger users = new AtomicInteger(1);
   private final AtomicBoolean resident = new AtomicBoolean();
@@ -39,6 +42,7 @@ final class LiveTable implements AutoCloseable {
   LiveTable(String fold, StoreHome home, BufferedStore store, Map<Long, IndexedLog> logs) {
     space = new ColumnSpace(home);
     table = new KindTable(space, logs);
+    sides = new KeptResults(space);
     Map<Integer, Strand> strands = new HashMap<>();
     logs.values().forEach(log -> log.strands().forEach(strand -> strands.put(strand.id(), strand)));
     loader = new TableLoader(table, store, fold, strands);
@@ -70,6 +74,16 @@ final class LiveTable implements AutoCloseable {
   /** See {@link KindTable#numberOf}. */
   int numberOf(byte[] series) {
     return changing(() -> table.numberOf(series));
+  }
+
+  /** The row of a {@link Query.Contested} with that winner and rival. */
+  Result sides(int series, int winner, int rival, Supplier<Result> make) {
+    loading.lock();
+    try {
+      return sides.get(series, winner, rival, make);
+    } finally {
+      loading.unlock();
+    }
   }
 
   boolean isCaughtUp() {

@@ -1,5 +1,9 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.HashSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +25,14 @@ final class TableLoader {
   private static final int ROWS_IN_A_STEP = 2048;
   private static final int READ_BYTES = 256 << 10;
 
-  /** So many rows are sorted by where their records lie, and read in that order. */
-  private static final int ORDER_BITS = 20;
 
-  private static final int POSITION_BITS = 26;
+  /** The rows of a {@code set} series with more stay together, since they are read together. */
+  private static final int FEW_ROWS = 8;
+
   private static final int MAX_ROWS = 1 << 27;
 
-  private record LastReport(int row, long timeMillis) {}
+  /** A {@code set} record. Its time is the lowest unless it can overtake earlier ones. */
+  private record SetReport(Group group, Slot slot, long timeMillis) {}
 
   private final KindTable table;
   private final BufferedStore store;
@@ -36,8 +41,8 @@ final class TableLoader {
   private final Map<Group, Integer> origins = new HashMap<>();
   private final Map<Long, Long> lastPositions = new HashMap<>();
   private @Nullable KindSeries stored;
-  private long[] order = {};
-  private int orderStart;
+  private final SortedTableRows sorted;
+  private long work;
   private int filled;
 
   /** The strands are as they were when the index began to note new entries for this table. */
@@ -46,6 +51,7 @@ final class TableLoader {
     this.store = store;
     this.fold = fold;
     this.strands = strands;
+    sorted = new SortedTableRows(table);
   }
 
   /** Returns false once it has loaded all that the index had. */
@@ -58,10 +64,15 @@ final class TableLoader {
     try (StoreView view = store.view();
         Relations relations = new Relations(store)) {
       byte[] series;
-      for (long work = 0; work < ROWS_IN_A_STEP && (series = all.next(view)) != null; ) {
-        work += 1 + load(series, view, relations);
+      for (work = 0; work < ROWS_IN_A_STEP && (series = all.next(view)) != null; work++) {
+        if (hasRows(series)) {
+          load(series, view, relations);
+        }
       }
     }
+    if (all.isDone()) {
+ sorted.flush();
+ }
     return true;
   }
 
@@ -82,7 +93,7 @@ final class TableLoader {
           if (group == null) {
             marks.computeIfAbsent(number, _ -> new HashSet<>()).add(next.slot());
           } else {
-            add(next.series(), number, group, next.slot(), relations);
+            add(next.series(), number, group, next.slot(), relations, false);
           }
         }
       }
@@ -97,26 +108,11 @@ final class TableLoader {
 
   /** Reads the records of some rows. Returns false if all were filled. */
   boolean fill() {
-    if (filled == table.added()) {
-      return false;
+    int start = filled;
+    while (filled < Math.min(start + ROWS_IN_A_STEP, table.added())) {
+      fillNeighbours(Math.min(ROWS_IN_A_STEP, table.added() - filled));
     }
-    if (order.length == 0) {
-      orderStart = filled;
-      order =
-          IntStream.range(0, Math.min(table.added() - filled, 1 << ORDER_BITS))
-              .mapToLong(i -> {
-                Spot spot = table.spot(orderStart + i);
-                return ((long) spot.strand() << POSITION_BITS ^ spot.position()) << ORDER_BITS | i;
-              })
-              .sorted()
-              .toArray();
-    }
-    int end = Math.min(filled + ROWS_IN_A_STEP, orderStart + order.length);
-    while (filled < end) {
-      fillNeighbours(end - filled);
-    }
-    order = filled == orderStart + order.length ? new long[0] : order;
-    return true;
+    return filled > start;
   }
 
   private void mark(IntStream rows, Set<Slot> slots) {
@@ -124,55 +120,56 @@ final class TableLoader {
   }
 
   private void fillNeighbours(int most) {
-    int first = rowAt(filled);
-    Spot start = table.spot(first);
+    Spot start = table.spot(filled);
     int count = 1;
-    while (count < most && table.spot(rowAt(filled + count)).equals(new Spot(start.strand(), start.position() + count))) {
+    while (count < most && table.spot(filled + count).equals(new Spot(start.strand(), start.position() + count))) {
       count++;
     }
     try {
-      for (FieldRecord record : table.carrier(first).read(start.position(), start.position() + count, READ_BYTES)) {
-        table.fill(rowAt(filled++), record);
+      for (FieldRecord record : table.carrier(filled).read(start.position(), start.position() + count, READ_BYTES)) {
+        table.fill(filled++, record);
       }
     } catch (DamagedException _) {
-      table.makeOpaque(table.seriesOf(rowAt(filled++)));
+      table.makeOpaque(table.seriesOf(filled++));
     }
   }
 
-  private int rowAt(int place) {
-    return orderStart + (int) (order[place - orderStart] & ((1 << ORDER_BITS) - 1));
-  }
-
-  /** Returns the number of rows. Of a long {@code set} series, it leaves out what is plainly overtaken. */
-  private int load(byte[] series, StoreView view, Relations relations) {
-    if (!hasRows(series)) {
-      return 0;
-    }
+  /** Of a long {@code set} series, it leaves out what is plainly overtaken. */
+  private void load(byte[] series, StoreView view, Relations relations) {
     int number = table.numberOf(series);
-    int before = table.added();
-    boolean set = IndexKeys.opOf(series) == Op.SET;
-    Map<Integer, LastReport> lasts = new HashMap<>();
+    List<SetReport> reports = new ArrayList<>();
+    Map<Integer, SetReport> lasts = new HashMap<>();
+    Set<SetReport> overtaking = Collections.newSetFromMap(new IdentityHashMap<>(0));
     if (relations.hasMarks(series)) {
       table.markSeries(number);
     }
     store.read(view, series).visitAll(posting -> {
       Strand strand = strands.get(posting.strand());
+      work++;
       if (strand == null || posting.position() >= strand.end()) {
         return;
       }
-      boolean plain = set && !posting.repeat() && posting.batch() == Group.NO_BATCH && !Trait.OF_DEVICE.in(posting.traits());
-      long millis = plain ? posting.body().i64() : Long.MIN_VALUE;
-      LastReport last = lasts.get(strand.id());
-      if (plain && last != null && millis < last.timeMillis && table.added() - before >= store.tuning().postingsPerBlock()) {
-        table.noteEarlier(last.row);
+      Slot slot = new Slot(strand.unit(), posting.position());
+      if (IndexKeys.opOf(series) == Op.LOG) {
+        add(series, number, posting.group(), slot, relations, true);
         return;
       }
-      int row = add(series, number, posting.group(), new Slot(strand.unit(), posting.position()), relations);
-      if (set && last == null) {
-        lasts.put(strand.id(), new LastReport(row, millis));
+      boolean plain = !posting.repeat() && posting.batch() == Group.NO_BATCH && !Trait.OF_DEVICE.in(posting.traits());
+      long millis = plain ? posting.body().i64() : Long.MIN_VALUE;
+      SetReport last = lasts.get(strand.id());
+      if (plain && last != null && millis < last.timeMillis && reports.size() >= store.tuning().postingsPerBlock()) {
+        overtaking.add(last);
+      } else {
+        reports.add(new SetReport(posting.group(), slot, millis));
+        lasts.putIfAbsent(strand.id(), reports.getLast());
       }
     });
-    return table.added() - before;
+    for (SetReport one : reports) {
+      add(series, number, one.group, one.slot, relations, reports.size() <= FEW_ROWS && overtaking.isEmpty());
+      if (overtaking.contains(one)) {
+        table.noteEarlier(table.added() - 1);
+      }
+    }
   }
 
   /** Any other series it notes as opaque. */
@@ -184,16 +181,19 @@ final class TableLoader {
     return op == Op.SET || op == Op.LOG;
   }
 
-  private int add(byte[] series, int number, Group group, Slot slot, Relations relations) {
-    if (table.added() == MAX_ROWS) {
+  private void add(byte[] series, int number, Group group, Slot slot, Relations relations, boolean mayWait) {
+    if (table.added() >= MAX_ROWS) {
       throw new UncheckedIOException(new IOException("a kind has over " + MAX_ROWS + " records"));
     }
     int origin = origins.computeIfAbsent(group, _ -> table.add(new KindTable.Origin(slot.unit(), group, ImportBatch.of(group, store))));
-    int row = table.add(number, IndexKeys.opOf(series), origin, slot.position());
+    Op op = IndexKeys.opOf(series);
     lastPositions.merge(slot.unit(), slot.position(), Math::max);
     if (relations.mayBeMarked(series, slot.unit(), slot.position(), slot.position())) {
-      table.mark(row);
+      table.mark(table.add(number, op, origin, slot.position()));
+    } else if (mayWait) {
+      sorted.add(number, op, origin, new Spot(group.strand(), slot.position()));
+    } else {
+      table.add(number, op, origin, slot.position());
     }
-    return row;
   }
 }

@@ -27,6 +27,7 @@ final class TableScan {
   private final RowCounter counter;
   private final ColumnCounter columns;
   private final byte[] prefix;
+  private final boolean wantsAll;
   private final long afterMillis;
 
   private final BitSet matching = new BitSet();
@@ -46,6 +47,7 @@ final class TableScan {
     columns = new ColumnCounter(counter, table);
     byte[] start = IndexKeys.prefix(query.keys());
     prefix = query.keys().exact() ? Arrays.copyOf(start, start.length + 1) : start;
+    wantsAll = table.hasOnly(prefix);
     afterMillis = Objects.requireNonNullElse(query.filter().afterMillis(), Long.MIN_VALUE);
   }
 
@@ -186,6 +188,6 @@ final class TableScan {
   }
 
   private boolean isWanted(int series) {
-    return IndexKeys.startsWith(table.name(series), prefix);
+    return wantsAll || IndexKeys.startsWith(table.name(series), prefix);
   }
 }

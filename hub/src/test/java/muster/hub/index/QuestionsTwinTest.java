@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.merge.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ class QuestionsTwinTest {
           RandomLogs.Cut newest = new RandomLogs.Cut(held.logs(), roster);
           for (RandomLogs.Cut at : List.of(newest, newest, logs.below(held))) {
             IndexTest.assertPagesMatch(index, questions.question(), at, "seed " + seed);
+            IndexTest.assertPagesMatch(index, new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST), at, "seed " + seed);
           }
         }
       }

@@ -101,6 +101,10 @@ public final class QuestionBench implements Callable<Integer> {
       for (Trial trial : trials()) {
         time(trial, hub.client(), survey);
       }
+      for (int first = 4; first < 8; first++) {
+        hub.dropCachedFiles();
+        time(new Trial("A page of reports, from disk", Question.ofPrefix(Draw.series(Op.LOG, 0).kind(), "" + first), null), hub.client(), survey);
+      }
       print("Most resident memory: %s", Words.megabytes(hub.client().status().counters().peakRssBytes()));
       for (int spell = 0; spell < 7 && peakSeconds > 0; spell++) {
         writeAtPeak(writers, hub.client(), spell % 2 == 1);

@@ -1,5 +1,6 @@
 package muster.proof.field;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -48,38 +49,50 @@ public record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
   }
 
   public @Nullable JsonNode in(JsonNode value) {
-    return ownGeometry(value)
-        .or(() -> points(value).findFirst().filter(GeometryFinder::isGeometry))
-        .orElse(null);
+    JsonNode own = ownGeometry(value);
+    if (own != null) {
+      return own;
+    }
+    List<JsonNode> points = points(value, 1);
+    return points.isEmpty() || !isGeometry(points.getFirst()) ? null : points.getFirst();
   }
 
   /** Whether other fields than the chosen ones would put it somewhere else. */
   public boolean isAmbiguous(JsonNode value) {
-    return ownGeometry(value).isEmpty()
-        && points(value).filter(GeometryFinder::isGeometry).distinct().count() > 1;
+    return ownGeometry(value) == null
+        && points(value, Integer.MAX_VALUE).stream().filter(GeometryFinder::isGeometry).distinct().count() > 1;
   }
 
-  private Optional<JsonNode> ownGeometry(JsonNode value) {
-    return Stream.of(value.path("geometry"), value)
-        .filter(node -> geometryFirst && isGeometry(node))
-        .findFirst();
+  private @Nullable JsonNode ownGeometry(JsonNode value) {
+    JsonNode own = isGeometry(value.path("geometry")) ? value.path("geometry") : value;
+    return geometryFirst && isGeometry(own) ? own : null;
   }
 
-  /** One for each pair of fields that the value has, whatever they hold. */
-  private Stream<JsonNode> points(JsonNode value) {
-    return pairs.stream()
-        .flatMap(pair ->
-            fields(value, pair.latitude())
-                .flatMap(latitude ->
-                    fields(value, pair.longitude()).map(longitude -> point(latitude, longitude))));
+  /** One for each of the first pairs of fields that the value has, whatever they hold. */
+  private List<JsonNode> points(JsonNode value, int most) {
+    List<JsonNode> points = new ArrayList<>(1);
+    for (FieldPair pair : pairs) {
+      for (JsonNode latitude : fields(value, pair.latitude())) {
+        for (JsonNode longitude : fields(value, pair.longitude())) {
+          points.add(point(latitude, longitude));
+          if (points.size() == most) {
+            return points;
+          }
+        }
+      }
+    }
+    return points;
   }
 
-  private static Stream<JsonNode> fields(JsonNode value, String name) {
-    return value
-        .propertyStream()
-        .filter(field -> field.getKey().equalsIgnoreCase(name))
-        .sorted(Comparator.comparing(field -> !field.getKey().equals(name)))
-        .map(Map.Entry::getValue);
+  /** The one that is spelt just so comes first. */
+  private static List<JsonNode> fields(JsonNode value, String name) {
+    List<JsonNode> found = new ArrayList<>(0);
+    for (Map.Entry<String, JsonNode> field : value.properties()) {
+      if (field.getKey().equalsIgnoreCase(name)) {
+        found.add(field.getKey().equals(name) ? 0 : found.size(), field.getValue());
+      }
+    }
+    return found;
   }
 
   private static JsonNode point(JsonNode latitude, JsonNode longitude) {

@@ -32,13 +32,8 @@ public record Comparison(String field, Operator operator, String expected) {
   public static final String QUOTED_FIELD = "\"[^\":=!<>]*+[:=!<>][^\"]*+\"";
 
   private static final int MAX_EXPECTED_BYTES = 1024;
-  private static final Pattern QUOTED = Pattern.compile("^([\"'])(.*)\\1$");
   private static final Pattern ASCII_NUMBER =
       Pattern.compile("[+-]?([0-9]++\\.?[0-9]*+|\\.[0-9]++)([eE][+-]?[0-9]{1,9})?");
-
-  /** A number as any country or spreadsheet writes it: its whole part, and perhaps a fraction. */
-  private static final Pattern ANY_NUMBER =
-      Pattern.compile("([+-]?[0-9.,']{0,200}?)(?:[.,]([0-9]{0,100}))?");
 
   /** In the order of their codes, with each beside its opposite. */
   @SuppressWarnings("EnumOrdinal")
@@ -73,7 +68,7 @@ public record Comparison(String field, Operator operator, String expected) {
       return this != EQUAL && this != UNEQUAL;
     }
 
-    private Operator opposite() {
+    Operator opposite() {
       return values()[ordinal() ^ 1];
     }
 
@@ -95,45 +90,9 @@ public record Comparison(String field, Operator operator, String expected) {
     return (quoted.matches(QUOTED_FIELD) ? quoted : field) + operator.text + expected;
   }
 
-  /**
-   * It fails only if its opposite is met, so "Closed" is neither taken for "closed" nor ignored.
-   */
-  public Match match(JsonNode found) {
-    if (isMetBy(found, RULES)) {
-      return Match.YES;
-    }
-    return new Comparison(field, operator.opposite(), expected).isMetBy(found, RULES)
-        ? Match.NO
-        : Match.LACKING;
-  }
-
   /** By the rules of that version of a decision's record. */
-  public boolean isMetBy(JsonNode found, int rules) {
-    BigDecimal number = expectedNumber(rules);
-    boolean writtenNumber = rules > 1 && Scalars.isWrittenNumber(found);
-    int order;
-    if (found.isNumber() && number != null) {
-      order = found.decimalValue().compareTo(number);
-    } else if (writtenNumber && number != null) {
-      order = new BigDecimal(found.asText().strip()).compareTo(number);
-    } else if ((found.isTextual() || found.isBoolean()) && !operator.isOrdering()) {
-      order = found.asText().compareTo(expected);
-    } else {
-      return false;
-    }
-    return switch (operator) {
-      // The sector "3.1" is not the sector 3.10.
-      case EQUAL ->
-          order == 0 && (rules < 3 || !writtenNumber || found.asText().strip().equals(expected));
-      // Doubt means no: "Closed" is not surely "closed", and not surely something else.
-      case UNEQUAL ->
-          order != 0
-              && ((found.isNumber() && rules >= 3) || !looksLikeExpected(found.asText(), rules));
-      case GREATER -> order > 0;
-      case AT_LEAST -> order >= 0;
-      case LESS -> order < 0;
-      case AT_MOST -> order <= 0;
-    };
+  public FieldMatcher matcher(int rules) {
+    return new FieldMatcher(this, rules);
   }
 
   /** Null if it expects other text. Which other scripts have digits depends on the JDK. */
@@ -169,32 +128,5 @@ public record Comparison(String field, Operator operator, String expected) {
     Operator[] all = Operator.values();
     return new Comparison(
         in.text(FieldName.MAX_BYTES), all[in.count(all.length - 1)], in.text(MAX_EXPECTED_BYTES));
-  }
-
-  private boolean looksLikeExpected(String text, int rules) {
-    if (rules == 1) {
-      return text.strip().equalsIgnoreCase(expected.strip());
-    }
-    DoubtRules folds = rules < 3 ? DoubtRules.FIRST : DoubtRules.SECOND;
-    String folded = folds.fold(text);
-    return folded.equals(folds.fold(expected))
-        || (rules >= 3
-            && (folded.isEmpty()
-                || folded.equals(folds.fold(QUOTED.matcher(expected).replaceFirst("$2")))
-                || !Collections.disjoint(readingsOf(folded), readingsOf(folds.fold(expected)))));
-  }
-
-  /** The numbers that text such as "1,200", "12,50" or "007" may mean. */
-  private static List<BigDecimal> readingsOf(String text) {
-    Matcher parts = ANY_NUMBER.matcher(text);
-    if (!parts.matches() || text.chars().noneMatch(Character::isDigit)) {
-      return List.of();
-    }
-    String whole = parts.group(1).replaceAll("[.,']", "");
-    String last = Objects.requireNonNullElse(parts.group(2), "");
-    Stream<String> asThousands = last.length() == 3 ? Stream.of(whole + last) : Stream.empty();
-    return Stream.concat(Stream.of(whole + "." + last + "0"), asThousands)
-        .map(number -> new BigDecimal(number).stripTrailingZeros())
-        .toList();
   }
 }

@@ -50,6 +50,12 @@ public record Content(
     return value.equals(other.value) && blobHash.equals(other.blobHash);
   }
 
+  /** Writes the same bytes for two contents exactly if one {@link #agreesWith} the other. */
+  public Encoder writeWhatItSays(Encoder out) {
+    value.write(out);
+    return out.hash(blobHash);
+  }
+
   public String valueText() {
     return new String(value.toArray(), StandardCharsets.UTF_8);
   }

@@ -72,7 +72,7 @@ public record Filter(
   public int lacked(RowReport report) {
     int lacked = hasTime(report.timeMillis()) ? 0 : FAILS;
     for (int i = 0; i < where.size() && lacked != FAILS; i++) {
-      lacked |= bits(where.get(i).match(report.field(where.get(i).field())), i);
+      lacked |= bits(where.get(i).matcher(Comparison.RULES).match(report.field(where.get(i).field())), i);
     }
     if (near != null && lacked != FAILS) {
       JsonNode geometry = report.geometry();

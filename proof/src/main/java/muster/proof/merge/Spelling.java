@@ -25,7 +25,15 @@ public final class Spelling {
 
   /** The one spelling that look-alike texts share. It is part of the definition of an answer. */
   public static String fold(String text) {
-    return text.chars().allMatch(c -> c < 0x80) ? foldAscii(text) : foldByTables(text);
+    boolean folded = true;
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c >= 0x80) {
+        return foldByTables(text);
+      }
+      folded &= c > ' ' && c != 0x7f && c != '`' && (c < 'A' || c > 'Z');
+    }
+    return folded ? text : foldAscii(text);
   }
 
   /** The fold of a name or a request id. A spreadsheet drops the zeros before a number. */

@@ -1,5 +1,6 @@
 package muster.hub.index.column;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
@@ -8,29 +9,27 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 /** The chunks of one column, each made when it is first written. One thread makes them. */
 final class ChunkList {
   private final ColumnSpace space;
-  private volatile AtomicReferenceArray<MemorySegment> chunks = new AtomicReferenceArray<>(0);
+
+  /** A reader may miss a chunk that is newer than the rows that it reads. */
+  private volatile @Nullable MemorySegment[] chunks = new MemorySegment[0];
 
   ChunkList(ColumnSpace space) {
     this.space = space;
   }
 
   @Nullable MemorySegment get(int index) {
-    AtomicReferenceArray<MemorySegment> all = chunks;
-    return index < all.length() ? all.get(index) : null;
+    @Nullable MemorySegment[] all = chunks;
+    return index < all.length ? all[index] : null;
   }
 
   MemorySegment made(int index) {
-    MemorySegment known = get(index);
-    return known == null ? add(index) : known;
-  }
-
-  private MemorySegment add(int index) {
-    if (index >= chunks.length()) {
-      AtomicReferenceArray<MemorySegment> longer = new AtomicReferenceArray<>(2 * index + 1);
-      IntStream.range(0, chunks.length()).forEach(i -> longer.set(i, chunks.get(i)));
-      chunks = longer;
+    MemorySegment chunk = get(index);
+    if (chunk == null) {
+      @Nullable MemorySegment[] all = index < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * index + 1);
+      chunk = space.chunk();
+      all[index] = chunk;
+      chunks = all;
     }
-    chunks.set(index, space.chunk());
-    return chunks.get(index);
+    return chunk;
   }
 }

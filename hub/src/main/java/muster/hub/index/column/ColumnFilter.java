@@ -1,5 +1,6 @@
 package muster.hub.index.column;
 
+import muster.proof.merge.Comparison;
 import muster.proof.merge.Filter;
 import java.util.ArrayList;
 import muster.proof.field.Circle;
@@ -16,7 +17,7 @@ public final class ColumnFilter {
     this.filter = filter;
     this.rows = rows;
     timed = filter.afterMillis() != null || filter.beforeMillis() != null;
-    filter.where().forEach(one -> comparisons.add(new CellMeanings<>(rows, one.field(), one::match)));
+    filter.where().forEach(one -> comparisons.add(new CellMeanings<>(rows, one.field(), one.matcher(Comparison.RULES)::match)));
   }
 
   /** What {@link Filter#lacked} gives for the row's record. */

@@ -1,5 +1,7 @@
 package muster.hub.index.column;
 
+import java.util.Comparator;
+import java.util.Collections;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import java.util.function.IntUnaryOperator;
 import java.util.HashSet;
@@ -26,13 +28,30 @@ public final class FieldColumns {
 
   private static final int MAX_COLUMNS = 256;
   private static final int MAX_VALUE_CHARS = 64;
-  private static final int MAX_RECENT = 1 << 14;
+
+  /** A column with more values than this shares none from then on. */
+  private static final int MAX_SHARED_IN_A_COLUMN = 8192;
+
+  private static final int MAX_SHARED = 3 * MAX_SHARED_IN_A_COLUMN;
+
+  private static final class Field {
+    final IntColumn cells;
+    @Nullable Map<String, Integer> shared = new HashMap<>();
+
+    Field(ColumnSpace space) {
+      cells = new IntColumn(space);
+    }
+
+    int sharedCount() {
+      return shared == null ? 0 : shared.size();
+    }
+  }
 
   private final ColumnSpace space;
   private final BytePool values;
-  private final Map<String, IntColumn> columns = new ConcurrentHashMap<>();
-  private final Map<JsonNode, Integer> recent = new HashMap<>();
+  private final Map<String, Field> columns = new ConcurrentHashMap<>();
   private final PlaceColumn places;
+  private int sharedCount;
   private volatile boolean hasAllNames = true;
   private volatile boolean hasPlaces;
 
@@ -47,11 +66,11 @@ public final class FieldColumns {
     ValueFields.forEachName(
         report.value(),
         name -> {
-          IntColumn column = columns.computeIfAbsent(name, _ -> columns.size() < MAX_COLUMNS ? new IntColumn(space) : null);
+          Field column = columns.computeIfAbsent(name, _ -> columns.size() < MAX_COLUMNS ? new Field(space) : null);
           if (column == null) {
             hasAllNames = false;
           } else {
-            column.set(row, cellOf(report.field(name)));
+            column.cells.set(row, cellOf(report.field(name), column));
           }
         });
     JsonNode geometry = report.geometry();
@@ -76,9 +95,9 @@ public final class FieldColumns {
 
   /** Gives the cell of each row that has been put so far. */
   IntUnaryOperator cells(String field) {
-    IntColumn column = columns.get(field);
+    Field column = columns.get(field);
     int other = hasAllNames && !FieldName.isOfKey(field) ? 0 : UNKNOWN;
-    return column == null || FieldName.isOfKey(field) ? _ -> other : column::get;
+    return column == null || FieldName.isOfKey(field) ? _ -> other : column.cells::get;
   }
 
   /** It stands for the field in any comparison, sum or group. */
@@ -91,24 +110,29 @@ public final class FieldColumns {
     return bytes[0] == '#' ? DecimalNode.valueOf(new BigDecimal(text)) : TextNode.valueOf(text);
   }
 
-  private int cellOf(JsonNode field) {
+  private int cellOf(JsonNode field, Field column) {
     if (!field.isTextual() && !field.isNumber() && !field.isBoolean()) {
       return 0;
-    }
-    Integer known = recent.get(field);
-    if (known != null) {
-      return known;
     }
     String text = (field.isNumber() ? "#" : "'") + field.asText();
     if (text.length() > MAX_VALUE_CHARS) {
       return UNKNOWN;
     }
+    Map<String, Integer> shared = column.shared;
+    Integer known = shared == null ? null : shared.get(text);
+    if (known != null) {
+      return known;
+    }
     byte[] bytes = text.getBytes(UTF_8);
     int cell = new String(bytes, UTF_8).equals(text) ? values.add(bytes) : UNKNOWN;
-    if (recent.size() == MAX_RECENT) {
-      recent.clear();
+    if (shared != null) {
+      shared.put(text, cell);
+      if (++sharedCount > MAX_SHARED || shared.size() > MAX_SHARED_IN_A_COLUMN) {
+        Field widest = Collections.max(columns.values(), Comparator.comparingInt(Field::sharedCount));
+        sharedCount -= widest.sharedCount();
+        widest.shared = null;
+      }
     }
-    recent.put(field, cell);
     return cell;
   }
 }

@@ -1,0 +1,33 @@
+package muster.hub.index.column;
+
+import muster.proof.codec.Encoder;
+import muster.proof.codec.Decoder;
+import muster.proof.merge.Result;
+import java.util.function.Supplier;
+/** For each series, the result that was last made of two of its rows. Not thread-safe. */
+public final class KeptResults {
+  private static final int MAX_BYTES = 2 << 10;
+
+  private final BytePool pool;
+  private final IntColumn addresses;
+  private final LongColumn rows;
+
+  public KeptResults(ColumnSpace space) {
+    pool = new BytePool(space);
+    addresses = new IntColumn(space);
+    rows = new LongColumn(space);
+  }
+
+  public Result get(int series, int one, int other, Supplier<Result> make) {
+    long both = (long) one << Integer.SIZE | Integer.toUnsignedLong(other);
+    if (addresses.get(series) != 0 && rows.get(series) == both) {
+      return Decoder.whole(pool.get(addresses.get(series)), Result::read);
+    }
+    Result made = make.get();
+    Encoder out = new Encoder();
+    made.write(out);
+    addresses.set(series, out.size() <= MAX_BYTES ? pool.add(out.toByteArray()) : 0);
+    rows.set(series, both);
+    return made;
+  }
+}
