@@ -15,7 +15,7 @@ function selectionOf(r) {
   const where = r.list(16, () => ({ field: field(), operator: r.upTo(5), expected: r.text(1024) }));
   const [from, until] = [r.optional(r.i64), r.optional(r.i64)];
   const near = r.optional(() => ({ latitude: r.i64(), longitude: r.i64(), metres: r.upTo(20_000_000) }));
-  return { history, filter: { where, from, until, near }, grouping: r.optional(() => ({ by: r.list(8, field), sum: r.optional(field) })) };
+  return { history, filter: { where, from, until, near, contested: r.bool() }, grouping: r.optional(() => ({ by: r.list(8, field), sum: r.optional(field) })) };
 }
 
 function queryOf(r) {

@@ -19,6 +19,7 @@ function verdictsOn(report, { where, near, from, until }) {
   return [...where.map((one) => meets(fieldOf(report, one.field), one)), ...(near ? [isNear(report.value, near)] : []), inTime];
 }
 
+const isContested = ({ candidates = [] }) => candidates.some((one) => !agree(one, candidates[0]));
 const areOneFact = (a, b) => (a.name && a.name === b.name) || (a.requestId && a.requestId === b.requestId && a.id.unit === b.id.unit);
 
 /** The rows that match, the conditions that each other row lacks, and the keys with a matching record behind a doubt. */
@@ -32,7 +33,7 @@ export function select(records, query) {
     if (rows.length > 0) doubts.set(key, own.map(({ record }) => record).filter((record) => matches(reportOf(record))));
   }
   const [rows, lacked] = [[], []];
-  for (const row of rowsOf(records, { type: history ? 'history' : 'values', keys })) {
+  for (const row of rowsOf(records, { type: history ? 'history' : 'values', keys }).filter((one) => !filter.contested || isContested(one))) {
     const reports = row.inLog && row.record.superseded ? [] : ownReports(row);
     const standsForAMatch = doubts.get(row.series.key)?.some((one) => one.series === row.series && (!row.inLog || areOneFact(one, row.record)));
     const matching = reports.some(matches) ? reports.filter(matches) : reports.slice(0, standsForAMatch ? 1 : 0);
@@ -40,7 +41,7 @@ export function select(records, query) {
     else lacked.push(reports.map((report) => verdictsOn(report, filter)).filter((verdicts) => !verdicts.includes(false)));
   }
   const lacking = [...filter.where, ...(filter.near ? [filter.near] : [])].map((_, i) => lacked.filter((row) => row.some((verdicts) => !verdicts[i])).length);
-  return { rows, lacking, doubted: [...doubts.keys()].filter((key) => doubts.get(key).length > 0) };
+  return { rows, lacking, doubted: [...doubts.keys()].filter((key) => !filter.contested && doubts.get(key).length > 0) };
 }
 
 /** In no order. */
@@ -53,12 +54,12 @@ export function groupsOf(rows, { by, sum }) {
     return groups.get(name);
   };
   if (by.length === 0) groupOf();
-  for (const { matching, inDoubt, candidates = [] } of rows) {
+  for (const { matching, inDoubt, candidates } of rows) {
     const [group, ...others] = new Set(matching.map(groupOf));
     const amount = sum === null ? undefined : amountOf(fieldOf(matching[0], sum));
     group.count++;
     if (amount) Object.assign(group, { sum: group.sum.plus(amount), summed: group.summed + 1 });
-    if (candidates.some((one) => !agree(one, candidates[0]))) group.contested++;
+    if (isContested({ candidates })) group.contested++;
     if (inDoubt) group.inDoubt++;
     others.forEach((other) => other.alsoReported++);
   }

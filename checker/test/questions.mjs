@@ -46,5 +46,5 @@ export function randomSelection(any) {
   const by = [...new Set([any(FIELDS), any(FIELDS)].slice(any([0, 1, 2])))];
   const grouping = join(list(by.map(bytes)), optional(!history && any([null, bytes(any(FIELDS))])));
   const limits = [i64(any([0, 77])), i64(any([77, 200])), join(i64(latitude), i64(longitude), varint(metres))];
-  return join([history], list(where), ...limits.map(sometimes).map(optional), optional(any([grouping, null])));
+  return join([history], list(where), ...limits.map(sometimes).map(optional), [history ? 0 : any([0, 0, 0, 1])], optional(any([grouping, null])));
 }

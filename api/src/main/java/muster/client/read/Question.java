@@ -72,7 +72,12 @@ public record Question(
   /**
    * The contested keys of a kind that start with the prefix. A page may be empty, and not the last.
    */
-  public record ContestedKeys(String kind, String prefix) implements Subject {}
+  public record ContestedKeys(String kind, String prefix) implements Subject {
+    /** The same keys with all their candidates and doubts. A hub of release 0.3 refuses this. */
+    public Selected whole() {
+      return new Selected(new Keyed(kind, prefix, false, false), Filter.NONE.onlyContested(), null);
+    }
+  }
 
   /** A unit's records from a position on. */
   public record UnitFrom(String unit, long from) implements Subject {}

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Spells a filter and a grouping as parameters, which are also the options of a command. */
 public final class SelectParameters {
+  /** The comparison that stands for {@link Filter#contested}. */
+  public static final String CONTESTED = "@contested=true";
+
   private static final long LAST_DATED_MILLIS =
       Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
 
@@ -32,7 +35,12 @@ public final class SelectParameters {
 
   static Map<String, List<String>> of(Filter filter, @Nullable Grouping grouping) {
     Map<String, List<String>> all = new LinkedHashMap<>();
-    all.put("where", filter.where().stream().map(Comparison::text).toList());
+    all.put(
+        "where",
+        Stream.concat(
+                Stream.of(CONTESTED).filter(_ -> filter.contested()),
+                filter.where().stream().map(Comparison::text))
+            .toList());
     all.put("after", Stream.ofNullable(filter.afterMillis()).map(SelectParameters::time).toList());
     all.put(
         "before", Stream.ofNullable(filter.beforeMillis()).map(SelectParameters::time).toList());

@@ -2,6 +2,7 @@ package muster.cli.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import muster.client.decision.Decision;
 import muster.client.print.AnswerLabel;
 import muster.client.print.PageSource;
 import muster.client.print.WholeAnswer;
+import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
@@ -49,6 +51,8 @@ public final class QueryCommand implements Callable<Integer> {
   private static final long MAX_PROVED_ANSWER_BYTES = 64 << 20;
 
   private static final Duration CONFIRM_WAIT = Duration.ofSeconds(5);
+
+  private record Begun(Question question, Reading first) {}
 
   @Parameters(
       paramLabel = "HUB",
@@ -196,8 +200,9 @@ public final class QueryCommand implements Callable<Integer> {
   private Reading read(HubClient client, ReadOptions options, FormatOptions.Start printing)
       throws IOException {
     if (!subject.contestedOfEveryKind()) {
-      Question question = question(subject.subject(file != null));
-      Reading first = client.query(question, options);
+      Begun begun = begin(client::query, subject.subject(file != null), options);
+      Question question = begun.question();
+      Reading first = begun.first();
       AnswerLabel label = new AnswerLabel(first, question.subject());
       AnswerPrinter printer = printing.with(label);
       print(client::query, question, first, label, printer);
@@ -221,12 +226,29 @@ public final class QueryCommand implements Callable<Integer> {
       ReadOptions cited = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
       ReadOptions same = atProofOf(first.evidence(), options);
       for (String kind : client.allKinds(client.kinds(null, cited))) {
-        Question question = question(new Question.ContestedKeys(kind, ""));
-        print(client::query, question, client.query(question, same), label, printer);
+        Begun begun = begin(client::query, new Question.ContestedKeys(kind, ""), same);
+        print(client::query, begun.question(), begun.first(), label, printer);
       }
     }
     printer.finish();
     return first;
+  }
+
+  /**
+   * Contested keys are asked for whole if the hub can give that, which spares a request for each.
+   */
+  private Begun begin(PageSource hub, Question.Subject about, ReadOptions options)
+      throws IOException {
+    if (file == null && about instanceof Question.ContestedKeys keys) {
+      try {
+        return begin(hub, keys.whole(), options);
+      } catch (ApiException e) {
+        if (e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
+          throw e;
+        }
+      }
+    }
+    return new Begun(question(about), hub.query(question(about), options));
   }
 
   private boolean foundNothing(Reading first) {

@@ -76,6 +76,15 @@ class QuestionsTest {
   }
 
   @Test
+  void contestedKeysCanBeFilteredAndCounted() {
+    assertThat(query("--kind=road", "--contested", "--near=27.7,83.2,50").out())
+        .contains("R2 CONTESTED")
+        .doesNotContain("R1");
+    assertThat(query("--kind=road", "--contested", "--near=27.6,83.2,1", "--count").out())
+        .startsWith("0 rows");
+  }
+
+  @Test
   void aReportThatAWrongClockHidesStillBringsItsKeyUp() {
     assertThat(query("--kind=bridge", "--where=state=closed").exitedWith(0).out())
         .contains("B1 open", "IN DOUBT: B1", "1 in doubt");

@@ -1,6 +1,5 @@
 package muster.client.decision;
 
-import muster.proof.merge.Match;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import muster.proof.field.ValueFields;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Comparison;
+import muster.proof.merge.Match;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.client.read.Question;
+import muster.client.read.SelectParameters;
 import muster.proof.codec.MalformedException;
 import muster.proof.field.Circle;
 import muster.proof.field.ValueFields;
@@ -50,6 +51,10 @@ public record QuestionText(
     if (isEmpty()) {
       return subject;
     }
+    if (subject instanceof Question.ContestedKeys keys) {
+      return new Question.Selected(
+          keys.whole().keyed(), filter(nowMillis).onlyContested(), grouping());
+    }
     if (!(subject instanceof Question.Keyed keyed)) {
       throw new MalformedException(
           "filters and counts go with a kind, and perhaps with a key, a prefix or history");
@@ -68,7 +73,8 @@ public record QuestionText(
     Stream.ofNullable(after).forEach(text -> starts.add(millis(text, nowMillis)));
     Stream.ofNullable(before).forEach(text -> ends.add(millis(text, nowMillis)));
     List<Comparison> comparisons = new ArrayList<>();
-    for (String text : where) {
+    for (String text :
+        where.stream().filter(one -> !one.equals(SelectParameters.CONTESTED)).toList()) {
       Comparison one = comparison(text);
       if (!one.field().equals(AGE)) {
         comparisons.add(one);
@@ -93,7 +99,12 @@ public record QuestionText(
           "no time is after %s and before %s"
               .formatted(Instant.ofEpochMilli(start), Instant.ofEpochMilli(end)));
     }
-    return new Filter(comparisons, start, end, near == null ? null : Circle.parse(near));
+    return new Filter(
+        comparisons,
+        start,
+        end,
+        near == null ? null : Circle.parse(near),
+        where.contains(SelectParameters.CONTESTED));
   }
 
   /** Null if the rows are to be listed. */

@@ -91,8 +91,9 @@ public final class OverviewRoutes {
       throw ApiException.badRequest("Give at most one of key and prefix, and a kind with it.");
     }
     Filter rows = ReadParameters.filter(request);
-    if (kind == null && !rows.equals(Filter.NONE)) {
-      throw ApiException.badRequest("A filter needs a kind.");
+    if (rows.contested() || (kind == null && !rows.equals(Filter.NONE))) {
+      throw ApiException.badRequest(
+          "A filter on changes needs a kind, and cannot ask for @contested.");
     }
     return new ChangeFilter(
         kind,

@@ -1,22 +1,20 @@
 package muster.hub.index;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Supplier;
-import muster.proof.merge.Series;
-import java.util.Comparator;
-import muster.proof.merge.Content;
-import muster.proof.merge.Result;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
-import muster.proof.merge.Query;
-import muster.proof.merge.PageBuilder;
-import java.util.Arrays;
 import java.util.stream.IntStream;
-import muster.proof.merge.Candidate;
-import muster.proof.merge.Answer;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+
 /**
  * Answers a {@link Query.Contested}. Once it meets keys that many units have set, it takes the two
  * sides of each from the kind's table, and reads no other candidate.
@@ -41,7 +39,10 @@ final class ContestedReader {
 
   Answer answer() {
     String kind = query.keys().kind();
-    Answer answer = source.tables().has(kind) ? null : read(source.store().tuning().postingsPerListing(), this::fromIndex);
+    Answer answer =
+        source.tables().has(kind)
+            ? null
+            : read(source.store().tuning().postingsPerListing(), this::fromIndex);
     return answer != null
         ? answer
         : source.withTable(kind, this::fromTable).orElseGet(() -> readAll(this::fromIndex));
@@ -85,7 +86,10 @@ final class ContestedReader {
       }
       int winner = Arrays.stream(rows).reduce(KindTable.NO_ROW, states::higher);
       long said = table.digest(winner);
-      int rival = Arrays.stream(rows).filter(row -> table.digest(row) != said).reduce(KindTable.NO_ROW, states::higher);
+      int rival =
+          Arrays.stream(rows)
+              .filter(row -> table.digest(row) != said)
+              .reduce(KindTable.NO_ROW, states::higher);
       Supplier<Result> make =
           () ->
               rows.length <= FEW_CANDIDATES
@@ -97,12 +101,14 @@ final class ContestedReader {
                           .mapToObj(row -> candidateAt(table.spot(row)))
                           .sorted(Comparator.comparing(Candidate::id))
                           .toList());
-      return (Result.Latest) (query.page().blobs() ? make.get() : live.sides(number, winner, rival, make));
+      return (Result.Latest)
+          (query.page().blobs() ? make.get() : live.sides(number, winner, rival, make));
     });
   }
 
   private Candidate candidateAt(Spot spot) {
     FieldRecord record = source.read(spot);
-    return new Candidate(source.idAt(spot), record.timeMillis(), Content.of(record, query.page().blobs()));
+    return new Candidate(
+        source.idAt(spot), record.timeMillis(), Content.of(record, query.page().blobs()));
   }
 }

@@ -1,8 +1,8 @@
 package muster.hub.index;
 
-import muster.hub.index.column.FieldColumns;
 import java.util.HashSet;
 import java.util.Set;
+import muster.hub.index.column.FieldColumns;
 import muster.proof.field.FieldName;
 import muster.proof.field.ValueFields;
 import muster.proof.merge.Filter;
@@ -29,7 +29,10 @@ final class FieldScan {
   static @Nullable Set<String> of(String kind, Set<String> sought, QuerySource source) {
     Set<String> ofTable =
         source.tables().has(kind)
-            ? source.withTable(kind, table -> table.caughtUp(source::pace).fields()).map(FieldColumns::names).orElse(null)
+            ? source
+                .withTable(kind, table -> table.caughtUp(source::pace).fields())
+                .map(FieldColumns::names)
+                .orElse(null)
             : null;
     Set<String> read = read(kind, ofTable == null ? sought : Set.of(), new IndexedRows(source));
     return read == null || ofTable == null ? read : ofTable;

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.merge.SelectedRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.RowReport;
+import muster.proof.merge.SelectedRows;
 import muster.proof.merge.Series;
 
 /**

@@ -45,7 +45,9 @@ sealed interface ImportBatch {
 
   /** Null if the group is in none. */
   static @Nullable ImportBatch of(Group group, BufferedStore store) {
-    return group.batch() == Group.NO_BATCH ? null : decode(store.required(IndexKeys.batch(group.strand(), group.batch())));
+    return group.batch() == Group.NO_BATCH
+        ? null
+        : decode(store.required(IndexKeys.batch(group.strand(), group.batch())));
   }
 
   default byte[] encode() {

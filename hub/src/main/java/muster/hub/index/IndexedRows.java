@@ -1,11 +1,12 @@
 package muster.hub.index;
 
-import java.util.function.Consumer;
-import muster.proof.log.Op;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
@@ -21,13 +22,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The series of the index, as a question reads them one at a time. */
 final class IndexedRows implements RowSource {
-  /** It has read as many {@code set} values and records as it may. */
+  /** It has read as many series and records as it may. */
   static final class TooManyRows extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     TooManyRows() {
       super(null, null, false, false);
     }
+  }
+
+  /** Where a key's doubts may be. */
+  enum DoubtSearch {
+    NOWHERE,
+    OWN_SERIES,
+    ALL_SPELLINGS
   }
 
   private final QuerySource source;
@@ -48,14 +56,20 @@ final class IndexedRows implements RowSource {
         .open(
             query.keys(),
             (series, view) -> {
-              spend(series.op() == Op.SET ? 1 : 0);
-              return visitor.test(series, rowsOf(query, series, view, null));
+              spend(query.keys().exact() ? 0 : 1);
+              return visitor.test(
+                  series, rowsOf(query, series, view, DoubtSearch.ALL_SPELLINGS, null));
             });
   }
 
   /** If {@code listed} is given, only the records that it offers are read. */
-  Rows rowsOf(Query.Select query, Series series, StoreView view, @Nullable Consumer<FirstSlots> listed) {
-    return new OneSeries(query, series, view, listed);
+  Rows rowsOf(
+      Query.Select query,
+      Series series,
+      StoreView view,
+      DoubtSearch search,
+      @Nullable Consumer<FirstSlots> listed) {
+    return new OneSeries(query, series, view, search, listed);
   }
 
   private void spend(int rows) {
@@ -66,20 +80,23 @@ final class IndexedRows implements RowSource {
     }
   }
 
-  @Override
-  public Answer doubts(Query.Doubts query) {
-    return new Lookup(query, source).answer();
-  }
-
   private final class OneSeries implements Rows {
     private final Query.Select query;
     private final Series series;
     private final StoreView view;
+    private final DoubtSearch search;
     private final @Nullable Consumer<FirstSlots> listed;
     private @Nullable OpenSeries open;
     private @Nullable SetReader set;
+    private @Nullable List<SetReader.Tip> candidates;
 
-    OneSeries(Query.Select query, Series series, StoreView view, @Nullable Consumer<FirstSlots> listed) {
+    OneSeries(
+        Query.Select query,
+        Series series,
+        StoreView view,
+        DoubtSearch search,
+        @Nullable Consumer<FirstSlots> listed) {
+      this.search = search;
       this.query = query;
       this.series = series;
       this.view = view;
@@ -88,7 +105,7 @@ final class IndexedRows implements RowSource {
 
     @Override
     public Stream<Candidate> candidates() {
-      return set().candidates().stream()
+      return tips().stream()
           .map(tip ->
               new Candidate(
                   tip.mention().id(), tip.mention().timeMillis(), set().contentOf(tip, false)));
@@ -96,12 +113,24 @@ final class IndexedRows implements RowSource {
 
     @Override
     public Result.Latest latest() {
-      return set().row(set().candidates(), query);
+      return set().row(tips(), query);
     }
 
     @Override
     public Result.Sum sum() {
       return new SumReader(open()).value();
+    }
+
+    @Override
+    public Answer doubts(Query.Doubts asked) {
+      if (search == DoubtSearch.ALL_SPELLINGS) {
+        return new Lookup(asked, source).answer();
+      }
+      PageBuilder page = new PageBuilder(asked);
+      if (search == DoubtSearch.OWN_SERIES) {
+        new DoubtReader(asked, page, open()).list();
+      }
+      return page.build();
     }
 
     @Override
@@ -130,11 +159,10 @@ final class IndexedRows implements RowSource {
       PageBuilder page = new PageBuilder(new Query.History(query.keys(), wanted));
       Lister lister = new Lister(source, page, wanted.blobs());
       Place after = wanted.after();
-      RecordId resume =
-          after != null && series.equals(after.series()) ? after.record() : null;
+      RecordId resume = after != null && series.equals(after.series()) ? after.record() : null;
       if (listed != null) {
- lister.listOffered(listed, resume);
- } else if (query.history()) {
+        lister.listOffered(listed, resume);
+      } else if (query.history()) {
         lister.listAll(open(), resume);
       } else {
         lister.listCounted(open(), resume);
@@ -149,6 +177,13 @@ final class IndexedRows implements RowSource {
         open = new OpenSeries(source, view, series);
       }
       return open;
+    }
+
+    private List<SetReader.Tip> tips() {
+      if (candidates == null) {
+        candidates = set().candidates();
+      }
+      return candidates;
     }
 
     private SetReader set() {

@@ -1,13 +1,14 @@
 package muster.hub.index;
 
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
-import java.util.TreeSet;
-import muster.proof.merge.Keys;
-import java.util.List;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import muster.proof.merge.Keys;
+import org.jspecify.annotations.Nullable;
+
 /** Names the series of some kinds, in order. It keeps no cursor open between calls. */
 final class KindSeries {
   private final Deque<byte[]> prefixes = new ArrayDeque<>();
@@ -31,7 +32,10 @@ final class KindSeries {
     for (; !isDone(); prefixes.removeFirst()) {
       byte[] prefix = prefixes.getFirst();
       byte[] chunk = view.chunks().moveTo(IndexKeys.startsWith(from, prefix) ? from : prefix);
-      byte[] series = chunk != null && IndexKeys.startsWith(chunk, prefix) ? IndexKeys.seriesOfChunk(chunk) : null;
+      byte[] series =
+          chunk != null && IndexKeys.startsWith(chunk, prefix)
+              ? IndexKeys.seriesOfChunk(chunk)
+              : null;
       if (!ahead.isEmpty()
           && IndexKeys.startsWith(ahead.first(), prefix)
           && (series == null || Arrays.compareUnsigned(ahead.first(), series) <= 0)) {

@@ -1,35 +1,36 @@
 package muster.hub.index;
 
-import muster.proof.merge.Content;
-import java.util.Arrays;
-import muster.proof.merge.Keys;
-import muster.hub.index.column.FieldColumns;
-import muster.hub.index.column.ColumnSpace;
 import java.lang.invoke.VarHandle;
-import muster.proof.crypto.Hash;
-import java.util.stream.IntStream;
-import java.util.BitSet;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import muster.hub.index.column.ColumnRows;
 import java.util.ArrayList;
-import muster.hub.index.column.IntColumn;
-import muster.protocol.replica.Branch;
-import java.util.List;
-import java.util.SplittableRandom;
-import muster.proof.log.Op;
-import muster.proof.merge.Spelling;
-import muster.hub.index.column.LongColumn;
-import muster.proof.log.FieldRecord;
-import muster.proof.merge.RowReport;
-import muster.hub.index.column.SeriesNumbers;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import muster.hub.index.column.ColumnRows;
+import muster.hub.index.column.ColumnSpace;
+import muster.hub.index.column.FieldColumns;
+import muster.hub.index.column.IntColumn;
+import muster.hub.index.column.LongColumn;
+import muster.hub.index.column.SeriesNumbers;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
+import muster.proof.merge.RowReport;
+import muster.proof.merge.Spelling;
+import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The {@code set} and {@code log} records of a kind and of those that look like it, a row for each.
- * It holds only what is true at every frontier. One thread at a time adds rows and flags, and any may
- * read the rows below its {@link #extent}.
+ * It holds only what is true at every frontier. One thread at a time adds rows and flags, and any
+ * may read the rows below its {@link #extent}.
  */
 final class KindTable implements ColumnRows {
   static final int NO_ROW = -1;
@@ -37,13 +38,18 @@ final class KindTable implements ColumnRows {
   /** The rows whose highest time is kept. */
   static final int ZONE_ROWS = 128;
 
-  /** Of a row: others may bear on its record. Of a series: on some record, or it has a look-alike. */
+  /**
+   * Of a row: others may bear on its record. Of a series: on some record, or it has a look-alike.
+   */
   private static final int MARKED = 1;
 
   /** Of a row: see {@link #hasEarlier}. Of a series: see {@link #opaque}. */
   private static final int INCOMPLETE = 2;
 
   private static final int IS_SET = 4;
+
+  /** Another series has its key, or one like it. */
+  private static final int ALIKE = 8;
 
   /** What many rows share. */
   record Origin(long unit, Group group, @Nullable ImportBatch batch) {}
@@ -83,7 +89,12 @@ final class KindTable implements ColumnRows {
 
   KindTable(ColumnSpace space, Map<Long, IndexedLog> logs) {
     this.logs = logs;
-    numbers = new SeriesNumbers(space, name -> Spelling.fold(IndexKeys.parse(name).key()), this::markSeries);
+    seriesFlags = new IntColumn(space);
+    numbers =
+        new SeriesNumbers(
+            space,
+            name -> Spelling.fold(IndexKeys.parse(name).key()),
+            number -> seriesFlags.flag(number, MARKED | ALIKE));
     fields = new FieldColumns(space);
     series = new IntColumn(space);
     originNumbers = new IntColumn(space);
@@ -93,7 +104,6 @@ final class KindTable implements ColumnRows {
     times = new LongColumn(space);
     digests = new LongColumn(space);
     lastPlusOne = new IntColumn(space);
-    seriesFlags = new IntColumn(space);
     newest = new LongColumn(space);
     opaque = new IntColumn(space);
   }
@@ -138,7 +148,9 @@ final class KindTable implements ColumnRows {
     newest.set(zone, Math.max(newestIn(zone), millis) ^ Long.MIN_VALUE);
     fields.put(row, RowReport.of(record));
     if (isSet(row)) {
-      digests.set(row, Hash.of(Content.of(record, false).writeWhatItSays(new Encoder().i64(digestKey))).w0());
+      digests.set(
+          row,
+          Hash.of(Content.of(record, false).writeWhatItSays(new Encoder().i64(digestKey))).w0());
     }
   }
 
@@ -175,7 +187,10 @@ final class KindTable implements ColumnRows {
     return extent;
   }
 
-  /** The series whose rows say nothing: sums, sheets, and those with a record that could not be read. */
+  /**
+   * The series whose rows say nothing: sums, sheets, and those with a record that could not be
+   * read.
+   */
   BitSet opaque(Extent within) {
     BitSet numbered = new BitSet();
     IntStream.range(0, within.opaque).map(opaque::get).forEach(numbered::set);
@@ -231,6 +246,12 @@ final class KindTable implements ColumnRows {
 
   byte[] name(int number) {
     return numbers.name(number);
+  }
+
+  IndexedRows.DoubtSearch doubtSearch(int number) {
+    return seriesFlags.has(number, ALIKE)
+        ? IndexedRows.DoubtSearch.ALL_SPELLINGS
+        : IndexedRows.DoubtSearch.OWN_SERIES;
   }
 
   boolean isSeriesMarked(int number) {

@@ -1,23 +1,24 @@
 package muster.hub.index;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.hub.index.kv.OrderedStore;
-import java.util.function.Function;
-import java.util.List;
 import muster.hub.index.kv.StoreHome;
-import java.util.HashMap;
 import muster.proof.merge.Spelling;
-import java.io.UncheckedIOException;
-import java.util.Optional;
-import java.util.Map;
-import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
 /** The {@link LiveTable}s of one opening of the index, by the folds of their kinds. Thread-safe. */
 final class KindTables implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(KindTables.class.getName());
@@ -61,7 +62,9 @@ final class KindTables implements AutoCloseable {
       }
     }
     for (TableNews mark : entries.marks()) {
-      (mark.series().length == 0 ? tables.values().stream() : Stream.ofNullable(tableOf(mark.series())))
+      (mark.series().length == 0
+              ? tables.values().stream()
+              : Stream.ofNullable(tableOf(mark.series())))
           .forEach(table -> table.note(mark));
     }
     notedSinceCheck += entries.postings().size() + entries.marks().size();
@@ -101,7 +104,8 @@ final class KindTables implements AutoCloseable {
   synchronized List<LiveTable> retained(boolean asked, Duration within) {
     long sinceNanos = System.nanoTime() - within.toNanos();
     return tables.entrySet().stream()
-        .filter(one -> asked == (askedNanos.getOrDefault(one.getKey(), sinceNanos) - sinceNanos > 0))
+        .filter(
+            one -> asked == (askedNanos.getOrDefault(one.getKey(), sinceNanos) - sinceNanos > 0))
         .map(one -> one.getValue().retained())
         .toList();
   }

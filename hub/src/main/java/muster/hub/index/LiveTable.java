@@ -1,23 +1,25 @@
 package muster.hub.index;
 
-import muster.proof.merge.Result;
-import muster.hub.index.column.KeptResults;
-import java.util.concurrent.atomic.AtomicBoolean;
-import muster.hub.index.column.ColumnSpace;
-import java.util.concurrent.locks.ReentrantLock;
-import muster.hub.index.kv.StoreHome;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.function.Supplier;
 import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import muster.hub.index.column.ColumnSpace;
+import muster.hub.index.column.KeptResults;
+import muster.hub.index.kv.StoreHome;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.merge.Result;
+
 /**
  * A {@link KindTable} with the news that it has yet to take in. Whoever needs it does that work, so
- * the index's own thread only copies a few bytes. Its memory goes once all have closed it. Thread-safe.
+ * the index's own thread only copies a few bytes. Its memory goes once all have closed it.
+ * Thread-safe.
  */
 final class LiveTable implements AutoCloseable {
   private final ColumnSpace space;
@@ -62,7 +64,9 @@ final class LiveTable implements AutoCloseable {
     return published > 2_000_000 + 3L * (table.extent().rows() - published);
   }
 
-  /** The table, once it has all that was indexed before this call. {@code pace} runs between steps. */
+  /**
+   * The table, once it has all that was indexed before this call. {@code pace} runs between steps.
+   */
   KindTable caughtUp(Runnable pace) {
     resident.set(true);
     for (long needed = noted(); published < needed; pace.run()) {

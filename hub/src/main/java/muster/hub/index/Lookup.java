@@ -1,13 +1,12 @@
 package muster.hub.index;
 
-import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -19,7 +18,6 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
-import muster.proof.merge.SelectedRows;
 import muster.proof.merge.Series;
 import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +162,7 @@ final class Lookup {
       case Query.Contested _, Query.Overruled _ -> op == Op.SET;
       case Query.Newest _, Query.Counts _ -> op == Op.ADD;
       case Query.Sheets _ -> op == Op.SHEET;
-      case Query.Select select -> select.history() || op != Op.SHEET;
+      case Query.Select select -> select.reads(op);
       case Query.History _, Query.Unit _ -> true;
     };
   }

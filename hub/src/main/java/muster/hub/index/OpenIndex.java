@@ -1,12 +1,10 @@
 package muster.hub.index;
 
-import muster.proof.merge.Answer;
-import muster.proof.cache.BoundedCache;
-import muster.hub.index.kv.StoreHome;
 import java.util.Map;
 import java.util.function.Function;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.StoreException;
+import muster.hub.index.kv.StoreHome;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
@@ -45,12 +43,12 @@ final class OpenIndex implements AutoCloseable {
   }
 
   BufferedStore store() {
- return store;
- }
+    return store;
+  }
 
- KindTables tables() {
- return tables;
- }
+  KindTables tables() {
+    return tables;
+  }
 
   Map<Long, IndexedLog> logs() {
     return follower.logs();

@@ -83,8 +83,13 @@ public final class QueryIndex implements AutoCloseable {
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
   private final Thread readingAhead = new Thread(this::readAhead, "query-index-reader");
+
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-  private final Thread keepingTables = Thread.ofPlatform().name("query-tables").priority(Thread.MIN_PRIORITY).unstarted(this::keepTables);
+  private final Thread keepingTables =
+      Thread.ofPlatform()
+          .name("query-tables")
+          .priority(Thread.MIN_PRIORITY)
+          .unstarted(this::keepTables);
 
   private final LongReads longReads;
   private final QuestionThreads questions;
@@ -271,20 +276,26 @@ public final class QueryIndex implements AutoCloseable {
    */
   public @Nullable Set<String> fieldsOf(
       String kind, Set<String> sought, Frontier frontier, Roster roster) {
-    return readAside(frontier, roster, Duration.ZERO, source -> Optional.ofNullable(FieldScan.of(kind, sought, source)))
+    return readAside(
+            frontier,
+            roster,
+            Duration.ZERO,
+            source -> Optional.ofNullable(FieldScan.of(kind, sought, source)))
         .orElse(null);
   }
 
   /** For a read that may pass over a whole kind. */
-  private <T> T readAside(Frontier frontier, Roster roster, Duration wait, Function<QuerySource, T> reader) {
+  private <T> T readAside(
+      Frontier frontier, Roster roster, Duration wait, Function<QuerySource, T> reader) {
     var _ = read(frontier, roster, wait, _ -> true);
-    T answer = questions.run(pace -> {
-      try {
-        return index.read(frontier, roster, source -> reader.apply(source.pacedBy(pace)));
-      } catch (StoreException e) {
-        throw behind(e.getMessage());
-      }
-    });
+    T answer =
+        questions.run(pace -> {
+          try {
+            return index.read(frontier, roster, source -> reader.apply(source.pacedBy(pace)));
+          } catch (StoreException e) {
+            throw behind(e.getMessage());
+          }
+        });
     if (answer == null) {
       throw behind(trouble);
     }
@@ -406,7 +417,11 @@ public final class QueryIndex implements AutoCloseable {
       Holdings held = holdings;
       boolean more = false;
       try {
-        more = held != null && !givingWay && Boolean.TRUE.equals(index.ifOpen(open -> upkeep.round(open, held.records(), this::backlogRecords)));
+        more =
+            held != null
+                && !givingWay
+                && Boolean.TRUE.equals(
+                    index.ifOpen(open -> upkeep.round(open, held.records(), this::backlogRecords)));
       } catch (StoreException | DamagedException _) {
         // The index or the replica mends that, and a later round goes on.
       }

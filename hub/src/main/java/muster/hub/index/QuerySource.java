@@ -1,11 +1,11 @@
 package muster.hub.index;
 
-import java.util.Optional;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;

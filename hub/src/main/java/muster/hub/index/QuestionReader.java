@@ -1,29 +1,27 @@
 package muster.hub.index;
 
-import java.util.NavigableMap;
-import java.util.stream.Stream;
-import muster.proof.merge.Series;
-import java.util.TreeMap;
-import muster.proof.merge.Query;
-import java.util.List;
-import muster.proof.merge.SelectedRows;
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import muster.proof.merge.RowCounter;
-import muster.proof.merge.Answer;
 import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import muster.proof.merge.Page;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
-import muster.proof.merge.RowSource;
+import muster.proof.merge.Page;
 import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowCounter;
+import muster.proof.merge.RowSource;
+import muster.proof.merge.SelectedRows;
+import muster.proof.merge.Series;
+
 /**
  * Answers a {@link Query.Select}. A few series are read from the index. For more, it scans their
  * kind's table, and reads from the index only what that leaves open.
  */
 final class QuestionReader implements RowSource {
-  private static final Answer NO_DOUBTS = new Answer(List.of(), null);
-
   private final QuerySource source;
   private final IndexedRows index;
   private final KindTable table;
@@ -31,9 +29,9 @@ final class QuestionReader implements RowSource {
   private final TableScan scan;
   private BitSet visited = new BitSet();
   private boolean inOrder;
-  private boolean mayBeInDoubt;
 
-  private QuestionReader(Query.Select query, KindTable table, QuerySource source, RowCounter counter) {
+  private QuestionReader(
+      Query.Select query, KindTable table, QuerySource source, RowCounter counter) {
     this.source = source;
     this.table = table;
     index = new IndexedRows(source);
@@ -45,7 +43,8 @@ final class QuestionReader implements RowSource {
     Keys keys = query.keys();
     if (keys.exact() || !keys.text().isEmpty() || !source.tables().has(keys.kind())) {
       try {
-        return SelectedRows.answer(query, new IndexedRows(source, source.store().tuning().postingsPerBlock()));
+        return SelectedRows.answer(
+            query, new IndexedRows(source, source.store().tuning().postingsPerBlock()));
       } catch (IndexedRows.TooManyRows _) {
         // They are worth a table.
       }
@@ -77,26 +76,31 @@ final class QuestionReader implements RowSource {
                 source.pace();
                 Series series = IndexKeys.parse(table.name(number));
                 boolean undecided = scan.undecided().get(number);
-                mayBeInDoubt = undecided || states.mayBeInDoubt(number);
+                IndexedRows.DoubtSearch search =
+                    undecided || states.mayBeInDoubt(number)
+                        ? table.doubtSearch(number)
+                        : IndexedRows.DoubtSearch.NOWHERE;
                 return visitor.test(
-                    series, index.rowsOf(query, series, view, undecided ? null : first -> offerListed(number, first)));
+                    series,
+                    index.rowsOf(
+                        query,
+                        series,
+                        view,
+                        search,
+                        undecided ? null : first -> offerListed(number, first)));
               });
     }
   }
 
-  /** They are asked of the series that is being visited. */
-  @Override
-  public Answer doubts(Query.Doubts query) {
-    return mayBeInDoubt ? index.doubts(query) : NO_DOUBTS;
-  }
-
   private void offerListed(int series, FirstSlots first) {
-    states.rowsOf(series).forEach(row -> {
-      Slot slot = states.slotOf(row);
-      if (first.mayTake(slot.unit(), slot.position(), slot.position()) && scan.isListed(row)) {
-        first.add(slot, table.spot(row).strand());
-      }
-    });
+    states
+        .rowsOf(series)
+        .forEach(row -> {
+          Slot slot = states.slotOf(row);
+          if (first.mayTake(slot.unit(), slot.position(), slot.position()) && scan.isListed(row)) {
+            first.add(slot, table.spot(row).strand());
+          }
+        });
   }
 
   /** It sorts about a page of them at a time. */
@@ -107,23 +111,27 @@ final class QuestionReader implements RowSource {
     return Stream.iterate(
             lowest(resumed == null ? new byte[0] : IndexKeys.series(resumed), count),
             some -> !some.isEmpty(),
-            some -> some.size() < count ? new TreeMap<>() : lowest(IndexKeys.pastSeries(some.lastKey()), count))
+            some ->
+                some.size() < count
+                    ? new TreeMap<>()
+                    : lowest(IndexKeys.pastSeries(some.lastKey()), count))
         .flatMap(some -> some.values().stream())
         .mapToInt(Integer::intValue);
   }
 
   private NavigableMap<byte[], Integer> lowest(byte[] from, int count) {
     NavigableMap<byte[], Integer> lowest = new TreeMap<>(Arrays::compareUnsigned);
-    visited.stream().forEach(number -> {
-      byte[] name = table.name(number);
-      if (Arrays.compareUnsigned(name, from) >= 0
-          && (lowest.size() < count || Arrays.compareUnsigned(name, lowest.lastKey()) < 0)) {
-        lowest.put(name, number);
-        if (lowest.size() > count) {
-          lowest.pollLastEntry();
-        }
-      }
-    });
+    visited.stream()
+        .forEach(number -> {
+          byte[] name = table.name(number);
+          if (Arrays.compareUnsigned(name, from) >= 0
+              && (lowest.size() < count || Arrays.compareUnsigned(name, lowest.lastKey()) < 0)) {
+            lowest.put(name, number);
+            if (lowest.size() > count) {
+              lowest.pollLastEntry();
+            }
+          }
+        });
     return lowest;
   }
 }

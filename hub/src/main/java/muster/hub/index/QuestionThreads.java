@@ -1,16 +1,17 @@
 package muster.hub.index;
 
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import muster.hub.read.Caller;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.Optional;
-import java.util.concurrent.Future;
+
 /**
  * Runs the reads that may pass over a whole kind, so that they hold up neither writes nor other
  * reads. Their threads give way to all others, and those that turn out long share one core.
@@ -25,7 +26,12 @@ final class QuestionThreads implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
-          MAX_AT_ONCE, Thread.ofPlatform().daemon().name("question-", 1).priority(Thread.MIN_PRIORITY).factory());
+          MAX_AT_ONCE,
+          Thread.ofPlatform()
+              .daemon()
+              .name("question-", 1)
+              .priority(Thread.MIN_PRIORITY)
+              .factory());
 
   private final ReentrantLock core = new ReentrantLock(true);
   private final Supplier<? extends QueryIndex.Loan> lendTurn;
@@ -47,7 +53,9 @@ final class QuestionThreads implements AutoCloseable {
     } catch (InterruptedException | RejectedExecutionException _) {
       throw givenUp();
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
     } finally {
       pace.abandoned = true;
     }

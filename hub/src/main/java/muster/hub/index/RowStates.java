@@ -1,20 +1,21 @@
 package muster.hub.index;
 
-import muster.proof.merge.Series;
-import java.util.List;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.BitSet;
-import muster.proof.log.SheetRow;
-import org.jspecify.annotations.Nullable;
-import muster.proof.merge.Keys;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
 import muster.proof.merge.SheetChoice;
+import org.jspecify.annotations.Nullable;
+
 /**
- * What the merge makes of a {@link KindTable}'s rows at one frontier, wherever that is plain. For all
- * else it says that the index must be asked.
+ * What the merge makes of a {@link KindTable}'s rows at one frontier, wherever that is plain. For
+ * all else it says that the index must be asked.
  */
 final class RowStates {
   enum State {
@@ -40,7 +41,10 @@ final class RowStates {
   private final State[] ifStanding;
   private final State[] ifExcluded;
 
-  /** Whether a unit's last record on a key is its only last report: it has no fork, and this is no phone's. */
+  /**
+   * Whether a unit's last record on a key is its only last report: it has no fork, and this is no
+   * phone's.
+   */
   private final boolean[] oneVoice;
 
   private final BitSet opaque;
@@ -74,8 +78,11 @@ final class RowStates {
       standingEnds[i] = source.scope().standingEnd(strand);
       ifStanding[i] = ends[i] == 0 ? State.ABSENT : ifStanding(origin);
       ifExcluded[i] = origin.batch() == null ? State.UNCOUNTED : State.UNSURE;
-      oneVoice[i] = ends[i] > 0 && source.scope().isAlone(strand) && !origin.group().has(Trait.OF_DEVICE);
-      anyUnsure |= ifStanding[i] == State.UNSURE || (standingEnds[i] < ends[i] && ifExcluded[i] == State.UNSURE);
+      oneVoice[i] =
+          ends[i] > 0 && source.scope().isAlone(strand) && !origin.group().has(Trait.OF_DEVICE);
+      anyUnsure |=
+          ifStanding[i] == State.UNSURE
+              || (standingEnds[i] < ends[i] && ifExcluded[i] == State.UNSURE);
       strands = Math.max(strands, strand + 1);
     }
     lastPlusOne = new int[strands];
@@ -96,11 +103,14 @@ final class RowStates {
   }
 
   IntStream rowsOf(int series) {
-    return IntStream.iterate(table.last(series, extent), row -> row != KindTable.NO_ROW, table::previous);
+    return IntStream.iterate(
+        table.last(series, extent), row -> row != KindTable.NO_ROW, table::previous);
   }
 
   boolean isOnlyRow(int row, int series) {
-    return table.previous(row) == KindTable.NO_ROW && table.last(series, extent) == row && !table.hasEarlier(row);
+    return table.previous(row) == KindTable.NO_ROW
+        && table.last(series, extent) == row
+        && !table.hasEarlier(row);
   }
 
   State of(int row) {
@@ -109,7 +119,9 @@ final class RowStates {
     if (position >= ends[origin]) {
       return State.ABSENT;
     }
-    return table.isMarked(row) ? State.UNSURE : position < standingEnds[origin] ? ifStanding[origin] : ifExcluded[origin];
+    return table.isMarked(row)
+        ? State.UNSURE
+        : position < standingEnds[origin] ? ifStanding[origin] : ifExcluded[origin];
   }
 
   /** False if only a wrong clock can put the series' key in doubt. */
@@ -122,12 +134,16 @@ final class RowStates {
     return of(row) == State.COUNTED && oneVoice[table.originNumber(row)];
   }
 
-  /** The rows of a {@code set} value's candidates. Null if it is unsure, or a report may be hidden. */
+  /**
+   * The rows of a {@code set} value's candidates. Null if it is unsure, or a report may be hidden.
+   */
   int @Nullable [] candidates(int series) {
     int[] strands = new int[4];
     int count = 0;
     boolean sure = !opaque.get(series);
-    for (int row = table.last(series, extent); sure && row != KindTable.NO_ROW; row = table.previous(row)) {
+    for (int row = table.last(series, extent);
+        sure && row != KindTable.NO_ROW;
+        row = table.previous(row)) {
       if (!overtakesEarlier(row)) {
         sure = (of(row) == State.ABSENT || of(row) == State.UNCOUNTED) && !table.hasEarlier(row);
         continue;
@@ -155,7 +171,8 @@ final class RowStates {
 
   /** The higher of two candidates, of which the first may be {@link KindTable#NO_ROW}. */
   int higher(int one, int other) {
-    int order = one == KindTable.NO_ROW ? -1 : Long.compare(table.timeMillis(one), table.timeMillis(other));
+    int order =
+        one == KindTable.NO_ROW ? -1 : Long.compare(table.timeMillis(one), table.timeMillis(other));
     return (order == 0 ? slotOf(one).compareTo(slotOf(other)) : order) > 0 ? one : other;
   }
 
@@ -165,19 +182,25 @@ final class RowStates {
 
   private State ifStanding(KindTable.Origin origin) {
     Scope scope = source.scope();
-    if (origin.batch() == null ? scope.lacksCutOff(origin.group().strand()) : !scope.lackingCutOff().isEmpty()) {
+    if (origin.batch() == null
+        ? scope.lacksCutOff(origin.group().strand())
+        : !scope.lackingCutOff().isEmpty()) {
       return State.UNSURE;
     }
     Optional<Boolean> listed =
         switch (origin.batch()) {
           case null -> Optional.of(true);
           case ImportBatch.Part(SheetRow row) ->
-              plainSheets.computeIfAbsent(row.sheet(), _ -> unlessInDoubt(SheetReader.seriesOf(kind, row))).map(sheet -> sheet.counts(row));
+              plainSheets
+                  .computeIfAbsent(row.sheet(), _ -> unlessInDoubt(SheetReader.seriesOf(kind, row)))
+                  .map(sheet -> sheet.counts(row));
           case ImportBatch.Old _ ->
-              Optional.of(!source.verdicts().isLeftOut(IndexKeys.prefix(Keys.all(kind)), origin.group()));
+              Optional.of(
+                  !source.verdicts().isLeftOut(IndexKeys.prefix(Keys.all(kind)), origin.group()));
         };
     return listed
-        .map(counts -> counts && !origin.group().has(Trait.REPEAT) ? State.COUNTED : State.UNCOUNTED)
+        .map(
+            counts -> counts && !origin.group().has(Trait.REPEAT) ? State.COUNTED : State.UNCOUNTED)
         .orElse(State.UNSURE);
   }
 

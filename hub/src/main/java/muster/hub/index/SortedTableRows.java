@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import java.util.Arrays;
 import muster.proof.log.Op;
+
 /**
  * Adds rows to a table in the order of their logs, though they come in that of their keys. Their
  * records are then read in runs, and rows of about one time lie together.
@@ -41,7 +42,11 @@ final class SortedTableRows {
     Arrays.sort(order, 0, count);
     for (int i = 0; i < count; i++) {
       int at = 2 * (int) (order[i] & ((1 << ROW_BITS) - 1));
-      table.add((int) (rows[at] >> Integer.SIZE), rows[at] % 2 == 1 ? Op.SET : Op.LOG, (int) rows[at] >>> 1, rows[at + 1]);
+      table.add(
+          (int) (rows[at] >> Integer.SIZE),
+          rows[at] % 2 == 1 ? Op.SET : Op.LOG,
+          (int) rows[at] >>> 1,
+          rows[at + 1]);
     }
     count = 0;
     order = new long[0];

@@ -1,22 +1,23 @@
 package muster.hub.index;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import muster.proof.log.Op;
-import java.io.IOException;
-import java.util.HashMap;
-import muster.protocol.replica.DamagedException;
-import muster.proof.merge.Spelling;
-import java.util.Set;
-import muster.proof.log.FieldRecord;
-import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import muster.proof.codec.Decoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Spelling;
+import muster.protocol.replica.DamagedException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes a {@link KindTable}'s rows, a few milliseconds at a time: first from the postings that the
  * index had, and then from those that it has gained. One thread at a time.
@@ -24,7 +25,6 @@ import muster.proof.codec.Decoder;
 final class TableLoader {
   private static final int ROWS_IN_A_STEP = 2048;
   private static final int READ_BYTES = 256 << 10;
-
 
   /** The rows of a {@code set} series with more stay together, since they are read together. */
   private static final int FEW_ROWS = 8;
@@ -56,7 +56,13 @@ final class TableLoader {
 
   /** Returns false once it has loaded all that the index had. */
   boolean loadStored() {
-    KindSeries all = stored == null ? new KindSeries(store, KindScan.first(store, null, one -> Spelling.fold(one).equals(fold), Integer.MAX_VALUE)) : stored;
+    KindSeries all =
+        stored == null
+            ? new KindSeries(
+                store,
+                KindScan.first(
+                    store, null, one -> Spelling.fold(one).equals(fold), Integer.MAX_VALUE))
+            : stored;
     stored = all;
     if (all.isDone()) {
       return false;
@@ -71,8 +77,8 @@ final class TableLoader {
       }
     }
     if (all.isDone()) {
- sorted.flush();
- }
+      sorted.flush();
+    }
     return true;
   }
 
@@ -101,7 +107,10 @@ final class TableLoader {
     KindTable.Extent all = new KindTable.Extent(table.added(), 0);
     marks.forEach((number, slots) -> {
       table.markSeries(number);
-      mark(IntStream.iterate(table.last(number, all), row -> row != KindTable.NO_ROW, table::previous), slots);
+      mark(
+          IntStream.iterate(
+              table.last(number, all), row -> row != KindTable.NO_ROW, table::previous),
+          slots);
     });
     mark(IntStream.range(0, marksOfAnySeries.isEmpty() ? 0 : all.rows()), marksOfAnySeries);
   }
@@ -116,17 +125,20 @@ final class TableLoader {
   }
 
   private void mark(IntStream rows, Set<Slot> slots) {
-    rows.filter(row -> slots.contains(new Slot(table.origin(row).unit(), table.position(row)))).forEach(table::mark);
+    rows.filter(row -> slots.contains(new Slot(table.origin(row).unit(), table.position(row))))
+        .forEach(table::mark);
   }
 
   private void fillNeighbours(int most) {
     Spot start = table.spot(filled);
     int count = 1;
-    while (count < most && table.spot(filled + count).equals(new Spot(start.strand(), start.position() + count))) {
+    while (count < most
+        && table.spot(filled + count).equals(new Spot(start.strand(), start.position() + count))) {
       count++;
     }
     try {
-      for (FieldRecord record : table.carrier(filled).read(start.position(), start.position() + count, READ_BYTES)) {
+      for (FieldRecord record :
+          table.carrier(filled).read(start.position(), start.position() + count, READ_BYTES)) {
         table.fill(filled++, record);
       }
     } catch (DamagedException _) {
@@ -143,29 +155,43 @@ final class TableLoader {
     if (relations.hasMarks(series)) {
       table.markSeries(number);
     }
-    store.read(view, series).visitAll(posting -> {
-      Strand strand = strands.get(posting.strand());
-      work++;
-      if (strand == null || posting.position() >= strand.end()) {
-        return;
-      }
-      Slot slot = new Slot(strand.unit(), posting.position());
-      if (IndexKeys.opOf(series) == Op.LOG) {
-        add(series, number, posting.group(), slot, relations, true);
-        return;
-      }
-      boolean plain = !posting.repeat() && posting.batch() == Group.NO_BATCH && !Trait.OF_DEVICE.in(posting.traits());
-      long millis = plain ? posting.body().i64() : Long.MIN_VALUE;
-      SetReport last = lasts.get(strand.id());
-      if (plain && last != null && millis < last.timeMillis && reports.size() >= store.tuning().postingsPerBlock()) {
-        overtaking.add(last);
-      } else {
-        reports.add(new SetReport(posting.group(), slot, millis));
-        lasts.putIfAbsent(strand.id(), reports.getLast());
-      }
-    });
+    store
+        .read(view, series)
+        .visitAll(posting -> {
+          Strand strand = strands.get(posting.strand());
+          work++;
+          if (strand == null || posting.position() >= strand.end()) {
+            return;
+          }
+          Slot slot = new Slot(strand.unit(), posting.position());
+          if (IndexKeys.opOf(series) == Op.LOG) {
+            add(series, number, posting.group(), slot, relations, true);
+            return;
+          }
+          boolean plain =
+              !posting.repeat()
+                  && posting.batch() == Group.NO_BATCH
+                  && !Trait.OF_DEVICE.in(posting.traits());
+          long millis = plain ? posting.body().i64() : Long.MIN_VALUE;
+          SetReport last = lasts.get(strand.id());
+          if (plain
+              && last != null
+              && millis < last.timeMillis
+              && reports.size() >= store.tuning().postingsPerBlock()) {
+            overtaking.add(last);
+          } else {
+            reports.add(new SetReport(posting.group(), slot, millis));
+            lasts.putIfAbsent(strand.id(), reports.getLast());
+          }
+        });
     for (SetReport one : reports) {
-      add(series, number, one.group, one.slot, relations, reports.size() <= FEW_ROWS && overtaking.isEmpty());
+      add(
+          series,
+          number,
+          one.group,
+          one.slot,
+          relations,
+          reports.size() <= FEW_ROWS && overtaking.isEmpty());
       if (overtaking.contains(one)) {
         table.noteEarlier(table.added() - 1);
       }
@@ -181,11 +207,15 @@ final class TableLoader {
     return op == Op.SET || op == Op.LOG;
   }
 
-  private void add(byte[] series, int number, Group group, Slot slot, Relations relations, boolean mayWait) {
+  private void add(
+      byte[] series, int number, Group group, Slot slot, Relations relations, boolean mayWait) {
     if (table.added() >= MAX_ROWS) {
       throw new UncheckedIOException(new IOException("a kind has over " + MAX_ROWS + " records"));
     }
-    int origin = origins.computeIfAbsent(group, _ -> table.add(new KindTable.Origin(slot.unit(), group, ImportBatch.of(group, store))));
+    int origin =
+        origins.computeIfAbsent(
+            group,
+            _ -> table.add(new KindTable.Origin(slot.unit(), group, ImportBatch.of(group, store))));
     Op op = IndexKeys.opOf(series);
     lastPositions.merge(slot.unit(), slot.position(), Math::max);
     if (relations.mayBeMarked(series, slot.unit(), slot.position(), slot.position())) {

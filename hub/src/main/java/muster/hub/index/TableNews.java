@@ -1,8 +1,9 @@
 package muster.hub.index;
 
-import org.jspecify.annotations.Nullable;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A posting or a mark that the index has gained, on its way to a {@link KindTable}.
  *
@@ -16,6 +17,7 @@ record TableNews(byte[] series, Slot slot, @Nullable Group group) {
   }
 
   static TableNews read(Decoder in) {
-    return new TableNews(in.bytes(in.remaining()), new Slot(in.i64(), in.varint()), in.optional(Group::read));
+    return new TableNews(
+        in.bytes(in.remaining()), new Slot(in.i64(), in.varint()), in.optional(Group::read));
   }
 }

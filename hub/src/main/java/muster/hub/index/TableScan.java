@@ -1,19 +1,21 @@
 package muster.hub.index;
 
-import muster.hub.index.column.ColumnCounter;
-import muster.proof.merge.Series;
-import java.util.HashSet;
-import muster.proof.merge.Query;
-import muster.proof.log.Op;
 import java.util.Arrays;
-import muster.hub.index.column.ColumnFilter;
-import muster.proof.merge.RowCounter;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Objects;
-import muster.proof.merge.Filter;
 import java.util.Set;
+import muster.hub.index.column.ColumnCounter;
+import muster.hub.index.column.ColumnFilter;
+import muster.proof.log.Op;
 import muster.proof.merge.DoubtedKey;
+import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowCounter;
+import muster.proof.merge.RowSource;
+import muster.proof.merge.Series;
+
 /**
  * One pass of a question over a {@link KindTable}. It counts the plain rows itself, and finds the
  * series that have a match, or that only the index can judge and that may have one.
@@ -37,7 +39,12 @@ final class TableScan {
 
   private final BitSet undecided = new BitSet();
 
-  TableScan(Query.Select query, KindTable table, RowStates states, QuerySource source, RowCounter counter) {
+  TableScan(
+      Query.Select query,
+      KindTable table,
+      RowStates states,
+      QuerySource source,
+      RowCounter counter) {
     this.query = query;
     this.table = table;
     this.states = states;
@@ -58,8 +65,13 @@ final class TableScan {
         scan(start, Math.min(start + KindTable.ZONE_ROWS, states.rows()));
       }
     }
-    whole.stream().forEach(this::judgeWhole);
-    states.opaque().stream().filter(this::isWanted).filter(series -> query.history() || IndexKeys.opOf(table.name(series)) != Op.SHEET).forEach(undecided::set);
+    try (StoreView view = source.store().view()) {
+      whole.stream().forEach(series -> judgeWhole(series, view));
+    }
+    states.opaque().stream()
+        .filter(this::isWanted)
+        .filter(series -> query.reads(IndexKeys.opOf(table.name(series))))
+        .forEach(undecided::set);
     matching.or(undecided);
   }
 
@@ -73,7 +85,9 @@ final class TableScan {
     return undecided;
   }
 
-  /** Whether a log entry, or a record of a history, is in the answer. Its series must be decided. */
+  /**
+   * Whether a log entry, or a record of a history, is in the answer. Its series must be decided.
+   */
   boolean isListed(int row) {
     return filter.lacked(row) == 0 && isRow(row);
   }
@@ -89,8 +103,10 @@ final class TableScan {
 
   private void judge(int row, int lacked) {
     boolean hides =
-        table.hasEarlier(row) && (query.history() || !states.overtakesEarlier(row)) && table.timeMillis(row) >= afterMillis;
-    if (lacked == Filter.FAILS && !hides) {
+        table.hasEarlier(row)
+            && (query.history() || !states.overtakesEarlier(row))
+            && table.timeMillis(row) >= afterMillis;
+    if ((lacked == Filter.FAILS && !hides) || (query.filter().contested() && !table.isSet(row))) {
       return;
     }
     int series = table.seriesOf(row);
@@ -108,23 +124,32 @@ final class TableScan {
     return query.history() || !states.mayBeInDoubt(series);
   }
 
-  private void judgeWhole(int series) {
+  private void judgeWhole(int series, StoreView view) {
     source.pace();
     Series name = IndexKeys.parse(table.name(series));
-    undecided.set(series, !(query.history() ? countHistory(series) : name.op() == Op.SET ? countSet(series) : countLog(series, name)));
+    undecided.set(
+        series,
+        !(query.history()
+            ? countHistory(series)
+            : name.op() == Op.SET ? countSet(series) : countLog(series, name, view)));
   }
 
   /** This and its like return false if they leave the series to the index. */
   private boolean countHistory(int series) {
-    if (states.rowsOf(series).anyMatch(row -> table.hasEarlier(row) && table.timeMillis(row) >= afterMillis)) {
+    if (states
+        .rowsOf(series)
+        .anyMatch(row -> table.hasEarlier(row) && table.timeMillis(row) >= afterMillis)) {
       return false;
     }
     states.rowsOf(series).forEach(row -> count(row, filter.lacked(row), false));
     return true;
   }
 
-  private boolean countLog(int series, Series name) {
-    DoubtedKey doubts = new DoubtedKey(Keys.one(name.kind(), name.key()), query.filter(), new IndexedRows(source));
+  private boolean countLog(int series, Series name, StoreView view) {
+    RowSource.Rows rows =
+        new IndexedRows(source).rowsOf(query, name, view, table.doubtSearch(series), null);
+    DoubtedKey doubts =
+        new DoubtedKey(Keys.one(name.kind(), name.key()), query.filter(), rows::doubts);
     if (doubts.hasMatch(Op.LOG)) {
       return false;
     }
@@ -143,10 +168,15 @@ final class TableScan {
     int best = KindTable.NO_ROW;
     int lackedByAny = 0;
     boolean contested = false;
+    for (int i = 1; i < candidates.length && !contested; i++) {
+      contested = table.digest(candidates[i]) != table.digest(candidates[0]);
+    }
+    if (query.filter().contested() && !contested) {
+      return true;
+    }
     Set<RowCounter.Figures> reported = new HashSet<>();
     for (int row : candidates) {
       int lacked = filter.lacked(row);
-      contested = contested || table.digest(row) != table.digest(candidates[0]);
       if (lacked == 0) {
         best = states.higher(best, row);
         reported.add(columns.groupOf(row));
@@ -164,7 +194,7 @@ final class TableScan {
   }
 
   private void count(int row, int lacked, boolean inDoubt) {
-    if (lacked == Filter.FAILS || !isRow(row)) {
+    if (lacked == Filter.FAILS || query.filter().contested() || !isRow(row)) {
       return;
     }
     if (lacked == 0) {
@@ -182,7 +212,9 @@ final class TableScan {
       case UNCOUNTED -> query.history();
       case UNSURE -> {
         source.pace();
-        yield query.history() || ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(source.postingAt(table.spot(row)), source.verdicts());
+        yield query.history()
+            || ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(
+                source.postingAt(table.spot(row)), source.verdicts());
       }
     };
   }

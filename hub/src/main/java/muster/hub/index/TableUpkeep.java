@@ -1,15 +1,17 @@
 package muster.hub.index;
 
 import java.time.Duration;
-import java.util.stream.Stream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.merge.RowReport;
-import java.util.ArrayList;
-import java.util.function.LongSupplier;
+
 /**
- * Spares questions the wait for a {@link KindTable}. It keeps up those that were asked about lately.
- * While the hub is quiet it keeps up the rest too, and makes one for each large kind with fields.
+ * Spares questions the wait for a {@link KindTable}. It keeps up those that were asked about
+ * lately. While the hub is quiet it keeps up the rest too, and makes one for each large kind with
+ * fields.
  */
 final class TableUpkeep {
   static final Duration PERIOD = Duration.ofMillis(250);
@@ -38,12 +40,13 @@ final class TableUpkeep {
   boolean round(OpenIndex index, long heldRecords, LongSupplier unindexedRecords) {
     long startNanos = System.nanoTime();
     double seconds = (double) (startNanos - lastNanos) / 1e9;
-    boolean quiet =
-        (double) (heldRecords - lastRecords) <= QUIET_RECORDS_PER_SECOND * seconds;
+    boolean quiet = (double) (heldRecords - lastRecords) <= QUIET_RECORDS_PER_SECOND * seconds;
     lastNanos = startNanos;
     lastRecords = heldRecords;
     KindTables tables = index.tables();
-    if (quiet && heldRecords - recordsAtLastLook >= Math.clamp(heldRecords / 20, LARGE_RECORDS, 50_000) && unindexedRecords.getAsLong() < LARGE_RECORDS) {
+    if (quiet
+        && heldRecords - recordsAtLastLook >= Math.clamp(heldRecords / 20, LARGE_RECORDS, 50_000)
+        && unindexedRecords.getAsLong() < LARGE_RECORDS) {
       recordsAtLastLook = heldRecords;
       KindScan.first(index.store(), null, _ -> true, 4 * KindTables.MAX_TABLES).stream()
           .filter(kind -> !tables.has(kind) && isLargeWithFields(kind, index))
@@ -54,7 +57,9 @@ final class TableUpkeep {
     due.addAll(quiet ? tables.retained(false, WANTED_FOR) : List.of());
     List<LiveTable> unused = tables.retained(false, RESIDENT_FOR);
     try {
-      due.stream().filter(table -> !table.isCaughtUp()).forEach(table -> catchUp(table, tables, startNanos + ROUND_NANOS));
+      due.stream()
+          .filter(table -> !table.isCaughtUp())
+          .forEach(table -> catchUp(table, tables, startNanos + ROUND_NANOS));
       unused.forEach(LiveTable::unload);
       return false;
     } catch (RoundEnded _) {
@@ -82,13 +87,20 @@ final class TableUpkeep {
     List<Spot> first = new ArrayList<>();
     try (StoreView view = index.store().view()) {
       byte[] series;
-      for (int seen = 0; seen < 2 * LARGE_RECORDS && first.size() < LARGE_RECORDS && (series = all.next(view)) != null; seen++) {
+      for (int seen = 0;
+          seen < 2 * LARGE_RECORDS
+              && first.size() < LARGE_RECORDS
+              && (series = all.next(view)) != null;
+          seen++) {
         if (IndexKeys.opOf(series) == Op.SET || IndexKeys.opOf(series) == Op.LOG) {
-          index.store().read(view, series).visitAll(posting -> {
-            if (first.size() < LARGE_RECORDS) {
-              first.add(new Spot(posting.strand(), posting.position()));
-            }
-          });
+          index
+              .store()
+              .read(view, series)
+              .visitAll(posting -> {
+                if (first.size() < LARGE_RECORDS) {
+                  first.add(new Spot(posting.strand(), posting.position()));
+                }
+              });
         }
       }
     }
@@ -97,8 +109,11 @@ final class TableUpkeep {
 
   private static boolean hasFields(Spot spot, OpenIndex index) {
     return index.logs().values().stream()
-        .filter(log -> log.strands().stream().anyMatch(one -> one.id() == spot.strand() && spot.position() < one.end()))
-        .map(log -> log.carrier(spot.strand()).read(spot.position(), spot.position() + 1, 1).getFirst())
+        .filter(log ->
+            log.strands().stream()
+                .anyMatch(one -> one.id() == spot.strand() && spot.position() < one.end()))
+        .map(log ->
+            log.carrier(spot.strand()).read(spot.position(), spot.position() + 1, 1).getFirst())
         .anyMatch(record -> RowReport.of(record).value().isObject());
   }
 }

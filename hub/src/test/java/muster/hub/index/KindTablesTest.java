@@ -1,47 +1,49 @@
 package muster.hub.index;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.concurrent.ExecutorService;
-import muster.hub.index.kv.StoreHome;
-import java.lang.foreign.MemorySegment;
-import muster.proof.merge.Filter;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import muster.hub.index.kv.OrderedStore;
-import java.io.UncheckedIOException;
-import muster.protocol.replica.DamagedException;
-import java.io.IOException;
-import java.util.concurrent.Executors;
-import java.util.function.IntFunction;
-import muster.client.input.QuestionText;
-import java.nio.file.Path;
-import java.util.concurrent.Future;
-import muster.hub.index.kv.MemoryHome;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Grouping;
-import muster.proof.log.Op;
-import java.util.function.Function;
-import muster.proof.merge.Answer;
-import muster.hub.read.Caller;
-import muster.proof.log.FieldRecord;
-import java.time.Duration;
-import muster.hub.index.kv.RocksHome;
-import java.lang.foreign.Arena;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import java.math.BigDecimal;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import muster.proof.merge.Query;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import muster.client.input.QuestionText;
+import muster.hub.index.kv.MemoryHome;
+import muster.hub.index.kv.OrderedStore;
+import muster.hub.index.kv.RocksHome;
+import muster.hub.index.kv.StoreHome;
+import muster.hub.read.Caller;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.protocol.replica.DamagedException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What a table spares a question, and that the answer is the same when it cannot help. */
 class KindTablesTest {
   private static final int ROWS = 9_000;
@@ -57,12 +59,14 @@ class KindTablesTest {
     RandomLogs.Cut all = rows(ROWS, op, _ -> "");
     try (Index index = new Index(new MemoryHome())) {
       IndexTest.catchUp(index, logs.holdings(before));
-      assertThat(recordsRead(index, Filter.NONE, BY_WARD, before)).isGreaterThanOrEqualTo(ROWS - 10);
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, before))
+          .isGreaterThanOrEqualTo(ROWS - 10);
       IndexTest.catchUp(index, logs.holdings(all));
 
       assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isEqualTo(10);
       assertThat(recordsRead(index, Filter.NONE, BY_WARD, before)).isZero();
-      assertThat(recordsRead(index, Filter.NONE.between(ROWS - 20L, null), null, all)).isLessThanOrEqualTo(20);
+      assertThat(recordsRead(index, Filter.NONE.between(ROWS - 20L, null), null, all))
+          .isLessThanOrEqualTo(20);
       assertThat(recordsRead(index, where("age=4711"), null, all)).isLessThanOrEqualTo(1);
     }
   }
@@ -70,12 +74,15 @@ class KindTablesTest {
   @Test
   void longValuesAndFieldsWithNoColumnAreReadFromTheirRecords() {
     String note = "long".repeat(30);
-    RandomLogs.Cut all = rows(600, Op.LOG, i -> ",'note':'%s%d','f%d':1,'half':'\\ud800'".formatted(note, i % 3, i));
+    RandomLogs.Cut all =
+        rows(600, Op.LOG, i -> ",'note':'%s%d','f%d':1,'half':'\\ud800'".formatted(note, i % 3, i));
     try (Index index = new Index(new MemoryHome())) {
       IndexTest.catchUp(index, logs.holdings(all));
 
       for (String comparison : List.of("note=" + note + 1, "f0=1", "f599=1", "half=?")) {
-        assertThat(recordsRead(index, where(comparison), new Grouping(List.of("note"), "f598"), all)).isPositive();
+        assertThat(
+                recordsRead(index, where(comparison), new Grouping(List.of("note"), "f598"), all))
+            .isPositive();
       }
     }
   }
@@ -123,7 +130,8 @@ class KindTablesTest {
     try (Index index = new Index(new MemoryHome())) {
       IndexTest.catchUp(index, logs.holdings(all));
       logs.damaged.add(all.logs().getFirst().records().get(599));
-      assertThatThrownBy(() -> recordsRead(index, Filter.NONE, BY_WARD, all)).isInstanceOf(DamagedException.class);
+      assertThatThrownBy(() -> recordsRead(index, Filter.NONE, BY_WARD, all))
+          .isInstanceOf(DamagedException.class);
       logs.damaged.clear();
 
       assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isEqualTo(1);
@@ -133,18 +141,24 @@ class KindTablesTest {
   @Test
   void readersCountTheirOwnFrontiersWhileRecordsArrive(@TempDir Path folder) throws Exception {
     RandomLogs.Cut all = rows(2 * ROWS, Op.LOG, _ -> "");
-    Query count = new Query.Select(KIND, false, Filter.NONE, new Grouping(List.of(), "age"), Page.FIRST);
+    Query count =
+        new Query.Select(KIND, false, Filter.NONE, new Grouping(List.of(), "age"), Page.FIRST);
     Map<Integer, Future<Answer>> answers = new HashMap<>();
     try (QueryIndex index = QueryIndex.start(new RocksHome(folder));
         ExecutorService readers = Executors.newFixedThreadPool(4)) {
       for (int size = 200; size <= 2 * ROWS; size += 200) {
-        RandomLogs.Cut at = new RandomLogs.Cut(List.of(all.logs().getFirst().first(size)), all.roster());
+        RandomLogs.Cut at =
+            new RandomLogs.Cut(List.of(all.logs().getFirst().first(size)), all.roster());
         index.follow(logs.holdings(at));
-        answers.put(size, readers.submit(() -> index.answer(count, at.frontier(), at.roster(), Duration.ofMinutes(1))));
+        answers.put(
+            size,
+            readers.submit(
+                () -> index.answer(count, at.frontier(), at.roster(), Duration.ofMinutes(1))));
         assertThat(index.reaches(at.frontier(), at.roster(), Duration.ofMinutes(1))).isTrue();
       }
       for (int size : answers.keySet()) {
-        assertThat(answers.get(size).get().summary().groups().getFirst().sum()).isEqualTo(BigDecimal.valueOf(size * (size - 1L) / 2));
+        assertThat(answers.get(size).get().summary().groups().getFirst().sum())
+            .isEqualTo(BigDecimal.valueOf(size * (size - 1L) / 2));
       }
     }
   }
@@ -154,15 +168,16 @@ class KindTablesTest {
     Caller reader = new Caller();
     CountDownLatch begun = new CountDownLatch(1);
     CountDownLatch ended = new CountDownLatch(1);
-    Function<Runnable, String> endless = pace -> {
-      try {
-        for (begun.countDown(); ; ) {
-          pace.run();
-        }
-      } finally {
-        ended.countDown();
-      }
-    };
+    Function<Runnable, String> endless =
+        pace -> {
+          try {
+            for (begun.countDown(); ; ) {
+              pace.run();
+            }
+          } finally {
+            ended.countDown();
+          }
+        };
     try (QuestionThreads threads = new QuestionThreads(() -> () -> {})) {
       Future<?> asked = CompletableFuture.runAsync(() -> reader.serve(() -> threads.run(endless)));
       begun.await();
@@ -178,15 +193,19 @@ class KindTablesTest {
   /** It checks the answer too. */
   private long recordsRead(Index index, Filter filter, Grouping grouping, RandomLogs.Cut at) {
     logs.recordsRead.set(0);
-    IndexTest.assertPagesMatch(index, new Query.Select(KIND, false, filter, grouping, Page.FIRST), at, "");
+    IndexTest.assertPagesMatch(
+        index, new Query.Select(KIND, false, filter, grouping, Page.FIRST), at, "");
     return logs.recordsRead.get();
   }
 
   private RandomLogs.Cut rows(int count, Op op, IntFunction<String> moreFields) {
-    IntFunction<FieldRecord> row = i -> {
-      String value = "{'age':%d,'ward':%d%s}".formatted(i, i % 7, moreFields.apply(i)).replace('\'', '"');
-      return FieldRecord.of(KIND.kind(), "c" + i, op, i, "", List.of(), value.getBytes(UTF_8), new byte[0]);
-    };
+    IntFunction<FieldRecord> row =
+        i -> {
+          String value =
+              "{'age':%d,'ward':%d%s}".formatted(i, i % 7, moreFields.apply(i)).replace('\'', '"');
+          return FieldRecord.of(
+              KIND.kind(), "c" + i, op, i, "", List.of(), value.getBytes(UTF_8), new byte[0]);
+        };
     return logs.of(List.of(IntStream.range(0, count).mapToObj(row).toList()));
   }
 

@@ -62,6 +62,9 @@ final class NaiveSelection {
     asked.forEach(one -> doubts.put(one.keys().text(), Merge.answer(one, records).results()));
     (query.history() ? history : at.merge(new Query.Values(query.keys(), all)).results())
         .forEach(this::add);
+    if (query.filter().contested()) {
+      rows.removeIf(row -> !row.contested);
+    }
   }
 
   /** A log's entries are apart. */
@@ -89,7 +92,10 @@ final class NaiveSelection {
             .filter(key -> !doubts.get(key).isEmpty())
             .filter(key ->
                 matching.stream().anyMatch(row -> keyOf(row).equals(key))
-                    || behind(key).map(RowReport::of).anyMatch(query.filter()::matches))
+                    || behind(key)
+                        .filter(_ -> !query.filter().contested())
+                        .map(RowReport::of)
+                        .anyMatch(query.filter()::matches))
             .limit(RowSummary.MAX_DOUBTED)
             .toList());
   }

@@ -1,12 +1,12 @@
 package muster.hub.index;
 
-import muster.proof.merge.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
@@ -34,7 +34,11 @@ class QuestionsTwinTest {
           RandomLogs.Cut newest = new RandomLogs.Cut(held.logs(), roster);
           for (RandomLogs.Cut at : List.of(newest, newest, logs.below(held))) {
             IndexTest.assertPagesMatch(index, questions.question(), at, "seed " + seed);
-            IndexTest.assertPagesMatch(index, new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST), at, "seed " + seed);
+            IndexTest.assertPagesMatch(
+                index,
+                new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST),
+                at,
+                "seed " + seed);
           }
         }
       }

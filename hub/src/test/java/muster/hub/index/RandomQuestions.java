@@ -81,7 +81,7 @@ final class RandomQuestions {
     return new Query.Select(
         pick(List.of(all, all, all, Keys.prefix(kind, "a/1"), Keys.one(kind, "a/1"))),
         history,
-        filter,
+        !history && random.nextInt(6) == 0 ? filter.onlyContested() : filter,
         random.nextBoolean() ? grouping : null,
         new Page(pick(List.of(1, 5, 1000)), random.nextInt(4) == 0, null));
   }

@@ -1,22 +1,24 @@
 package muster.lab.large;
 
-import java.nio.file.Files;
-import muster.client.read.ApiJson;
-import java.io.Writer;
-import muster.lab.scenario.Skew;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.io.IOException;
-import java.math.BigDecimal;
-import java.util.SplittableRandom;
-import java.nio.file.Path;
-import muster.proof.log.Op;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import muster.client.read.ApiJson;
+import muster.lab.scenario.Skew;
 import muster.proof.log.FieldRecord;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import muster.proof.log.Op;
+
 /** Casualties and road reports over 90 days, which also go into an SQLite database as JSON rows. */
 final class SurveyRows implements AutoCloseable {
   static final int BYTES_EACH = 250;
@@ -52,16 +54,27 @@ final class SurveyRows implements AutoCloseable {
       if (dice.nextInt(100) > 0) {
         value.put("severity", List.of("minor", "serious", "critical", "dead").get(dice.nextInt(4)));
       }
-      return kept("casualty", Long.toHexString(dice.nextLong()), op, unit, position, time(dice, part, parts), value);
+      return kept(
+          "casualty",
+          Long.toHexString(dice.nextLong()),
+          op,
+          unit,
+          position,
+          time(dice, part, parts),
+          value);
     };
   }
 
-  /** A unit reports on the roads near it, so about three units report on each. Their clocks are right. */
+  /**
+   * A unit reports on the roads near it, so about three units report on each. Their clocks are
+   * right.
+   */
   Writers.Author roads(int part, int parts) {
     return (unit, position) -> {
       SplittableRandom dice = dice(unit, position);
       int road = (unit * ROADS + dice.nextInt(3 * ROADS)) / Writers.UNITS % ROADS;
-      ObjectNode value = placed(dice(-1, road)).put("state", dice.nextInt(12) == 0 ? "closed" : "open");
+      ObjectNode value =
+          placed(dice(-1, road)).put("state", dice.nextInt(12) == 0 ? "closed" : "open");
       long millis = endMillis - SPAN_MILLIS + part * (SPAN_MILLIS / parts) + position;
       return kept("road", "R" + road, Op.SET, unit, position, millis, value);
     };
@@ -81,7 +94,9 @@ final class SurveyRows implements AutoCloseable {
   /** The rows that it prints, with bars between their columns. */
   List<String> sql(String... commands) throws IOException, InterruptedException {
     Process sqlite =
-        new ProcessBuilder(Stream.concat(Stream.of("sqlite3", database.toString()), Stream.of(commands)).toList())
+        new ProcessBuilder(
+                Stream.concat(Stream.of("sqlite3", database.toString()), Stream.of(commands))
+                    .toList())
             .redirectErrorStream(true)
             .start();
     List<String> printed = sqlite.inputReader().lines().toList();
@@ -96,7 +111,8 @@ final class SurveyRows implements AutoCloseable {
     out.close();
   }
 
-  private FieldRecord kept(String kind, String key, Op op, int unit, long position, long millis, JsonNode value) {
+  private FieldRecord kept(
+      String kind, String key, Op op, int unit, long position, long millis, JsonNode value) {
     String text = value.toString();
     try {
       out.write(kind + "|" + key + "|" + unit + "|" + position + "|" + millis + "|" + text + "\n");
@@ -107,7 +123,9 @@ final class SurveyRows implements AutoCloseable {
   }
 
   private long time(SplittableRandom dice, int part, int parts) {
-    return endMillis - (parts - 1 - part) * (SPAN_MILLIS / parts) - dice.nextLong(SPAN_MILLIS / parts);
+    return endMillis
+        - (parts - 1 - part) * (SPAN_MILLIS / parts)
+        - dice.nextLong(SPAN_MILLIS / parts);
   }
 
   private SplittableRandom dice(int unit, long number) {

@@ -166,7 +166,7 @@ final class Writers {
     long from = logs[unit].size();
     List<FieldRecord> records = new ArrayList<>(count);
     for (long position = from; position < from + count; position++) {
-records.add(author.at(unit, position));
+      records.add(author.at(unit, position));
     }
     logs[unit] = logs[unit].appendAll(FieldRecord.leafHashes(records));
     Head head =

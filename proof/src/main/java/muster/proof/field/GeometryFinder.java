@@ -1,17 +1,14 @@
 package muster.proof.field;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +57,11 @@ public record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
   /** Whether other fields than the chosen ones would put it somewhere else. */
   public boolean isAmbiguous(JsonNode value) {
     return ownGeometry(value) == null
-        && points(value, Integer.MAX_VALUE).stream().filter(GeometryFinder::isGeometry).distinct().count() > 1;
+        && points(value, Integer.MAX_VALUE).stream()
+                .filter(GeometryFinder::isGeometry)
+                .distinct()
+                .count()
+            > 1;
   }
 
   private @Nullable JsonNode ownGeometry(JsonNode value) {

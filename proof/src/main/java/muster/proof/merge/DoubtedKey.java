@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import muster.proof.log.Op;
 
 /**
@@ -20,11 +21,11 @@ public final class DoubtedKey {
   private final Set<Request> logRequests = new HashSet<>();
   private final boolean inDoubt;
 
-  public DoubtedKey(Keys key, Filter filter, RowSource source) {
-    inDoubt = !source.doubts(new Query.Doubts(key, Page.first(1).abridging())).results().isEmpty();
+  public DoubtedKey(Keys key, Filter filter, Function<Query.Doubts, Answer> doubts) {
+    inDoubt = !doubts.apply(new Query.Doubts(key, Page.first(1).abridging())).results().isEmpty();
     Place after = inDoubt ? new Place(new Series(key.kind(), key.text(), Op.SET), null) : null;
     while (after != null && key.contains(Objects.requireNonNull(after.series()))) {
-      Answer page = source.doubts(new Query.Doubts(key, FIRST_ROWS.startingAfter(after)));
+      Answer page = doubts.apply(new Query.Doubts(key, FIRST_ROWS.startingAfter(after)));
       for (Result row : page.results()) {
         if (row instanceof Result.Doubt(_, Report record)
             && key.contains(record.series())

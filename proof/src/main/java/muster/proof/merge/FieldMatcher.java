@@ -1,15 +1,16 @@
 package muster.proof.merge;
 
-import java.util.List;
-import java.math.BigDecimal;
-import java.util.regex.Pattern;
-import muster.proof.field.Scalars;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import muster.proof.field.Scalars;
+import org.jspecify.annotations.Nullable;
+
 /** The rules of a {@link Comparison}, made ready for many fields. */
 public final class FieldMatcher {
   private static final Pattern QUOTED = Pattern.compile("^([\"'])(.*)\\1$");
@@ -38,9 +39,13 @@ public final class FieldMatcher {
     readings = readingsOf(fold);
   }
 
-  /** It fails only if its opposite is met, so "Closed" is neither taken for "closed" nor ignored. */
+  /**
+   * It fails only if its opposite is met, so "Closed" is neither taken for "closed" nor ignored.
+   */
   public Match match(JsonNode found) {
-    return meets(found, operator) ? Match.YES : meets(found, operator.opposite()) ? Match.NO : Match.LACKING;
+    return meets(found, operator)
+        ? Match.YES
+        : meets(found, operator.opposite()) ? Match.NO : Match.LACKING;
   }
 
   private boolean meets(JsonNode found, Comparison.Operator by) {
@@ -61,15 +66,13 @@ public final class FieldMatcher {
           order == 0 && (rules < 3 || !writtenNumber || found.asText().strip().equals(expected));
       // Doubt means no: "Closed" is not surely "closed", and not surely something else.
       case UNEQUAL ->
-          order != 0
-              && ((found.isNumber() && rules >= 3) || !looksLikeExpected(found.asText()));
+          order != 0 && ((found.isNumber() && rules >= 3) || !looksLikeExpected(found.asText()));
       case GREATER -> order > 0;
       case AT_LEAST -> order >= 0;
       case LESS -> order < 0;
       case AT_MOST -> order <= 0;
     };
   }
-
 
   private boolean looksLikeExpected(String text) {
     if (rules == 1) {

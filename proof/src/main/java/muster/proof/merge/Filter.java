@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param afterMillis the first time that will do
  * @param beforeMillis the first time that is too late
+ * @param contested whether only contested keys will do, which no single report can tell
  */
 public record Filter(
     List<Comparison> where,
     @Nullable Long afterMillis,
     @Nullable Long beforeMillis,
-    @Nullable Circle near) {
+    @Nullable Circle near,
+    boolean contested) {
   public static final Filter NONE = new Filter(List.of(), null, null, null);
 
   /** What {@link #lacked} gives for a report that fails a condition. */
@@ -37,18 +39,30 @@ public record Filter(
     where.forEach(Comparison::requireFitForAQuestion);
   }
 
+  public Filter(
+      List<Comparison> where,
+      @Nullable Long afterMillis,
+      @Nullable Long beforeMillis,
+      @Nullable Circle near) {
+    this(where, afterMillis, beforeMillis, near, false);
+  }
+
+  public Filter onlyContested() {
+    return new Filter(where, afterMillis, beforeMillis, near, true);
+  }
+
   public Filter and(String field, Comparison.Operator operator, String expected) {
     List<Comparison> all = new ArrayList<>(where);
     all.add(new Comparison(field, operator, expected));
-    return new Filter(all, afterMillis, beforeMillis, near);
+    return new Filter(all, afterMillis, beforeMillis, near, contested);
   }
 
   public Filter between(@Nullable Long fromMillis, @Nullable Long toMillis) {
-    return new Filter(where, fromMillis, toMillis, near);
+    return new Filter(where, fromMillis, toMillis, near, contested);
   }
 
   public Filter within(Circle circle) {
-    return new Filter(where, afterMillis, beforeMillis, circle);
+    return new Filter(where, afterMillis, beforeMillis, circle, contested);
   }
 
   /** What each condition reads: the field of each comparison, and then the place. */
@@ -72,7 +86,8 @@ public record Filter(
   public int lacked(RowReport report) {
     int lacked = hasTime(report.timeMillis()) ? 0 : FAILS;
     for (int i = 0; i < where.size() && lacked != FAILS; i++) {
-      lacked |= bits(where.get(i).matcher(Comparison.RULES).match(report.field(where.get(i).field())), i);
+      lacked |=
+          bits(where.get(i).matcher(Comparison.RULES).match(report.field(where.get(i).field())), i);
     }
     if (near != null && lacked != FAILS) {
       JsonNode geometry = report.geometry();
@@ -95,7 +110,8 @@ public record Filter(
     out.list(where, Comparison::write)
         .optional(afterMillis, (millis, to) -> to.i64(millis))
         .optional(beforeMillis, (millis, to) -> to.i64(millis))
-        .optional(near, Circle::write);
+        .optional(near, Circle::write)
+        .bool(contested);
   }
 
   static Filter read(Decoder in) {
@@ -103,6 +119,7 @@ public record Filter(
         in.list(MAX_COMPARISONS, Comparison::read),
         in.optional(Decoder::i64),
         in.optional(Decoder::i64),
-        in.optional(Circle::read));
+        in.optional(Circle::read),
+        in.bool());
   }
 }

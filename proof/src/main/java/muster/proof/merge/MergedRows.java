@@ -24,6 +24,11 @@ record MergedRows(Query.Select query, SeriesRecords series) implements RowSource
   }
 
   @Override
+  public Answer doubts(Query.Doubts asked) {
+    return new PageFiller(asked, series.frontier(), series.sheets()).answer();
+  }
+
+  @Override
   public Stream<Report> records() {
     return placed().map(one -> series.report(one, Page.FIRST));
   }

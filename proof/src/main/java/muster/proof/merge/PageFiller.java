@@ -26,7 +26,7 @@ final class PageFiller implements RowSource {
     this(query, records, new CurrentSheets(records, _ -> true));
   }
 
-  private PageFiller(Query query, FrontierRecords records, CurrentSheets sheets) {
+  PageFiller(Query query, FrontierRecords records, CurrentSheets sheets) {
     this.query = query;
     this.records = records;
     this.sheets = sheets;
@@ -50,14 +50,9 @@ final class PageFiller implements RowSource {
     var _ =
         records
             .seriesFor(select)
-            .filter(key -> select.history() || key.op() != Op.SHEET)
+            .filter(key -> select.reads(key.op()))
             .allMatch(key ->
                 visitor.test(key, new MergedRows(select, new SeriesRecords(records, sheets, key))));
-  }
-
-  @Override
-  public Answer doubts(Query.Doubts asked) {
-    return new PageFiller(asked, records, sheets).answer();
   }
 
   private void add(Series key) {

@@ -8,6 +8,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Count;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +170,8 @@ public sealed interface Query {
   record Select(Keys keys, boolean history, Filter filter, @Nullable Grouping grouping, Page page)
       implements Query {
     public Select {
+      MalformedException.require(
+          !history || !filter.contested(), "a history has no contested rows");
       MalformedException.require(grouping == null || page.after() == null, "a count has one page");
       MalformedException.require(
           grouping == null || grouping.sum() == null || !history,
@@ -180,8 +183,9 @@ public sealed interface Query {
       return new Select(keys, history, filter, grouping, other);
     }
 
-    public Select on(Keys other) {
-      return new Select(other, history, filter, grouping, page);
+    /** Whether a series with that op can have a row in its answer. */
+    public boolean reads(Op op) {
+      return filter.contested() ? op == Op.SET : history || op != Op.SHEET;
     }
   }
 

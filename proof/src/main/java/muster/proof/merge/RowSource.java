@@ -17,6 +17,9 @@ public interface RowSource {
     /** It has no parts if it is absent. */
     Result.Sum sum();
 
+    /** Those of its key. */
+    Answer doubts(Query.Doubts query);
+
     /** Every record for a history, and otherwise the counted ones. */
     Stream<Report> records();
 
@@ -29,7 +32,4 @@ public interface RowSource {
    * false.
    */
   void visit(Query.Select query, BiPredicate<Series, Rows> visitor);
-
-  /** It may be asked in the midst of a visit. */
-  Answer doubts(Query.Doubts query);
 }

@@ -1,7 +1,6 @@
 package muster.proof.merge;
 
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The definition of the answer to a {@link Query.Select}. It visits every series of its keys. */
 public final class SelectedRows {
@@ -26,7 +25,7 @@ public final class SelectedRows {
     source.visit(
         query,
         (series, rows) -> {
-          SelectedSeries selected = new SelectedSeries(query, source, series, rows);
+          SelectedSeries selected = new SelectedSeries(query, series, rows);
           int before = page.rows();
           selected.list(page);
           if (page.rows() > before && selected.inDoubt()) {
@@ -38,7 +37,9 @@ public final class SelectedRows {
     return new Answer(
         listed.results(),
         listed.next(),
-        query.page().after() == null ? counter.summary() : new RowSummary(List.of(), List.of(), onPage.summary().doubted()));
+        query.page().after() == null
+            ? counter.summary()
+            : new RowSummary(List.of(), List.of(), onPage.summary().doubted()));
   }
 
   /** Adds all of the query's rows to a count. */
@@ -46,7 +47,7 @@ public final class SelectedRows {
     source.visit(
         query,
         (series, rows) -> {
-          new SelectedSeries(query, source, series, rows).count(counter);
+          new SelectedSeries(query, series, rows).count(counter);
           return true;
         });
   }

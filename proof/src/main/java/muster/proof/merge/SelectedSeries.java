@@ -12,26 +12,24 @@ final class SelectedSeries {
   private final Filter filter;
   private final Series series;
   private final RowSource.Rows rows;
+  private @Nullable DoubtedKey doubts;
 
-  /** Null in a history, which hides nothing. */
-  private final @Nullable DoubtedKey doubts;
-
-  SelectedSeries(Query.Select query, RowSource source, Series series, RowSource.Rows rows) {
+  SelectedSeries(Query.Select query, Series series, RowSource.Rows rows) {
     this.query = query;
     this.filter = query.filter();
     this.series = series;
     this.rows = rows;
-    doubts =
-        query.history()
-            ? null
-            : new DoubtedKey(Keys.one(series.kind(), series.key()), filter, source);
   }
 
+  /** A history hides nothing, so it has no doubts. */
   boolean inDoubt() {
-    return doubts != null && doubts.inDoubt();
+    return !query.history() && doubts().inDoubt();
   }
 
   void count(RowCounter counter) {
+    if (filter.contested() && !isContested()) {
+      return;
+    }
     if (hasDoubtedMatch()) {
       counter.noteDoubted(series.key());
     }
@@ -50,6 +48,9 @@ final class SelectedSeries {
   }
 
   void list(PageBuilder page) {
+    if (filter.contested() && !isContested()) {
+      return;
+    }
     if (query.history() || series.op() == Op.LOG) {
       rows.list(
           record ->
@@ -80,12 +81,10 @@ final class SelectedSeries {
   private void countSet(RowCounter counter) {
     Candidate winner = null;
     Candidate best = null;
-    boolean contested = false;
     int lackedByAny = 0;
     Set<RowCounter.Figures> reported = new HashSet<>();
     for (Iterator<Candidate> all = rows.candidates().iterator(); all.hasNext(); ) {
       Candidate one = all.next();
-      contested |= winner != null && !one.content().agreesWith(winner.content());
       winner = higher(winner, one);
       RowReport report = reportOf(one);
       int lacked = filter.lacked(report);
@@ -100,8 +99,21 @@ final class SelectedSeries {
     if (counted == null) {
       counter.leaveOut(lackedByAny);
     } else {
-      counter.add(reportOf(counted), contested, inDoubt()).noteRivals(reported);
+      counter.add(reportOf(counted), isContested(), inDoubt()).noteRivals(reported);
     }
+  }
+
+  private boolean isContested() {
+    Candidate first = series.op() == Op.SET ? rows.candidates().findFirst().orElse(null) : null;
+    return first != null
+        && rows.candidates().anyMatch(one -> !one.content().agreesWith(first.content()));
+  }
+
+  private DoubtedKey doubts() {
+    if (doubts == null) {
+      doubts = new DoubtedKey(Keys.one(series.kind(), series.key()), filter, rows::doubts);
+    }
+    return doubts;
   }
 
   private static Candidate higher(@Nullable Candidate one, Candidate other) {
@@ -117,10 +129,10 @@ final class SelectedSeries {
   }
 
   private boolean hasDoubtedMatch() {
-    return doubts != null && doubts.hasMatch(series.op());
+    return inDoubt() && doubts().hasMatch(series.op());
   }
 
   private boolean standsForAMatch(Report entry) {
-    return doubts != null && doubts.hasMatchFor(entry);
+    return inDoubt() && doubts().hasMatchFor(entry);
   }
 }

@@ -1,11 +1,12 @@
 package muster.hub.index.column;
 
-import java.util.Objects;
-import java.lang.foreign.MemorySegment;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 
 /** Short byte strings, each at a positive address. One thread adds while any number read. */
 final class BytePool {

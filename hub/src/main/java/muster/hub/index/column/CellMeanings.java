@@ -1,13 +1,16 @@
 package muster.hub.index.column;
 
-import java.util.function.IntUnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import muster.proof.field.FieldName;
-import java.util.function.Function;
-import java.util.List;
 import java.util.Collections;
-/** Gives what one question makes of one field of each row, and remembers that for cells that recur. */
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import muster.proof.field.FieldName;
+
+/**
+ * Gives what one question makes of one field of each row, and remembers that for cells that recur.
+ */
 final class CellMeanings<T> {
   private static final int REMEMBERED_BITS = 12;
 
@@ -23,7 +26,9 @@ final class CellMeanings<T> {
     this.field = field;
     this.meaning = meaning;
     cells = rows.fields().cells(field);
-    meanings = new ArrayList<>(Collections.nCopies(remembered.length, meaning.apply(rows.fields().value(0))));
+    meanings =
+        new ArrayList<>(
+            Collections.nCopies(remembered.length, meaning.apply(rows.fields().value(0))));
   }
 
   T of(int row) {
@@ -34,7 +39,10 @@ final class CellMeanings<T> {
 
   private T workOut(int row, int cell, int place) {
     if (cell == FieldColumns.UNKNOWN) {
-      return meaning.apply(FieldName.isOfKey(field) ? FieldName.inKey(rows.key(row), field) : rows.read(row).field(field));
+      return meaning.apply(
+          FieldName.isOfKey(field)
+              ? FieldName.inKey(rows.key(row), field)
+              : rows.read(row).field(field));
     }
     remembered[place] = cell;
     meanings.set(place, meaning.apply(rows.fields().value(cell)));

@@ -1,10 +1,8 @@
 package muster.hub.index.column;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import java.lang.foreign.MemorySegment;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** The chunks of one column, each made when it is first written. One thread makes them. */
 final class ChunkList {
@@ -25,7 +23,8 @@ final class ChunkList {
   MemorySegment made(int index) {
     MemorySegment chunk = get(index);
     if (chunk == null) {
-      @Nullable MemorySegment[] all = index < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * index + 1);
+      @Nullable MemorySegment[] all =
+          index < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * index + 1);
       chunk = space.chunk();
       all[index] = chunk;
       chunks = all;

@@ -1,14 +1,15 @@
 package muster.hub.index.column;
 
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import muster.proof.field.Scalars;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.Map;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import muster.proof.field.Scalars;
 import muster.proof.merge.RowCounter;
+import org.jspecify.annotations.Nullable;
+
 /** Counts a table's rows as {@link RowCounter#add} counts their records, for one thread. */
 public final class ColumnCounter {
   /** The groups whose names start alike. */
@@ -25,10 +26,14 @@ public final class ColumnCounter {
   public ColumnCounter(RowCounter counter, ColumnRows rows) {
     this.counter = counter;
     for (String field : counter.grouping().by()) {
-      labels.add(new CellMeanings<>(rows, field, value -> Optional.ofNullable(Scalars.label(value))));
+      labels.add(
+          new CellMeanings<>(rows, field, value -> Optional.ofNullable(Scalars.label(value))));
     }
     String sum = counter.grouping().sum();
-    amounts = sum == null ? null : new CellMeanings<>(rows, sum, value -> Optional.ofNullable(Scalars.amount(value)));
+    amounts =
+        sum == null
+            ? null
+            : new CellMeanings<>(rows, sum, value -> Optional.ofNullable(Scalars.amount(value)));
   }
 
   public RowCounter.Figures add(int row, boolean contested, boolean inDoubt) {

@@ -1,11 +1,12 @@
 package muster.hub.index.column;
 
+import java.util.ArrayList;
+import java.util.List;
+import muster.proof.field.Circle;
 import muster.proof.merge.Comparison;
 import muster.proof.merge.Filter;
-import java.util.ArrayList;
-import muster.proof.field.Circle;
 import muster.proof.merge.Match;
-import java.util.List;
+
 /** A filter on a table's rows, for one thread. */
 public final class ColumnFilter {
   private final Filter filter;
@@ -17,7 +18,11 @@ public final class ColumnFilter {
     this.filter = filter;
     this.rows = rows;
     timed = filter.afterMillis() != null || filter.beforeMillis() != null;
-    filter.where().forEach(one -> comparisons.add(new CellMeanings<>(rows, one.field(), one.matcher(Comparison.RULES)::match)));
+    filter
+        .where()
+        .forEach(one ->
+            comparisons.add(
+                new CellMeanings<>(rows, one.field(), one.matcher(Comparison.RULES)::match)));
   }
 
   /** What {@link Filter#lacked} gives for the row's record. */
@@ -31,6 +36,8 @@ public final class ColumnFilter {
       return lacked;
     }
     Match match = rows.fields().places().isNear(row, near);
-    return match == null ? filter.lacked(rows.read(row)) : lacked | Filter.bits(match, comparisons.size());
+    return match == null
+        ? filter.lacked(rows.read(row))
+        : lacked | Filter.bits(match, comparisons.size());
   }
 }

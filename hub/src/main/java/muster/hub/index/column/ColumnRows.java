@@ -1,6 +1,7 @@
 package muster.hub.index.column;
 
 import muster.proof.merge.RowReport;
+
 /** A table's records, by their row numbers. */
 public interface ColumnRows {
   FieldColumns fields();

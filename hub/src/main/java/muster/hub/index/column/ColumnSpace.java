@@ -1,11 +1,14 @@
 package muster.hub.index.column;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.lang.foreign.Arena;
-import muster.hub.index.kv.StoreHome;
 import java.util.concurrent.CopyOnWriteArrayList;
-/** Hands out the chunks of one table's columns, outside the heap. One thread at a time takes them. */
+import muster.hub.index.kv.StoreHome;
+
+/**
+ * Hands out the chunks of one table's columns, outside the heap. One thread at a time takes them.
+ */
 public final class ColumnSpace implements AutoCloseable {
   static final int CHUNK_BYTES = 32 << 10;
   private static final long MIN_SLAB_BYTES = 1 << 20;

@@ -1,23 +1,25 @@
 package muster.hub.index.column;
 
-import java.util.Comparator;
-import java.util.Collections;
-import com.fasterxml.jackson.databind.node.DecimalNode;
-import java.util.function.IntUnaryOperator;
-import java.util.HashSet;
-import muster.proof.field.FieldName;
-import java.util.HashMap;
-import com.fasterxml.jackson.databind.node.TextNode;
-import java.util.Set;
-import muster.proof.field.ValueFields;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
-import muster.proof.merge.RowReport;
-import java.util.concurrent.ConcurrentHashMap;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import java.util.Map;
-import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
+import muster.proof.field.FieldName;
+import muster.proof.field.ValueFields;
+import muster.proof.merge.RowReport;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The fields of a table's records, a column for each name. A <i>cell</i> is the address of a value.
  * Equal values mostly share one, so a question can remember what it made of each.
@@ -66,7 +68,9 @@ public final class FieldColumns {
     ValueFields.forEachName(
         report.value(),
         name -> {
-          Field column = columns.computeIfAbsent(name, _ -> columns.size() < MAX_COLUMNS ? new Field(space) : null);
+          Field column =
+              columns.computeIfAbsent(
+                  name, _ -> columns.size() < MAX_COLUMNS ? new Field(space) : null);
           if (column == null) {
             hasAllNames = false;
           } else {
@@ -128,7 +132,8 @@ public final class FieldColumns {
     if (shared != null) {
       shared.put(text, cell);
       if (++sharedCount > MAX_SHARED || shared.size() > MAX_SHARED_IN_A_COLUMN) {
-        Field widest = Collections.max(columns.values(), Comparator.comparingInt(Field::sharedCount));
+        Field widest =
+            Collections.max(columns.values(), Comparator.comparingInt(Field::sharedCount));
         sharedCount -= widest.sharedCount();
         widest.shared = null;
       }

@@ -1,8 +1,8 @@
 package muster.hub.index.column;
 
-import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+
+import java.lang.foreign.MemorySegment;
 
 /** A number for each row, which is 0 until it is set. One thread writes while any number read. */
 public final class IntColumn {

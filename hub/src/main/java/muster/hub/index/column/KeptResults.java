@@ -1,9 +1,10 @@
 package muster.hub.index.column;
 
-import muster.proof.codec.Encoder;
-import muster.proof.codec.Decoder;
-import muster.proof.merge.Result;
 import java.util.function.Supplier;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.merge.Result;
+
 /** For each series, the result that was last made of two of its rows. Not thread-safe. */
 public final class KeptResults {
   private static final int MAX_BYTES = 2 << 10;

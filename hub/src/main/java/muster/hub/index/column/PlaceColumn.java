@@ -1,13 +1,16 @@
 package muster.hub.index.column;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
-import muster.proof.field.Circle;
-import muster.proof.merge.Match;
 import java.util.DoubleSummaryStatistics;
 import java.util.function.DoubleConsumer;
+import muster.proof.field.Circle;
+import muster.proof.merge.Match;
+import org.jspecify.annotations.Nullable;
 
-/** For each row with a place, a ball that has all of it. That settles all but those near a circle's edge. */
+/**
+ * For each row with a place, a ball that has all of it. That settles all but those near a circle's
+ * edge.
+ */
 final class PlaceColumn {
   /** Far more than floats lose, and 6 m on the ground. */
   private static final double MARGIN = 1e-6;
@@ -36,7 +39,8 @@ final class PlaceColumn {
       set(radii, row, Double.POSITIVE_INFINITY);
       return;
     }
-    Circle.Vector middle = Circle.Vector.at(latitudes.getMin() + height / 2, longitudes.getMin() + width / 2);
+    Circle.Vector middle =
+        Circle.Vector.at(latitudes.getMin() + height / 2, longitudes.getMin() + width / 2);
     set(x, row, middle.x());
     set(y, row, middle.y());
     set(z, row, middle.z());
@@ -56,7 +60,8 @@ final class PlaceColumn {
     return Math.abs(beyond) <= radius ? null : Match.of(beyond < 0);
   }
 
-  private static void addPositions(JsonNode node, DoubleConsumer latitudes, DoubleConsumer longitudes) {
+  private static void addPositions(
+      JsonNode node, DoubleConsumer latitudes, DoubleConsumer longitudes) {
     if (node.isObject()) {
       boolean several = node.path("type").asText().equals("GeometryCollection");
       addPositions(node.path(several ? "geometries" : "coordinates"), latitudes, longitudes);

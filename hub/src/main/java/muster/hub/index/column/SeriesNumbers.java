@@ -1,12 +1,17 @@
 package muster.hub.index.column;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.SplittableRandom;
-import java.util.Arrays;
-import static java.nio.charset.StandardCharsets.UTF_8;
-/** Numbers the series of a table from 0, and finds those whose keys look alike. Only names may be read by any thread. */
+
+/**
+ * Numbers the series of a table from 0, and finds those whose keys look alike. Only names may be
+ * read by any thread.
+ */
 public final class SeriesNumbers {
   /** Keys come from units, which must not be able to make them all land in one place. */
   private final long hashKey = new SplittableRandom().nextLong() | 1;
@@ -17,7 +22,10 @@ public final class SeriesNumbers {
   private final BytePool pool;
   private final IntColumn addresses;
 
-  /** Open addressing, with a hash and then a number plus one. Of each fold, the first series is under that. */
+  /**
+   * Open addressing, with a hash and then a number plus one. Of each fold, the first series is
+   * under that.
+   */
   private IntColumn slots;
 
   private int capacity = 1 << 10;
@@ -45,7 +53,9 @@ public final class SeriesNumbers {
     String fold = foldOf.apply(name);
     int first =
         findOrAdd(
-            hash(fold.getBytes(UTF_8)), name, other -> Arrays.equals(other, name) || foldOf.apply(other).equals(fold));
+            hash(fold.getBytes(UTF_8)),
+            name,
+            other -> Arrays.equals(other, name) || foldOf.apply(other).equals(fold));
     if (Arrays.equals(name(first), name)) {
       return first;
     }

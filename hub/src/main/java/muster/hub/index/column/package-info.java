@@ -1,4 +1,6 @@
-/** Columns of keys, fields and places outside the heap, and the filters and groups that read them. */
+/**
+ * Columns of keys, fields and places outside the heap, and the filters and groups that read them.
+ */
 @NullMarked
 package muster.hub.index.column;
 

@@ -1,14 +1,14 @@
 package muster.hub.index.kv;
 
-import java.lang.foreign.MemorySegment;
-import muster.io.disk.TemporaryScratch;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import muster.io.disk.NodeOwner;
+import muster.io.disk.TemporaryScratch;
 
 /** A folder that holds one RocksDB store and nothing else. */
 public record RocksHome(Path folder) implements StoreHome {

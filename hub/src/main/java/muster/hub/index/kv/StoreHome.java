@@ -2,6 +2,7 @@ package muster.hub.index.kv;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+
 /** Where an ordered store lives between one opening and the next. */
 public interface StoreHome {
   /** Opens the store, which is empty at first. */
