@@ -1,5 +1,9 @@
 package muster.hub;
 
+import java.util.concurrent.CompletableFuture;
+import muster.hub.read.Caller;
+import muster.client.read.ReadOptions;
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,7 +31,13 @@ final class Rechecker implements AutoCloseable {
 
   /** Never blocks. */
   void take(Effect.Confirm job, Consumer<Event> node) {
-    workers.execute(() -> {
+    Caller reader = new Caller();
+    CompletableFuture<Void> done = CompletableFuture.runAsync(() -> reader.serve(() -> work(job, node)), workers);
+    var _ = done.orTimeout(ReadOptions.MAX_FRESH.toSeconds(), TimeUnit.SECONDS).whenComplete((_, _) -> reader.hangUp());
+  }
+
+  /** A count can take minutes, and is given up once no reader could still be waiting for it. */
+  private void work(Effect.Confirm job, Consumer<Event> node) {
       long startNanos = System.nanoTime();
       try {
         boolean more = true;
@@ -38,7 +48,6 @@ final class Rechecker implements AutoCloseable {
       } finally {
         node.accept(new Event.Rechecked(job.hub(), (System.nanoTime() - startNanos) / 1_000));
       }
-    });
   }
 
   /** Returns once nothing reads the index. */

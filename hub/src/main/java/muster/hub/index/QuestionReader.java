@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.Collections;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.NavigableMap;
@@ -113,7 +114,7 @@ final class QuestionReader implements RowSource {
             some -> !some.isEmpty(),
             some ->
                 some.size() < count
-                    ? new TreeMap<>()
+                    ? Collections.emptyNavigableMap()
                     : lowest(IndexKeys.pastSeries(some.lastKey()), count))
         .flatMap(some -> some.values().stream())
         .mapToInt(Integer::intValue);
