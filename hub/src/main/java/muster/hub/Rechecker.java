@@ -1,14 +1,14 @@
 package muster.hub;
 
-import java.util.concurrent.CompletableFuture;
-import muster.hub.read.Caller;
-import muster.client.read.ReadOptions;
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import muster.client.read.ReadOptions;
 import muster.hub.index.QueryIndex;
+import muster.hub.read.Caller;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 
@@ -32,22 +32,24 @@ final class Rechecker implements AutoCloseable {
   /** Never blocks. */
   void take(Effect.Confirm job, Consumer<Event> node) {
     Caller reader = new Caller();
-    CompletableFuture<Void> done = CompletableFuture.runAsync(() -> reader.serve(() -> work(job, node)), workers);
-    var _ = done.orTimeout(ReadOptions.MAX_FRESH.toSeconds(), TimeUnit.SECONDS).whenComplete((_, _) -> reader.hangUp());
+    CompletableFuture<Void> done =
+        CompletableFuture.runAsync(() -> reader.serve(() -> work(job, node)), workers);
+    var _ =
+        done.orTimeout(ReadOptions.MAX_FRESH.toSeconds(), TimeUnit.SECONDS)
+            .whenComplete((_, _) -> reader.hangUp());
   }
 
   /** A count can take minutes, and is given up once no reader could still be waiting for it. */
   private void work(Effect.Confirm job, Consumer<Event> node) {
-      long startNanos = System.nanoTime();
-      try {
-        boolean more = true;
-        while (more && System.nanoTime() - startNanos < TURN_NANOS) {
-          more =
-              job.work().step((query, at, roster) -> index.answer(query, at, roster, INDEX_WAIT));
-        }
-      } finally {
-        node.accept(new Event.Rechecked(job.hub(), (System.nanoTime() - startNanos) / 1_000));
+    long startNanos = System.nanoTime();
+    try {
+      boolean more = true;
+      while (more && System.nanoTime() - startNanos < TURN_NANOS) {
+        more = job.work().step((query, at, roster) -> index.answer(query, at, roster, INDEX_WAIT));
       }
+    } finally {
+      node.accept(new Event.Rechecked(job.hub(), (System.nanoTime() - startNanos) / 1_000));
+    }
   }
 
   /** Returns once nothing reads the index. */

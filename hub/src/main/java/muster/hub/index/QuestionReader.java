@@ -1,8 +1,8 @@
 package muster.hub.index;
 
-import java.util.Collections;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;

@@ -11,6 +11,10 @@
  * <p>A record that others bear on is <i>marked</i>, and {@code Verdicts} judges it at the reader's
  * frontier. {@code Selector} sums up all others from a {@code SubtotalTree}, and keeps what it has
  * judged in {@code Judgements}.
+ *
+ * <p>Filters and counts come out by {@code QuestionReader} and {@code TableScan}, from a {@code
+ * KindTable} that {@code TableLoader} makes off the index's thread. {@code RowStates} says which of
+ * its rows plainly count, and leaves the rest to the readers above.
  */
 @NullMarked
 package muster.hub.index;
