@@ -3,13 +3,14 @@ package muster.hub.read;
 import java.util.Arrays;
 
 /**
- * How often proofs are built: ordinary reads take about a hundredth of a core, and all reads
+ * How often proofs are built: ordinary reads take about a hundredth of a core, followers a twentieth, and all reads
  * together half of one.
  */
 final class BuildPace {
   static final long MIN_MILLIS = 20;
   static final long MAX_MILLIS = 1000;
   private static final int BUILDS_PER_INTERVAL = 100;
+  private static final int BUILDS_PER_FOLLOWED_INTERVAL = 20;
 
   /** This many in a row need no rest, so that a fresh reader seldom waits for another's. */
   private static final int BURST_BUILDS = 4;
@@ -39,6 +40,14 @@ final class BuildPace {
   }
 
   long intervalMillis() {
-    return Math.clamp(BUILDS_PER_INTERVAL * costNanos / 1_000_000, MIN_MILLIS, MAX_MILLIS);
+    return millisOf(BUILDS_PER_INTERVAL);
+  }
+
+  long followedIntervalMillis() {
+    return millisOf(BUILDS_PER_FOLLOWED_INTERVAL);
+  }
+
+  private long millisOf(int builds) {
+    return Math.clamp(builds * costNanos / 1_000_000, MIN_MILLIS, MAX_MILLIS);
   }
 }

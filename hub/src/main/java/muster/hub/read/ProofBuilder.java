@@ -98,7 +98,16 @@ public final class ProofBuilder {
 
   /** The last proof if it {@link #isNew}, and otherwise the next. */
   public CompletableFuture<SharedProof> newest() {
-    SharedProof last = latestIfNew();
+    return within(pace.intervalMillis());
+  }
+
+  /** The same for followers of changes, who see a record only once a proof has it. */
+  CompletableFuture<SharedProof> newestForFollowers() {
+    return within(pace.followedIntervalMillis());
+  }
+
+  private CompletableFuture<SharedProof> within(long intervalMillis) {
+    SharedProof last = latestIfNew(intervalMillis);
     if (last != null) {
       return CompletableFuture.completedFuture(last);
     }
@@ -129,18 +138,22 @@ public final class ProofBuilder {
 
   /** Whether another proof is not yet worth its cost, unless this one {@link #isSpent}. */
   boolean isNew(SharedProof proof, Moment now) {
+    return isNew(proof, now, pace.intervalMillis());
+  }
+
+  private boolean isNew(SharedProof proof, Moment now, long intervalMillis) {
     long ageMillis = now.millisSince(proof.builtAt());
-    return ageMillis < pace.intervalMillis()
+    return ageMillis < intervalMillis
         || (proof.claim().asOf() != null
             && ageMillis < BuildPace.MAX_MILLIS
             && proof.claim().version()
                 == Objects.requireNonNull(published).view().holdings().version());
   }
 
-  private @Nullable SharedProof latestIfNew() {
+  private @Nullable SharedProof latestIfNew(long intervalMillis) {
     SharedProof last = latest;
     Moment now = clock.get();
-    return last != null && !isSpent(last, now) && isNew(last, now) ? last : null;
+    return last != null && !isSpent(last, now) && isNew(last, now, intervalMillis) ? last : null;
   }
 
   /** Builds what readers wait for, if it can. Returns how many nanoseconds to rest afterwards. */
@@ -150,7 +163,7 @@ public final class ProofBuilder {
     try {
       serveWaiters();
       if (ordered != null) {
-        SharedProof last = latestIfNew();
+        SharedProof last = latestIfNew(pace.followedIntervalMillis());
         ordered.complete(last != null ? last : build(null));
       }
     } catch (RuntimeException e) {

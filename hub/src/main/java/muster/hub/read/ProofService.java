@@ -74,7 +74,14 @@ final class ProofService implements AutoCloseable {
 
   /** The last proof if it {@link #isNew}, and otherwise the next. */
   SharedProof newest() throws InterruptedException {
-    CompletableFuture<SharedProof> next = builder.newest();
+    return await(builder.newest());
+  }
+
+  SharedProof newestForFollowers() throws InterruptedException {
+    return await(builder.newestForFollowers());
+  }
+
+  private static SharedProof await(CompletableFuture<SharedProof> next) throws InterruptedException {
     if (next.state() == Future.State.SUCCESS) {
       return next.resultNow();
     }

@@ -221,7 +221,7 @@ public final class ReadService implements Reads, AutoCloseable {
 
   /** The newest proof, once the index has reached it or is not worth waiting for. */
   SharedProof newestIndexed() throws InterruptedException {
-    SharedProof proof = desk.newest();
+    SharedProof proof = desk.newestForFollowers();
     answerer.awaitIndexed(proof);
     return proof;
   }
