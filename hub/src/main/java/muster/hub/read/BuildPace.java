@@ -3,8 +3,8 @@ package muster.hub.read;
 import java.util.Arrays;
 
 /**
- * How often proofs are built: ordinary reads take about a hundredth of a core, followers a twentieth, and all reads
- * together half of one.
+ * How often proofs are built: ordinary reads take about a hundredth of a core, followers a
+ * twentieth, and all reads together half of one.
  */
 final class BuildPace {
   static final long MIN_MILLIS = 20;

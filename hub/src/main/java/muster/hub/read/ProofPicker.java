@@ -58,15 +58,12 @@ final class ProofPicker {
   private final CommonProof common;
   private final Supplier<Moment> clock;
   private final Consumer<Event> node;
-  private final BoundedCache<SharedProof.Name, SharedProof> cited =
-      new BoundedCache<>(24 << 20, SharedProof::heldBytes);
+  private final KeptProofs<SharedProof.Name> cited = new KeptProofs<>(24 << 20);
 
   /** Apart from the others, so that a stream of new proofs does not push out a slow pager's. */
-  private final BoundedCache<SharedProof.Name, SharedProof> paged =
-      new BoundedCache<>(16 << 20, SharedProof::heldBytes);
+  private final KeptProofs<SharedProof.Name> paged = new KeptProofs<>(16 << 20);
 
-  private final BoundedCache<Past, SharedProof> pastByRoot =
-      new BoundedCache<>(8 << 20, SharedProof::heldBytes);
+  private final KeptProofs<Past> pastByRoot = new KeptProofs<>(8 << 20);
 
   /** By state root, proofs that were cited. Most frontiers that callers name are from these. */
   private final BoundedCache<Hash, SharedProof.Name> namesByRoot = new BoundedCache<>(256);

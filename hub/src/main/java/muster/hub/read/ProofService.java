@@ -81,7 +81,8 @@ final class ProofService implements AutoCloseable {
     return await(builder.newestForFollowers());
   }
 
-  private static SharedProof await(CompletableFuture<SharedProof> next) throws InterruptedException {
+  private static SharedProof await(CompletableFuture<SharedProof> next)
+      throws InterruptedException {
     if (next.state() == Future.State.SUCCESS) {
       return next.resultNow();
     }

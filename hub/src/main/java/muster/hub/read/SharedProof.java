@@ -1,10 +1,13 @@
 package muster.hub.read;
 
+import java.util.Objects;
 import muster.proof.crypto.Hash;
+import muster.proof.file.ProofLayout;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proof that many answers may cite. It has no label: each answer works out its own.
@@ -39,9 +42,14 @@ public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice)
     return new Name(hash(), choice == Choice.NAMED);
   }
 
-  /** About how much memory it keeps alive: its bytes, its reasons, and each entry as an object. */
-  long heldBytes() {
-    return claim.proof().size() + 4096 + 96L * frontier().entries().size();
+  /**
+   * About how much more memory it keeps alive than another. Its entries take half of what its bytes
+   * do.
+   */
+  long bytesBeside(@Nullable SharedProof other) {
+    ProofLayout layout = Objects.requireNonNull(claim.proof().layout());
+    long bytes = layout.bytesBeside(other == null ? null : other.claim.proof().layout());
+    return 4096 + bytes * 3 / 2 + 28L * claim.reasons().silent().size();
   }
 
   Hash hash() {
