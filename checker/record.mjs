@@ -1,5 +1,5 @@
 // "Records" in docs/formats.md.
-import { demand, hex, parse, sha256 } from './codec.mjs';
+import { bytes, demand, hex, i64, join, parse, sha256, varint } from './codec.mjs';
 import { leaf } from './trees.mjs';
 
 const MIB = 2 ** 20;
@@ -9,6 +9,8 @@ export const ROLES = [null, 'take', 'cancel', 'copy of version 1'];
 export const entry = (r) => ({ unit: r.unit(), size: r.varint(), root: r.hash() });
 export const recordId = (r) => ({ unit: r.unit(), position: r.varint(), root: r.hash() });
 export const idText = ({ unit, position, root }) => `${unit.toString(16)}-${position}-${hex(root)}`;
+export const idBytes = ({ unit, position, root }) => join(i64(unit), varint(position), root);
+export const seriesBytes = ({ kind, key, op }) => join(bytes(kind), bytes(key), [OPS.indexOf(op)]);
 
 const hashText = (r) => hex(r.hash());
 
@@ -65,6 +67,14 @@ function device(r) {
   return found;
 }
 
+/** The merge opens nothing. It needs only these bytes, and the digest that retries share. */
+const protection = (r) => r.keeping(() => {
+  r.hash();
+  r.optional(() => r.raw(8 + 32));
+  const retryDigest = r.optional(() => hex(r.raw(8)));
+  return { retryDigest, length: r.bytes().length };
+});
+
 /** By tag. */
 const FIELDS = [
   null,
@@ -76,6 +86,7 @@ const FIELDS = [
   ['count', count],
   ['attachments', attachments],
   ['device', device],
+  ['protection', protection],
 ];
 
 function fieldsOf(r) {
@@ -93,12 +104,14 @@ function header(r) {
   demand(op, 'a record has an unknown op');
   const start = { version, op, kind: r.text(128), key: r.text(1024), time: r.i64(), requestId: r.text(256) };
   const listed = r.list(4096, recordId);
-  const { fields = {}, encoded: details } = version === 2 ? r.keeping(fieldsOf) : {};
+  const { fields = {}, encoded } = version === 2 ? r.keeping(fieldsOf) : {};
   demand((op === 'sheet') === 'sheet' in fields && (op === 'count') === 'count' in fields, 'an op lacks its field');
   demand(!fields.row || (op !== 'sheet' && listed.length === 0), 'a row is a sheet, or supersedes');
   demand(!fields.device || (op === 'set' && !fields.row), 'a device does not fit its record');
-  const isBareCopy = fields.origin && Object.keys(fields).length === 2;
+  const isBareCopy = fields.origin && Object.keys(fields).length === (fields.protection ? 3 : 2);
   demand(!fields.role || (fields.role === ROLES[3] ? isBareCopy : op === 'add'), 'a role does not fit its record');
+  // An answer has the protection in the content, and not again as the last of these fields.
+  const details = fields.protection ? join(encoded.subarray(0, -fields.protection.encoded.length - 2), [0]) : encoded;
   return { ...start, listed, details, ...fields };
 }
 

@@ -99,3 +99,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: '{{ $labels.instance }} has not heard from a quarter of the units. They may have news.'
+
+      - alert: MusterRecordsInTheClear
+        expr: delta(muster_records_in_the_clear[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} has new records of a protected kind that are not encrypted. `muster status` names their units. Upgrade or revoke those.'

@@ -1,6 +1,6 @@
 // "Pages" and "Bytes" in docs/queries.md.
 import { bytes, demand, i64, join, list, parse, sha256, varint } from '../codec.mjs';
-import { OPS, recordId } from '../record.mjs';
+import { idBytes, OPS, recordId, seriesBytes } from '../record.mjs';
 import { agree, highest, idOrder } from './order.mjs';
 import { rowsOf } from './rows.mjs';
 import { groupsOf, select } from './select.mjs';
@@ -36,14 +36,12 @@ function queryOf(r) {
 export const parseQuery = (data) => parse(data, queryOf);
 
 const optional = (item, encode) => (item ? join([1], encode(item)) : Buffer.from([0]));
-export const idBytes = ({ unit, position, root }) => join(i64(unit), varint(position), root);
-const seriesBytes = ({ kind, key, op }) => join(bytes(kind), bytes(key), [OPS.indexOf(op)]);
 export const placeBytes = ({ series, id }) => join(optional(series, seriesBytes), optional(id, idBytes));
 const mentionBytes = ({ id, time }) => join(idBytes(id), i64(time));
 
-function contentBytes({ value, blob, attachments, device }, blobs) {
-  const flags = [(blobs ? 1 : 0) + (attachments ? 2 : 0) + (device ? 4 : 0)];
-  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], flags, blobs ? blob : [], attachments ?? []);
+function contentBytes({ value, blob, attachments, device, protection }, blobs) {
+  const flags = [(blobs ? 1 : 0) + (attachments ? 2 : 0) + (device ? 4 : 0) + (protection ? 8 : 0)];
+  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], flags, blobs ? blob : [], attachments ?? [], protection?.encoded ?? []);
 }
 
 function reportBytes(record, blobs) {
@@ -60,7 +58,7 @@ function partBytes({ unit, sum, count, position, time }) {
 }
 
 function setBytes({ series, candidates }, { blobs, abridged }) {
-  const size = candidates.reduce((sum, { value, blob }) => sum + value.length + (blobs ? blob.length : 0), 0);
+  const size = candidates.reduce((sum, { value, blob, protection }) => sum + value.length + (protection?.length ?? 0) + (blobs ? blob.length : 0), 0);
   const winner = highest(candidates);
   const two = [winner, candidates.find((one) => !agree(one, winner))];
   const omitted = new Set(abridged && size > 4 * MIB ? candidates.filter((one) => !two.includes(one)) : []);

@@ -1,6 +1,6 @@
 // "Doubts" in docs/queries.md, with one function for each cause.
-import { hex } from '../codec.mjs';
-import { idText } from '../record.mjs';
+import { bytes, hex, join, list, sha256 } from '../codec.mjs';
+import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName } from './fold.mjs';
 import { groupBy, highest, sameContent, total } from './order.mjs';
@@ -24,9 +24,14 @@ function inTheValue({ series, sum, set }) {
 const firstRowOf = (at, isSuchASheet) => inTheValue(at).filter(({ row }) => row && isSuchASheet(row.sheet)).slice(0, 1);
 const either = (...finders) => (at) => finders.flatMap((find) => find(at));
 
+/** What a record shares with its retries. A protected one may state that of a plain one. */
+function digest({ series, supersedes, value, blob, oldSample, op, name, attachments, protection }) {
+  const named = op === 'count' || name ? join([OPS.indexOf(op)], bytes(name ?? '')) : [];
+  const body = join(bytes(value), bytes(oldSample ? '' : blob), named, attachments?.subarray(1) ?? []);
+  return protection?.retryDigest ?? hex(sha256(seriesBytes(series), list(supersedes.map(idBytes)), body).subarray(0, 8));
+}
+
 function reusedId({ series, sum }) {
-  const digest = ({ seriesName: name, supersedes, value, blob, oldSample, op, name: fact, attachments }) =>
-    JSON.stringify([name, supersedes.map(idText), hex(value), oldSample ? '' : hex(blob), op, fact, attachments?.toString('hex')]);
   const firstOnItsBranch = (record) => record.uses.find(({ branches }) => meet(branches, record.branches));
   const differs = (repeat) => {
     const lower = repeat.uses.slice(0, repeat.uses.indexOf(repeat));

@@ -1,8 +1,7 @@
 // Turns the lines of a transcript into logs. proof/src/test/resources/transcripts/README.md has the language.
 import { bytes, i64, join, list, parse, sha256, varint } from '../codec.mjs';
-import { idBytes } from '../merge/answer.mjs';
 import { Records } from '../merge/records.mjs';
-import { OPS, ROLES, record } from '../record.mjs';
+import { idBytes, OPS, ROLES, record } from '../record.mjs';
 import { Roster } from '../roster.mjs';
 import { logRoot } from '../trees.mjs';
 import { GENESIS, enrol, revoke, unitId } from './forge.mjs';
@@ -81,6 +80,7 @@ export class Story {
     const entries = (labels) => this.#ids(labels, (id) => ({ ...id, position: id.position + 1n }));
     const ofCount = () => join(entries(more.covers), list(items(more.names).map(bytes)), this.#ids(more.records), entries(more.checked));
     const [device, clock, edited] = items(more.device);
+    const [cipher, digest] = items(more.sealed);
     const byTag = [
       name && bytes(name),
       row && join(bytes(sheet), sha256(part)),
@@ -90,6 +90,7 @@ export class Story {
       op === 'count' && ofCount(),
       null,
       device && join(varint(device), i64(clock), edited ? join([1], i64(edited)) : [0]),
+      cipher && join(sha256(cipher), [1], i64(7), sha256(cipher), digest ? join([1], i64(digest)) : [0], bytes(cipher)),
     ];
     return join(...byTag.flatMap((content, i) => (content ? [[i + 1], content] : [])), [0]);
   }

@@ -32,8 +32,12 @@ final class DoubtText {
           "%s does not count, and the record that counts under its id%s says otherwise. %s"
               .formatted(it, requestId(subject), settle);
       case NAME_CONFLICT ->
-          "%s does not count, because a record with another value has its name %s. %s"
-              .formatted(it, CanonicalJson.string(details.name()), settle);
+          "%s does not count, because a record with another %s has its name %s. %s"
+              .formatted(
+                  it,
+                  details.protection() == null ? "value" : "ciphertext",
+                  CanonicalJson.string(details.name()),
+                  settle);
       case ENTERED_TWICE ->
           "%s may count twice, because it was also entered under its %s, perhaps spelt otherwise. %s"
               .formatted(
@@ -116,7 +120,7 @@ final class DoubtText {
   }
 
   private static String shown(Content content) {
-    String text = content.valueText();
+    String text = content.protection() == null ? content.valueText() : "an encrypted value";
     return text.codePointCount(0, text.length()) <= SHOWN_CHARS
         ? text
         : text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARS)) + "...";

@@ -3,6 +3,8 @@ package muster.client.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,6 +22,10 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import muster.client.secret.HiddenFile;
+import muster.client.secret.Keyring;
+import muster.client.secret.ProtectedJson;
+import muster.client.secret.RecordOpener;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.claim.ErasureReport;
@@ -28,6 +34,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
@@ -73,6 +80,8 @@ public final class HubClient implements HubReads {
 
   private volatile @Nullable HeldProof lastProof;
 
+  private volatile RecordOpener opener = opener(null);
+
   /** A hub of 0.3 sends none. */
   private volatile boolean sendsPatches = true;
 
@@ -111,6 +120,23 @@ public final class HubClient implements HubReads {
     return open(hub, false);
   }
 
+  /** From now on it also opens the kinds that are sealed to this key. Erasable ones need none. */
+  public HubClient readAs(@Nullable SigningKey reader) {
+    opener = opener(reader);
+    return this;
+  }
+
+  @Override
+  public RecordOpener opener(@Nullable SigningKey reader) {
+    return new RecordOpener(
+        wanted ->
+            RecordKeys.checked(
+                wanted,
+                this::keysByItsWord,
+                () -> Erasures.onAny(roster().stream().map(SignedRoster::roster).toList())),
+        reader == null ? _ -> Keyring.EMPTY : new ReaderKeys(reader, this));
+  }
+
   /** Whether one request may be answered by another hub than the last. */
   public boolean moves() {
     return connection instanceof ClusterConnection;
@@ -131,7 +157,16 @@ public final class HubClient implements HubReads {
 
   @Override
   public Reading query(Question question, ReadOptions options) throws IOException {
-    return connection.read(options, question.cursor(), (hub, asked) -> query(hub, question, asked));
+    Reading page =
+        connection.read(options, question.cursor(), (hub, asked) -> query(hub, question, asked));
+    ProtectedJson.open(page.results(), opener);
+    if (question.subject() instanceof Question.ContestedKeys) {
+      // Such a list has only two reports of each value, and a third may differ.
+      page.results().forEach(value -> ((ObjectNode) value).put("contested", true));
+    }
+    return question.subject() instanceof Question.Keyed keyed && keyed.history()
+        ? page
+        : SharedNames.settle(page, this);
   }
 
   private Reading query(HubConnection hub, Question question, ReadOptions options)
@@ -168,15 +203,33 @@ public final class HubClient implements HubReads {
    */
   public Changes changes(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
       throws IOException {
-    return connection.changes(
-        options,
-        (hub, asked) -> json(openChanges(hub, "/v1/changes", filter, since, asked), Changes.class));
+    return opened(
+        connection.changes(
+            options,
+            (hub, asked) ->
+                json(openChanges(hub, "/v1/changes", filter, since, asked), Changes.class)));
+  }
+
+  private Changes opened(Changes page) throws IOException {
+    ProtectedJson.open(page.reading().results(), opener);
+    return page;
   }
 
   /** The same pages, as they come. */
   public ChangeStream follow(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
       throws IOException {
-    return connection.follow(filter, since, options);
+    ChangeStream pages = connection.follow(filter, since, options);
+    return new ChangeStream() {
+      @Override
+      public Changes next() throws IOException {
+        return opened(pages.next());
+      }
+
+      @Override
+      public void close() throws IOException {
+        pages.close();
+      }
+    };
   }
 
   /**
@@ -331,6 +384,18 @@ public final class HubClient implements HubReads {
    * @throws IOException also if the bytes have another hash, so use none until it has returned
    */
   public long fetch(Hash hash, OutputStream out) throws IOException {
+    JsonNode record = attachmentStatus(hash, null).record();
+    HiddenFile hidden =
+        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, hash, opener);
+    if (hidden == null) {
+      return fetchAsStored(hash, out);
+    }
+    hidden.decrypt(ciphertext -> fetchAsStored(hash, ciphertext), out);
+    return hidden.plain().size();
+  }
+
+  /** The same, but a protected record's file stays encrypted. */
+  public long fetchAsStored(Hash hash, OutputStream out) throws IOException {
     RunningHash seen = new RunningHash();
     long size;
     try (InputStream in =

@@ -3,6 +3,8 @@ package muster.client.read;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import muster.client.secret.RecordOpener;
+import muster.proof.crypto.SigningKey;
 import muster.proof.file.ProofFile;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,11 @@ public interface HubReads {
   /** What the token allows, by the authority's word; null if only its hub knows. */
   default @Nullable TokenGrant grant() {
     return null;
+  }
+
+  /** Opens protected records with their keys from this hub. Sealed ones need a reader. */
+  default RecordOpener opener(@Nullable SigningKey reader) {
+    return RecordOpener.NONE;
   }
 
   /** Throws if the hub gives no reply. */

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspects peers that sent bad data or withheld it
  * @param needUpgrade hubs and units that were last refused because their release is too old
  * @param onPreviousRelease hubs and units that ran the release before this hub's when last seen
+ * @param inTheClear null unless records of a protected kind have come unencrypted
  * @param units the roll call; null unless it was asked for
  */
 public record HubStatus(
@@ -60,6 +61,7 @@ public record HubStatus(
     List<String> suspects,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> needUpgrade,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> onPreviousRelease,
+    @Nullable InTheClear inTheClear,
     Disk disk,
     Counters counters,
     @Nullable Sampling sampling,
@@ -93,6 +95,7 @@ public record HubStatus(
         suspects,
         needUpgrade,
         onPreviousRelease,
+        inTheClear,
         disk,
         counters,
         found,
@@ -106,6 +109,13 @@ public record HubStatus(
    * @param leftMillis an estimate; null while the hub is not gaining on its peers
    */
   public record CatchUp(long fetchedRecords, @JsonProperty("left_ms") @Nullable Long leftMillis) {}
+
+  /**
+   * Records of protected kinds that came unencrypted.
+   *
+   * @param latest the last such record of each of some units, newest first
+   */
+  public record InTheClear(long records, List<String> latest) {}
 
   /** This hub and the peers that it can reach. */
   public long hubsInReach() {

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.client.secret.ProtectedJson;
 import muster.proof.log.Attachment;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
@@ -201,6 +202,9 @@ public final class ResultJson {
     json.writePOJOField("value", ApiJson.valueOf(content.valueText()));
     putAuthor(json, id.unit(), id.position(), timeMillis);
     json.writeStringField("record_id", id.text());
+    if (content.protection() != null) {
+      ProtectedJson.put(json, content.protection());
+    }
     if (!content.attachments().isEmpty()) {
       json.writePOJOField(
           "attachments", content.attachments().stream().map(ResultJson::fieldsOf).toList());

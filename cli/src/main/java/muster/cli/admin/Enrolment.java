@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ final class Enrolment {
 
   static Enrolment read(Path csv) throws IOException {
     Enrolment nodes = new Enrolment();
-    try (CsvLines lines = new CsvLines(csv, UTF_8, ',', false)) {
+    try (CsvLines lines = new CsvLines(() -> Files.newInputStream(csv), UTF_8, ',', false)) {
       CsvLines.Line header = lines.next();
       MalformedException.require(
           header != null && COLUMNS.containsAll(header.cells()),

@@ -105,7 +105,7 @@ public final class ExportedAttachments {
         return true;
       }
       try (NewFile target = create(copy)) {
-        long _ = hub.fetch(attached.file().hash(), target.out());
+        long _ = hub.fetchAsStored(attached.file().hash(), target.out());
         target.commit();
         return true;
       } catch (ApiException e) {

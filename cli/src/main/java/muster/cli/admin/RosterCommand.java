@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       RosterCreate.class,
       RosterAdd.class,
       RosterSet.class,
+      RosterKind.class,
       RosterRevoke.class,
       RosterRevokeToken.class,
       RosterRetire.class,

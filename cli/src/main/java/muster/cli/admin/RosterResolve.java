@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.cli.CommandFailure;
+import muster.io.folder.NodeFolder;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class RosterResolve extends SigningCommand {
               + " and --seen with an export from each hub that has served under it.");
     }
     List<RosterChange> changes = new ArrayList<>(resolution.carried());
+    changes.addAll(new KindChanges(NodeFolder.readKey(dir)).merged(resolution.carrying(), tips));
     if (epoch.given()) {
       changes.addAll(changesOfHubs(resolution));
     }

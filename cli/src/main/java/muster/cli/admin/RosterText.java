@@ -2,6 +2,7 @@ package muster.cli.admin;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import muster.cli.CommandFailure;
 import muster.client.read.Names;
@@ -9,6 +10,7 @@ import muster.client.read.Words;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.KindReader;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -24,6 +26,29 @@ final class RosterText {
   /** {@code cutOff} is how many records stand, if the unit is revoked. */
   record Unit(String name, String region, List<String> homes, String key, @Nullable Long cutOff) {}
 
+  /** {@code key} is the id of what it is sealed to, if it is. */
+  record Kind(String name, @Nullable String key, List<String> readers, List<String> clear) {
+    static Kind of(RosterChange.ProtectKind rule) {
+      return new Kind(
+          rule.kind(),
+          rule.key() == null ? null : HexFormat.of().toHexDigits(rule.key().id()),
+          rule.readers().stream().map(KindReader::name).toList(),
+          rule.clear());
+    }
+
+    String text() {
+      return (key == null
+              ? "erasable"
+              : "sealed to key %s, for %s"
+                  .formatted(
+                      key,
+                      readers.isEmpty()
+                          ? "the authority alone"
+                          : String.join(", ", readers) + " and the authority"))
+          + (clear.isEmpty() ? "" : "; in the clear: " + String.join(", ", clear));
+    }
+  }
+
   record Listing(
       String cluster,
       long rosterSize,
@@ -37,7 +62,8 @@ final class RosterText {
       int witnesses,
       boolean forced,
       List<Hub> hubs,
-      List<Unit> units) {}
+      List<Unit> units,
+      List<Kind> kinds) {}
 
   private RosterText() {}
 
@@ -73,7 +99,8 @@ final class RosterText {
         quorum.witnesses(),
         roster.lastForcedEpoch() > 0,
         hubs,
-        units);
+        units,
+        roster.protections().stream().map(Kind::of).toList());
   }
 
   static List<String> lines(Roster roster) {
@@ -100,6 +127,7 @@ final class RosterText {
               : "revoked after " + Words.count(unit.cutOff(), "record");
       lines.add(row("unit", unit.name(), unit.region(), unit.key(), state));
     }
+    all.kinds().forEach(kind -> lines.add("kind %-12s %s".formatted(kind.name(), kind.text())));
     return lines;
   }
 
@@ -200,6 +228,8 @@ final class RosterText {
                               each.kind() + " before " + Instant.ofEpochMilli(each.beforeMillis()))
                           .toList()))
               .strip();
+      case RosterChange.ProtectKind c ->
+          "Make the kind %s %s.".formatted(c.kind(), Kind.of(c).text());
       case RosterChange.ResolveFork _ -> "Resolve a fork in favour of this branch.";
       case RosterChange.Expect c when c.entries().isEmpty() && c.afresh() ->
           "Give up the records that were expected before.";

@@ -11,6 +11,7 @@ import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
 import muster.client.read.Words;
+import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;
@@ -71,7 +72,10 @@ abstract class SigningCommand implements Callable<Integer> {
       List<Roster> tips = Sources.tips(own, inSight(own.cluster()));
       requireCurrent(own, tips);
       Draft draft = draft(own, tips);
-      Roster next = Authority.changed(draft.base(), draft.changes());
+      Roster drafted = Authority.changed(draft.base(), draft.changes());
+      Roster next =
+          Authority.changed(
+              drafted, new KindChanges(NodeFolder.readKey(dir)).withoutRevoked(drafted));
       List<String> notes = new ArrayList<>(draft.notes());
       Path hub = sources.hub();
       if (hub != null) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import muster.cli.admin.KindChanges;
 import muster.hub.FirstStart;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.BadFolderException;
@@ -20,13 +21,17 @@ import muster.io.folder.ClusterPlan;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.proof.log.Run;
+import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 
 /**
  * A whole cluster in one folder: {@code trust.json}, {@code authority/}, {@code hubs/}, {@code
  * units/}.
  */
 public record ClusterFolder(Path path) {
+  private static final String READER = "reader";
+
   /** More units than this share copies, or the disk would grow with the square of their number. */
   private static final int MAX_ROSTER_COPIES = 64;
 
@@ -49,8 +54,36 @@ public record ClusterFolder(Path path) {
   /** Writes only the nodes whose names, such as {@code h3} or {@code u7}, are wanted. */
   public static ClusterFolder create(Path path, ClusterPlan plan, Predicate<String> wanted)
       throws IOException {
+    return create(path, plan, wanted, List.of());
+  }
+
+  /** All nodes, and a {@link #reader} to whom these kinds are sealed, if there are any. */
+  public static ClusterFolder createSealing(Path path, ClusterPlan plan, List<String> kinds)
+      throws IOException {
+    KindChanges changes = new KindChanges(plan.keyOf(ClusterPlan.AUTHORITY));
+    return create(
+        path,
+        plan,
+        _ -> true,
+        kinds.stream()
+            .distinct()
+            .<RosterChange>map(kind ->
+                changes.withNewKey(
+                    kind,
+                    List.of(),
+                    List.of(new KindReader(READER, plan.keyOf(READER).verifyingKey())),
+                    List.of()))
+            .toList());
+  }
+
+  private static ClusterFolder create(
+      Path path, ClusterPlan plan, Predicate<String> wanted, List<RosterChange> seals)
+      throws IOException {
     requireEmpty(path);
-    Run roster = plan.signedRoster();
+    Run roster = plan.signedRoster(seals);
+    if (!seals.isEmpty()) {
+      NodeFolder.writeKey(path.resolve(READER), plan.keyOf(READER));
+    }
     ClusterFolder cluster = new ClusterFolder(path);
     FolderDisk.at(cluster.hubs());
     FolderDisk.at(path.resolve("units"));
@@ -65,6 +98,10 @@ public record ClusterFolder(Path path) {
     nodes.keySet().removeIf(wanted.negate());
     cluster.write(nodes, plan, roster);
     return cluster;
+  }
+
+  public Path reader() {
+    return path.resolve(READER);
   }
 
   public Path trust() {

@@ -1,6 +1,7 @@
 package muster.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import muster.io.disk.BoundedFile;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
 import muster.io.folder.TrustFile;
+import muster.proof.log.FieldRecord;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,13 @@ public final class InitCommand implements Callable<Integer> {
       description = "How old the evidence for a complete read may be (default: ${DEFAULT-VALUE}).")
   private Duration maxAge;
 
+  @Option(
+      names = "--seal",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Seal this kind, such as casualty, to a new key in DIR/reader.")
+  private List<String> sealed = new ArrayList<>();
+
   @Mixin private Output output;
 
   private record Made(
@@ -81,6 +90,12 @@ public final class InitCommand implements Callable<Integer> {
     CommandFailure.requireWithin("--hubs", hubs, 1, Roster.MAX_HUBS);
     CommandFailure.requireWithin("--units", units, 0, Roster.MAX_UNITS);
     CommandFailure.requireWithin("--base-port", basePort, 1, MAX_PORT - hubs + 1);
+    sealed.forEach(kind ->
+        CommandFailure.requireWithin(
+            "The length of a kind",
+            kind.isBlank() ? 0 : kind.getBytes(UTF_8).length,
+            1,
+            FieldRecord.MAX_KIND_BYTES));
     String tooMany = Roster.objectionToSize(hubs, units);
     if (tooMany != null) {
       throw CommandFailure.badInput(tooMany + ".", "Use fewer hubs or fewer units.");
@@ -90,7 +105,7 @@ public final class InitCommand implements Callable<Integer> {
     ClusterPlan plan =
         ClusterPlan.of(addresses(), units, quorum.crashes(), quorum.liars())
             .withMaxAgeMillis(maxAgeMillis);
-    ClusterFolder cluster = ClusterFolder.create(dir, plan);
+    ClusterFolder cluster = ClusterFolder.createSealing(dir, plan, sealed);
     report(
         new Made(
             TrustFile.read(cluster.trust()).hex(),

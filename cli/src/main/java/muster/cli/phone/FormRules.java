@@ -25,6 +25,8 @@ import muster.client.read.ApiJson;
 import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.Op;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
@@ -82,6 +84,7 @@ final class FormRules {
       List<String> attach) {}
 
   private final XForm form;
+  private final List<String> sealed;
   private final List<Rule> rules = new ArrayList<>();
   private final Map<String, String> kindsByFile = new TreeMap<>();
 
@@ -99,11 +102,16 @@ final class FormRules {
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     }
-    requireOnly(json, List.of("records", "lists"));
+    requireOnly(json, List.of("records", "lists", "sealed"));
     require(
         json.path("records").isArray() && !json.path("records").isEmpty(),
         "\"records\" must list at least one record");
     json.path("records").forEach(rule -> rules.add(rule(rule)));
+    sealed = json.path("sealed").valueStream().map(JsonNode::asText).toList();
+    require(
+        (!json.has("sealed") || json.get("sealed").isArray())
+            && rules.stream().map(Rule::kind).toList().containsAll(sealed),
+        "\"sealed\" must list kinds of its records, like [\"casualty\"]");
     require(
         !json.has("lists") || json.get("lists").isObject(),
         "\"lists\" must be like {\"roads.csv\": \"road\"}");
@@ -118,6 +126,18 @@ final class FormRules {
                   .anyMatch(outer -> XForm.isWithin(path, outer)),
           "no record has \"" + path + "\" in its \"attach\", so that file would be lost");
     }
+  }
+
+  /** Why the form cannot be taken under this roster; null if it can. */
+  @Nullable String objection(Roster roster) {
+    for (String kind : sealed) {
+      RosterChange.ProtectKind rule = roster.protection(kind);
+      if (rule == null || rule.key() == null) {
+        return "The form %s is refused until the authority has run `muster roster kind AUTH %s --seal READER`."
+            .formatted(form.id(), kind);
+      }
+    }
+    return null;
   }
 
   Map<String, String> kindsByFile() {

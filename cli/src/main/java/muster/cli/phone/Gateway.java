@@ -49,6 +49,10 @@ public final class Gateway implements Closeable {
       log.accept("Made " + options.forms + ", with forms for a road, a delivery and a casualty.");
     }
     CurrentForms forms = new CurrentForms(options.forms, log);
+    forms.get().offered().stream()
+        .map(form -> form.rules().objection(unit.roster()))
+        .filter(Objects::nonNull)
+        .forEach(why -> log.accept("warning: " + why));
     Submissions submissions = new Submissions(unit, forms, folder);
     lists = new CarriedLists(folder.resolve("lists"), forms, hub, log);
     var routes =

@@ -9,10 +9,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import muster.client.input.ScratchFiles;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Attachment;
 import org.apache.commons.fileupload.FileItemIterator;
@@ -26,8 +28,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One POST of a submission. Its parts wait on disk, under numbers, so that slow phones take no
- * memory and no name of theirs is ever a path.
+ * One POST of a submission. Its parts wait on disk, encrypted and under numbers, so that slow
+ * phones take no memory and no name of theirs is ever a path.
  */
 final class PostedForm implements Closeable {
   /** Collect splits a submission whose files come to more. */
@@ -86,10 +88,13 @@ final class PostedForm implements Closeable {
     if (xml == null) {
       throw new MalformedException("it has no part named " + XML_PART);
     }
-    if (Files.size(xml) > MAX_XML_BYTES) {
-      throw new PhoneRefusal(413, "Too large: a form's answers may have 1 MiB.");
+    try (InputStream in = ScratchFiles.read(xml)) {
+      byte[] answers = in.readNBytes(MAX_XML_BYTES + 1);
+      if (answers.length > MAX_XML_BYTES) {
+        throw new PhoneRefusal(413, "Too large: a form's answers may have 1 MiB.");
+      }
+      return answers;
     }
-    return Files.readAllBytes(xml);
   }
 
   @Nullable Path file(String name) {
@@ -112,6 +117,8 @@ final class PostedForm implements Closeable {
     }
     Path file = folder.resolve(Integer.toString(parts.size()));
     require(parts.put(part.getFieldName(), file) == null, "two of its parts have one name");
-    Files.copy(part.openStream(), file);
+    try (OutputStream out = ScratchFiles.write(file)) {
+      part.openStream().transferTo(out);
+    }
   }
 }

@@ -13,7 +13,8 @@ import muster.proof.log.RecordId;
  * What a unit wrote for one version of a submission, so that a retry need write nothing and an edit
  * can replace it.
  *
- * @param xmlHash tells a retry from other answers under the same id
+ * @param xmlHash the hash of the answers, or its start, which tells a retry from other answers
+ *     under the same id
  * @param files the hash of each file that had come, by its name
  * @param replaced the records that these supersede
  * @param kept the records of earlier versions that still stand
@@ -46,7 +47,7 @@ record SubmissionNote(
     }
   }
 
-  /** Only a {@code set} with no files has its value here. */
+  /** Only a plain {@code set} with no files has its value here. */
   record Written(
       String kind,
       String key,
@@ -56,14 +57,14 @@ record SubmissionNote(
       String value,
       String requestId,
       String id) {
-    static Written of(FieldRecord record, RecordId id) {
+    static Written of(FieldRecord record, RecordId id, boolean hidden) {
       return new Written(
           record.kind(),
           record.key(),
           record.op(),
           record.details().name(),
           record.timeMillis(),
-          record.op() == Op.SET && record.details().attachments().isEmpty()
+          record.op() == Op.SET && record.details().attachments().isEmpty() && !hidden
               ? record.valueText()
               : "",
           record.requestId(),
@@ -122,7 +123,7 @@ record SubmissionNote(
 
   /** Whether this is the same submission, perhaps with more or fewer of its files. */
   boolean agreesWith(String otherXmlHash, Map<String, String> otherFiles) {
-    return xmlHash.equals(otherXmlHash)
+    return otherXmlHash.startsWith(xmlHash)
         && otherFiles.entrySet().stream()
             .allMatch(
                 file -> files.getOrDefault(file.getKey(), file.getValue()).equals(file.getValue()));

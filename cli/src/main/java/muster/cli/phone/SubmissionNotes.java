@@ -42,7 +42,11 @@ record SubmissionNotes(Unit unit, Path folder) {
   Consumer<RecordId> writer(
       SubmissionNote note, List<SubmissionNote> earlier, List<FieldRecord> records) {
     return id -> {
-      note.records().add(SubmissionNote.Written.of(records.get(note.records().size()), id));
+      FieldRecord record = records.get(note.records().size());
+      note.records()
+          .add(
+              SubmissionNote.Written.of(
+                  record, id, unit.roster().protection(record.kind()) != null));
       if (note.records().size() == records.size()) {
         try {
           write(note, earlier);

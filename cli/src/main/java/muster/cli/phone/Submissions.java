@@ -5,11 +5,9 @@ import static muster.proof.codec.MalformedException.require;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,12 +19,14 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.client.attach.AttachmentFolder;
 import muster.client.input.RecordVersions;
+import muster.client.input.ScratchFiles;
 import muster.client.outbox.Lineage;
 import muster.client.read.Words;
+import muster.client.secret.Encrypter;
 import muster.client.unit.Unit;
 import muster.proof.crypto.Hash;
-import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import org.apache.commons.io.file.PathUtils;
@@ -39,7 +39,6 @@ import org.w3c.dom.Element;
 final class Submissions {
   private static final Pattern INSTANCE_ID = Pattern.compile("[!-~&&[^/]]{1,128}");
   private static final Duration CLOCK_SLACK = Duration.ofMinutes(10);
-  private static final int CHUNK_BYTES = 64 << 10;
 
   /** Only so many submissions are in memory. The others wait on disk. */
   private static final int AT_ONCE = 8;
@@ -117,10 +116,21 @@ final class Submissions {
     return new Outcome(201, "Saved.");
   }
 
-  private Filled parse(String phone, byte[] xml) {
+  private void requireSealed(FormRules rules) throws IOException {
+    if (rules.objection(unit.roster()) != null) {
+      unit.awaitHubs();
+    }
+    String objection = rules.objection(unit.roster());
+    if (objection != null) {
+      throw new PhoneRefusal(503, objection);
+    }
+  }
+
+  private Filled parse(String phone, byte[] xml) throws IOException {
     Element data = Xml.parse(xml);
     FormRules rules =
         forms.get().find(data.getAttribute("id"), data.getAttribute("version")).rules();
+    requireSealed(rules);
     String id = Xml.text(Xml.at(data, "meta/instanceID"));
     require(
         INSTANCE_ID.matcher(id).matches(),
@@ -163,9 +173,12 @@ final class Submissions {
     Map<String, Attachment> files = new TreeMap<>();
     Map<String, String> hashes = new TreeMap<>();
     for (Map.Entry<String, Path> path : paths.entrySet()) {
-      Attachment file = describe(path.getKey(), path.getValue());
-      files.put(path.getKey(), file);
-      hashes.put(path.getKey(), file.hash().hex());
+      try (InputStream in = ScratchFiles.read(path.getValue())) {
+        // The type follows from the name, so that every unit writes the same record.
+        Attachment file = AttachmentFolder.describe(path.getKey(), in);
+        files.put(path.getKey(), file);
+        hashes.put(path.getKey(), file.hash().hex());
+      }
     }
     List<SubmissionNote> versions = notes.versions(given);
     SubmissionNote known =
@@ -185,15 +198,21 @@ final class Submissions {
       // If the outbox can no longer show that they were written, a repeat does no harm.
       return unit.place(known.end()) == Lineage.ON_LOG
           ? new Queued(end - known.records().size(), end, missing)
-          : append(form, known, versions, files, paths.values(), missing);
+          : append(form, known, versions, files, paths, missing);
     }
     // A submission that brings files which it lacked is an edit of itself.
     if (known != null && !known.equals(versions.getLast())) {
       throw new PhoneRefusal(409, "An edit has replaced this submission. Send that one.");
     }
-    var note =
-        SubmissionNote.after(versions, form.id, given, form.xmlHash.hex(), hashes, form.facts);
-    return append(form, note, versions, files, paths.values(), missing);
+    var note = SubmissionNote.after(versions, form.id, given, hashToNote(form), hashes, form.facts);
+    return append(form, note, versions, files, paths, missing);
+  }
+
+  /** A whole hash would let a thief confirm a guess of protected answers. */
+  private String hashToNote(Filled form) {
+    boolean hidden =
+        form.facts.stream().anyMatch(fact -> unit.roster().protection(fact.kind()) != null);
+    return hidden ? form.xmlHash.hex().substring(0, 2 * Encrypter.RETRY_BYTES) : form.xmlHash.hex();
   }
 
   private Queued append(
@@ -201,7 +220,7 @@ final class Submissions {
       SubmissionNote note,
       List<SubmissionNote> earlier,
       Map<String, Attachment> files,
-      Collection<Path> paths,
+      Map<String, Path> paths,
       int missing)
       throws IOException {
     // A clock that is far ahead cannot be compared with the same phone's while that was right.
@@ -217,8 +236,16 @@ final class Submissions {
     // A unit that would refuse the records must not be left with their files at each retry.
     unit.requireNotRevoked();
     RecordVersions.fitting(records.getFirst(), unit.roster());
-    for (Path path : paths) {
-      unit.attachments().add(path);
+    for (Map.Entry<String, Path> path : paths.entrySet()) {
+      List<String> kinds =
+          form.facts.stream()
+              .filter(fact -> fact.files().contains(path.getKey()))
+              .map(FormRules.Fact::kind)
+              .distinct()
+              .toList();
+      try (InputStream in = ScratchFiles.read(path.getValue())) {
+        unit.attachments().add(in, null, kinds.size() == 1 ? kinds.getFirst() : null);
+      }
     }
     long end =
         unit.append(
@@ -239,21 +266,5 @@ final class Submissions {
           "This edits a submission that this unit lacks. Send it to the unit that took that one.");
     }
     return edited.original();
-  }
-
-  /** The type follows from the name, so that every unit writes the same record. */
-  private static Attachment describe(String name, Path file) throws IOException {
-    RunningHash hash = new RunningHash();
-    try (InputStream in = Files.newInputStream(file)) {
-      for (byte[] chunk = in.readNBytes(CHUNK_BYTES);
-          chunk.length > 0;
-          chunk = in.readNBytes(CHUNK_BYTES)) {
-        hash.add(chunk);
-      }
-    }
-    return new Attachment(
-        hash.finish(),
-        Files.size(file),
-        Attachment.typeOf(URLConnection.guessContentTypeFromName(name)));
   }
 }

@@ -19,6 +19,7 @@ import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.Words;
+import muster.proof.crypto.SigningKey;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the records beyond a cursor: up to now, or for as long as the command runs. */
@@ -26,6 +27,7 @@ final class ChangeFollower {
   private static final Duration RETRY = Duration.ofSeconds(1);
 
   private final Path hub;
+  private final @Nullable SigningKey reader;
   private final ChangeFilter filter;
   private final Predicate<JsonNode> shown;
   private final FollowOptions following;
@@ -38,9 +40,16 @@ final class ChangeFollower {
   private boolean toldToReadAgain;
 
   /** {@code from} is the first position to print of any log. */
-  ChangeFollower(Path hub, ChangeFilter filter, long from, FollowOptions following, Output output) {
+  ChangeFollower(
+      Path hub,
+      @Nullable SigningKey reader,
+      ChangeFilter filter,
+      long from,
+      FollowOptions following,
+      Output output) {
     this.shown = record -> record.path("seq").asLong() >= from;
     this.hub = hub;
+    this.reader = reader;
     this.filter = filter;
     this.following = following;
     this.output = output;
@@ -50,11 +59,11 @@ final class ChangeFollower {
   int run(@Nullable FeedCursor start, ReadOptions options)
       throws IOException, InterruptedException {
     cursor = start;
-    Reading last = Hubs.use(hub, client -> catchUp(client, options));
+    Reading last = Hubs.use(hub, client -> catchUp(client.readAs(reader), options));
     while (following.endless() && !output.out().checkError()) {
       try {
         // The file was good at the start, so one that cannot be read now is no bad input.
-        Hubs.use(HubClient.open(hub), client -> stream(client, options));
+        Hubs.use(HubClient.open(hub).readAs(reader), client -> stream(client, options));
       } catch (IOException e) {
         if (e instanceof ApiException refusal && refusal.httpStatus() < 500) {
           throw e;

@@ -20,6 +20,7 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.secret.ProtectedJson;
 import muster.proof.merge.Page;
 
 /**
@@ -44,26 +45,29 @@ public final class ChoiceList {
       for (JsonNode result : page.results()) {
         List<ObjectNode> reports = rows.of(result);
         if (!reports.isEmpty()) {
-          csv.writeRecord(choice(reports, asked));
+          csv.writeRecord(choice(reports, ProtectedJson.isProtected(result), asked));
         }
       }
     }
     csv.flush();
   }
 
-  private static List<String> choice(List<ObjectNode> reports, Instant asked) {
+  /** A list stays on the unit's disk and on phones, so it has no protected value. */
+  private static List<String> choice(List<ObjectNode> reports, boolean hidden, Instant asked) {
     ObjectNode last =
         Collections.max(reports, Comparator.comparing(report -> report.path("time").asText()));
     String key = last.path("key").asText();
     boolean contested = last.path("contested").asBoolean();
     String value =
-        reports.stream()
-            .map(report -> words(report.path(AnswerRows.VALUE)))
-            .distinct()
-            .collect(Collectors.joining(" / "));
+        hidden
+            ? ""
+            : reports.stream()
+                .map(report -> words(report.path(AnswerRows.VALUE)))
+                .distinct()
+                .collect(Collectors.joining(" / "));
     return List.of(
         key,
-        key + ": " + value + (contested ? " (contested)" : ""),
+        key + (hidden ? "" : ": " + value) + (contested ? " (contested)" : ""),
         value,
         last.path("time").asText(),
         Boolean.toString(contested),

@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
@@ -15,12 +17,17 @@ import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
 import muster.client.read.Words;
+import muster.client.secret.HiddenFile;
+import muster.client.secret.ProtectedJson;
 import muster.hub.read.ExportReads;
+import muster.hub.read.KeyReader;
 import muster.io.disk.TemporaryScratch;
 import muster.io.transfer.ExportChain;
+import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Frontier;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +145,48 @@ public final class Exports {
     }
   }
 
-  private ExportChain checkOrFail(@Nullable Hash cluster) throws IOException {
+  /**
+   * What an attachment hides, or null if it is plain. Where a kind is protected, this reads all
+   * records.
+   */
+  @Nullable HiddenFile hiddenIn(Hash file, @Nullable SigningKey reader) throws IOException {
+    if (!protectAnyKind()) {
+      return null;
+    }
+    try (ExportChain chain = checkOrFail(null)) {
+      Holdings held = chain.holdings(chain.roster());
+      KeyReader keys = new KeyReader(held);
+      JsonNode record =
+          chain.roster().units().stream()
+              .flatMap(unit -> held.branches(unit.id()).stream())
+              .map(branch -> keys.naming(file, branch, 0, branch.size()))
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElseThrow(() ->
+                  CommandFailure.failed(
+                      "That attachment may be encrypted, and its record is not here.",
+                      "Name every export of the chain."));
+      return ProtectedJson.isProtected(record)
+          ? ProtectedJson.fileIn(record, file, keys.opener(reader))
+          : null;
+    }
+  }
+
+  private boolean protectAnyKind() throws IOException {
+    for (Path export : files) {
+      try (TransferReader in = new TransferReader(Files.newInputStream(export))) {
+        if (SignedRoster.readFrom(in).stream()
+            .anyMatch(branch -> !branch.roster().protections().isEmpty())) {
+          return true;
+        }
+      } catch (MalformedException _) {
+        // Another file has the roster too, and a plain attachment needs none.
+      }
+    }
+    return false;
+  }
+
+  ExportChain checkOrFail(@Nullable Hash cluster) throws IOException {
     try {
       return check(cluster);
     } catch (MalformedException e) {

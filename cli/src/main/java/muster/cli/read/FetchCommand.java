@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -11,8 +12,10 @@ import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.admin.ExportedAttachments;
+import muster.client.read.ApiJson;
 import muster.client.read.AttachmentStatus;
 import muster.client.read.Words;
+import muster.client.secret.HiddenFile;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ public final class FetchCommand implements Callable<Integer> {
           "The file, which appears only once it is checked. With none, only say whether the attachment is saved.")
   private @Nullable Path file;
 
+  @Mixin private ReaderOption reader;
   @Mixin private Output output;
 
   private record Written(String file, long bytes) {}
@@ -60,7 +64,7 @@ public final class FetchCommand implements Callable<Integer> {
     if (file == null) {
       AttachmentStatus status = Hubs.use(hub, client -> client.attachmentStatus(wanted, null));
       output.result(
-          status,
+          ApiJson.MAPPER.<ObjectNode>valueToTree(status).without("record"),
           "%s: %s with a share; saving needs %d, and reading %d"
               .formatted(
                   status.saved() ? "saved" : "NOT SAVED",
@@ -70,7 +74,7 @@ public final class FetchCommand implements Callable<Integer> {
       return status.saved() ? Exit.DONE : Exit.NOT_YET;
     }
     try (NewFile target = new NewFile(file)) {
-      long bytes = Hubs.use(hub, client -> client.fetch(wanted, target.out()));
+      long bytes = Hubs.use(hub, client -> client.readAs(reader.key()).fetch(wanted, target.out()));
       target.commit();
       return written(file, bytes);
     }
@@ -84,18 +88,24 @@ public final class FetchCommand implements Callable<Integer> {
       if (!Files.isRegularFile(copy)) {
         continue;
       }
-      try (NewFile target = file == null ? null : new NewFile(file)) {
-        OutputStream out = target == null ? OutputStream.nullOutputStream() : target.out();
-        if (!ExportedAttachments.copyHasHash(copy, wanted, out)) {
-          fault = copy + " is damaged.";
-        } else if (file == null || target == null) {
-          output.result(
-              new Written(copy.toString(), Files.size(copy)), "A sound copy is at " + copy + ".");
-          return Exit.DONE;
-        } else {
-          target.commit();
-          return written(file, Files.size(file));
+      if (!ExportedAttachments.copyHasHash(copy, wanted, OutputStream.nullOutputStream())) {
+        fault = copy + " is damaged.";
+        continue;
+      }
+      if (file == null) {
+        output.result(
+            new Written(copy.toString(), Files.size(copy)), "A sound copy is at " + copy + ".");
+        return Exit.DONE;
+      }
+      HiddenFile hidden = exports.hiddenIn(wanted, reader.key());
+      try (NewFile target = new NewFile(file)) {
+        if (hidden != null) {
+          hidden.decrypt(out -> Files.copy(copy, out), target.out());
+        } else if (!ExportedAttachments.copyHasHash(copy, wanted, target.out())) {
+          throw new IOException(copy + " changed while it was read.");
         }
+        target.commit();
+        return written(file, Files.size(file));
       }
     }
     throw CommandFailure.failed(

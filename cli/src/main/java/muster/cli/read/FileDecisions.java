@@ -6,6 +6,7 @@ import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Grounds;
 import muster.client.decision.ProofParts;
+import muster.client.secret.RecordOpener;
 import muster.proof.check.Audit;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
@@ -34,7 +35,7 @@ final class FileDecisions {
   private final List<Finding> findings = new ArrayList<>();
   private int unfetched;
 
-  FileDecisions(FileAnswers answers, Roster roster, Checker checker) {
+  FileDecisions(FileAnswers answers, Roster roster, Checker checker, RecordOpener opener) {
     List<Report> records = new ArrayList<>();
     for (Result result : answers.results()) {
       if (result.series().kind().equals(Decision.KIND)) {
@@ -59,15 +60,16 @@ final class FileDecisions {
           && record.content().blobLength() > 0) {
         unfetched++;
       } else {
-        findings.add(check(record, parts, roster, checker));
+        findings.add(check(record, parts, roster, checker, opener));
       }
     }
   }
 
-  private static Finding check(Report record, ProofParts parts, Roster roster, Checker checker) {
+  private static Finding check(
+      Report record, ProofParts parts, Roster roster, Checker checker, RecordOpener opener) {
     String ref = record.series().key();
     try {
-      return new Holds(ref, record, DecisionRecord.check(record, parts, roster, checker));
+      return new Holds(ref, record, DecisionRecord.check(record, parts, roster, checker, opener));
     } catch (ProofParts.MissingPartException e) {
       return new Unchecked(ref, record, String.valueOf(e.getMessage()));
     } catch (MalformedException e) {

@@ -73,7 +73,7 @@ public final class Hubs {
         : null;
   }
 
-  private static HubClient open(Path hub) throws IOException {
+  static HubClient open(Path hub) throws IOException {
     if (!Exports.at(hub).isEmpty()) {
       throw CommandFailure.badInput(
           hub + " holds an export, and this needs a running hub.",

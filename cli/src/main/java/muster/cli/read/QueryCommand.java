@@ -29,6 +29,7 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.UnitListing;
 import muster.client.read.Words;
+import muster.client.secret.ProtectedJson;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
@@ -88,12 +89,14 @@ public final class QueryCommand implements Callable<Integer> {
   @Mixin private CurrencyOptions currency;
   @Mixin private FollowOptions following;
   @Mixin private FormatOptions format;
+  @Mixin private ReaderOption reader;
   @Mixin private Output output;
 
   private final List<Evidence> evidence = new ArrayList<>();
   private final long startNanos = System.nanoTime();
   private long evidenceBytes;
   private boolean fileIsProvisional;
+  private boolean toldOfSealed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -147,6 +150,7 @@ public final class QueryCommand implements Callable<Integer> {
         trusted == null ? null : VerifyCommand.trust(trusted).cluster(),
         options.at(),
         reads -> {
+          reads.readAs(reader.key());
           List<Question.Subject> subjects =
               subject.contestedOfEveryKind()
                   ? reads.kinds().stream()
@@ -193,12 +197,14 @@ public final class QueryCommand implements Callable<Integer> {
       }
       start = FollowOptions.cursorAt(Evidence.toFile(List.of(signed)));
     }
-    return new ChangeFollower(hub, filter, subject.from(), following, output).run(start, options);
+    return new ChangeFollower(hub, reader.key(), filter, subject.from(), following, output)
+        .run(start, options);
   }
 
   /** Prints the whole answer, and returns the page whose label it has. */
   private Reading read(HubClient client, ReadOptions options, FormatOptions.Start printing)
       throws IOException {
+    client.readAs(reader.key());
     if (!subject.contestedOfEveryKind()) {
       Begun begun = begin(client::query, subject.subject(file != null), options);
       Question question = begun.question();
@@ -317,7 +323,21 @@ public final class QueryCommand implements Callable<Integer> {
         if (subject.endsBefore(listed)) {
           return;
         }
-        printer.print(answer.filledIn(listed, page));
+        JsonNode result = answer.filledIn(listed, page);
+        // A hub lists as contested the protected reports that turn out to agree.
+        if (!(question.subject() instanceof Question.ContestedKeys)
+            || result.path("contested").asBoolean()
+            || !ProtectedJson.isProtected(result)) {
+          printer.print(result);
+        }
+        if (!toldOfSealed && ProtectedJson.staysSealed(result)) {
+          toldOfSealed = true;
+          output.progress(
+              "warning: Some values are sealed. "
+                  + (reader.key() == null
+                      ? "Open them with --reader DIR."
+                      : "That key is not among their readers."));
+        }
       }
     }
     if (listing != null) {

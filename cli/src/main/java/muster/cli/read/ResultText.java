@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import muster.cli.Output;
 import muster.client.print.AnswerRows;
 import muster.client.read.Words;
+import muster.client.secret.Opening;
 
 /** Turns a result's JSON into lines such as "R12 closed, from u7, 14 min ago". */
 final class ResultText {
@@ -68,7 +69,11 @@ final class ResultText {
           .formatted(source(record), record.path("record_id").asText());
     }
     String state = record.path("state").asText("counted");
-    return value(record.path("value"))
+    Opening.Unopened unopened = Opening.Unopened.in(record);
+    String shown = value(record.path("value"));
+    return (unopened == null
+            ? shown
+            : "[" + unopened.text() + "]" + (shown.equals("{}") ? "" : " " + shown))
         + ", from "
         + source(record)
         + (record.has("blob_bytes") ? ", blob of " + record.path("blob_bytes") + " bytes" : "")

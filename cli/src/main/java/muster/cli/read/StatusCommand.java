@@ -120,6 +120,13 @@ public final class StatusCommand implements Callable<Integer> {
           Words.some(hub.onPreviousRelease()),
           PreviousRelease.LEVEL.text());
     }
+    if (hub.inTheClear() != null) {
+      fact(
+          "Privacy",
+          "%s of protected kinds came IN THE CLEAR, and cannot be erased. Upgrade or connect their units. The latest: %s",
+          Words.count(hub.inTheClear().records(), "record"),
+          Words.some(hub.inTheClear().latest()));
+    }
     if (!hub.needUpgrade().isEmpty()) {
       fact("Upgrade", "%s: refused until upgraded", Words.some(hub.needUpgrade()));
     }

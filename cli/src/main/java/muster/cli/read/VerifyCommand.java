@@ -22,6 +22,7 @@ import muster.cli.admin.ExportVerification;
 import muster.client.read.ApiJson;
 import muster.client.read.Names;
 import muster.client.read.Words;
+import muster.client.secret.RecordOpener;
 import muster.io.disk.TemporaryScratch;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.ExportChain;
@@ -102,10 +103,19 @@ public final class VerifyCommand implements Callable<Integer> {
           "With --full: skip the records of a proof that passed a full audit before, unless an answer rests on them.")
   private @Nullable Path since;
 
+  @Option(
+      names = "--keys",
+      paramLabel = "HUB",
+      description =
+          "Open protected records with their keys from this hub or export (default: that of --audit).")
+  private List<Path> keys = new ArrayList<>();
+
+  @Mixin private ReaderOption reader;
   @Mixin private Output output;
 
   private @Nullable Path hub;
   private @Nullable Exports archive;
+  private RecordOpener opener = RecordOpener.NONE;
 
   @Override
   public Integer call() throws IOException {
@@ -134,8 +144,17 @@ public final class VerifyCommand implements Callable<Integer> {
           "--full needs --audit, and --since needs --full.", "Add --audit HUB --full.");
     }
     Trust trust = trust(trusted);
+    try (KeysToOpen source =
+        new KeysToOpen(keys.isEmpty() ? audits : keys, trust.cluster(), reader.key(), output)) {
+      opener = source.opener();
+      return verifyAndPrint(trust);
+    }
+  }
+
+  private int verifyAndPrint(Trust trust) throws IOException {
     Instant now = Instant.now();
     VerifyReport report = new VerifyReport(now);
+    report.openWith(opener);
     try {
       int exitCode = verify(trust, report, now);
       print(report, true);
@@ -196,7 +215,7 @@ public final class VerifyCommand implements Callable<Integer> {
       requireRecent(offline.currency().asOfMillis(), maxAge);
     }
     FileAnswers answers = new FileAnswers(file, new Names(offline.roster()));
-    FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker);
+    FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker, opener);
     Frontier skipped = since == null ? Frontier.of(List.of()) : ProofFiles.frontierOf(since);
     Audited audited = new Audited(offline, null);
     try {

@@ -3,6 +3,7 @@ package muster.cli.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,6 +16,8 @@ import muster.client.read.Names;
 import muster.client.read.ResultJson;
 import muster.client.read.RowTotals;
 import muster.client.read.Words;
+import muster.client.secret.ProtectedJson;
+import muster.client.secret.RecordOpener;
 import muster.proof.check.Audit;
 import muster.proof.check.Currency;
 import muster.proof.check.Findings;
@@ -38,6 +41,7 @@ final class VerifyReport {
       "not pinned: if the hubs have changed since, retired keys could have made this proof";
 
   private final Instant now;
+  private RecordOpener opener = RecordOpener.NONE;
   private final List<String> lines = new ArrayList<>();
   private final ObjectNode json = ApiJson.MAPPER.createObjectNode().put("valid", false);
 
@@ -45,6 +49,10 @@ final class VerifyReport {
 
   VerifyReport(Instant now) {
     this.now = now;
+  }
+
+  void openWith(RecordOpener records) {
+    opener = records;
   }
 
   List<String> lines() {
@@ -328,6 +336,7 @@ final class VerifyReport {
     ArrayNode results = json.putArray("results");
     List<Result> shown = answers.results().stream().limit(MAX_RESULTS).toList();
     shown.forEach(result -> results.add(render.of(result)));
+    open(results.valueStream().toList());
     results.addAll(answers.groups());
     if (!answers.asksForDecisions()) {
       values(results);
@@ -337,6 +346,15 @@ final class VerifyReport {
       summary.warnings().forEach(line -> fact("", "%s", line));
     }
     doubts(answers.doubts());
+  }
+
+  private void open(List<JsonNode> results) {
+    try {
+      ProtectedJson.open(results, opener);
+    } catch (IOException e) {
+      fact("Keys", "%s", String.valueOf(e.getMessage()));
+      couldNotCheck("the protected values");
+    }
   }
 
   private void doubts(List<KeyDoubt> doubts) {

@@ -5,6 +5,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
@@ -14,7 +18,9 @@ import muster.client.input.JsonLines;
 import muster.client.outbox.Outbox.Span;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,6 +68,9 @@ public final class AppendCommand implements Callable<Integer> {
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
+  /** The files that records name. Only the open unit knows which it must encrypt. */
+  private final Map<Hash, Path> named = new HashMap<>();
+
   @Override
   public Integer call() throws IOException {
     try (Submitter submitter = delivery.submitter(folder, output)) {
@@ -86,6 +95,7 @@ public final class AppendCommand implements Callable<Integer> {
       if (expect != null) {
         expect.check(submitter.handle());
       }
+      addFiles(submitter, spool);
       return submitter.append(spool);
     } catch (MalformedException e) {
       throw CommandFailure.badInput(
@@ -99,6 +109,22 @@ public final class AppendCommand implements Callable<Integer> {
     MalformedException.require(
         source.isFile() && source.canRead(),
         CanonicalJson.string(path) + " is not a file that can be read");
-    return new AttachmentFolder(folder).add(source.toPath());
+    InputTooLargeException.checkAttachment(source.length());
+    try (InputStream in = Files.newInputStream(source.toPath())) {
+      Attachment described = AttachmentFolder.describe(path, in);
+      named.put(described.hash(), source.toPath());
+      return described;
+    }
+  }
+
+  private void addFiles(Submitter submitter, Spool records) throws IOException {
+    for (FieldRecord record : named.isEmpty() ? List.<FieldRecord>of() : records) {
+      for (Attachment each : record.details().attachments()) {
+        try (InputStream in =
+            Files.newInputStream(Objects.requireNonNull(named.get(each.hash())))) {
+          submitter.handle().attach(in, record.kind());
+        }
+      }
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.Set;
 import muster.cli.write.DispatchRoutes.JsonReply;
 import muster.cli.write.DispatchRoutes.Saving;
 import muster.client.input.InputTooLargeException;
+import muster.client.input.ScratchFiles;
 import muster.client.input.Times;
 import muster.client.read.ApiJson;
 import muster.client.sheet.HubRecords;
@@ -71,7 +72,8 @@ final class ImportRoute {
       long bytes = receive(body, upload);
       // Two uploads with no name are not one file.
       TableFile file =
-          new TableFile(upload, name == null ? upload.getFileName().toString() : name, savedMillis);
+          new TableFile(
+              upload, name == null ? upload.getFileName().toString() : name, savedMillis, true);
       MalformedException.require(
           name != null || !isOn(parameters, "separate"),
           "separate needs file, so that a retry counts once");
@@ -113,7 +115,7 @@ final class ImportRoute {
 
   private static long receive(InputStream body, Path upload) throws IOException {
     long bytes = 0;
-    try (OutputStream out = Files.newOutputStream(upload)) {
+    try (OutputStream out = ScratchFiles.write(upload)) {
       byte[] piece = new byte[64 << 10];
       for (int length = body.read(piece); length >= 0; length = body.read(piece)) {
         bytes += length;

@@ -213,7 +213,10 @@ final class LocalRoutes implements UnitServer.Routes {
           handle
               .unit()
               .attachments()
-              .add(app.body(), request.headers().get(HttpHeaderNames.CONTENT_TYPE));
+              .add(
+                  app.body(),
+                  request.headers().get(HttpHeaderNames.CONTENT_TYPE),
+                  parameters(target, "kind").get("kind"));
       app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(ResultJson.fieldsOf(added))));
     } else if (target.path().equals(STATUS)) {
       status(app, parameters(target, "size", "wait"));

@@ -1,11 +1,14 @@
 package muster.cli.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +54,18 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
   public void makeRoom() throws IOException {
     HttpURLConnection http = request(LocalRoutes.ROOM, Duration.ZERO);
     http.setRequestMethod("POST");
+    answer(http);
+  }
+
+  @Override
+  public void attach(InputStream file, String kind) throws IOException {
+    HttpURLConnection http =
+        request(LocalRoutes.ATTACHMENTS + "?kind=" + URLEncoder.encode(kind, UTF_8), APPEND_WAIT);
+    http.setDoOutput(true);
+    http.setChunkedStreamingMode(64 << 10);
+    try (OutputStream out = http.getOutputStream()) {
+      file.transferTo(out);
+    }
     answer(http);
   }
 

@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,36 +12,32 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.LongConsumer;
+import muster.client.secret.FileKey;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeySlot;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checked records in a temporary file, each after its length in 4 bytes. It lets input of any size
- * be refused whole, and keeps a slow source from holding the unit. Fill it, and then read it.
+ * be refused whole, and keeps a slow source from holding the unit. Fill it, and then read it. The
+ * file is encrypted under a key that is only in memory.
  */
 public final class Spool implements Iterable<FieldRecord>, Closeable {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final ValueLayout.OfInt LENGTH =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
+  private final FileKey key = FileKey.random();
   private final FileChannel file;
   private final DataOutputStream out;
-  private final Arena mappings = Arena.ofConfined();
-  private MemorySegment mapped = MemorySegment.NULL;
+
   private long count;
   private long bytes;
 
@@ -60,7 +55,8 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
     Path name = room.forWrite(folder, () -> Files.createTempFile(folder, ".spool", ""));
     file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
     out =
-        new DataOutputStream(new BufferedOutputStream(new Sink(file, folder, room), BUFFER_BYTES));
+        new DataOutputStream(
+            new BufferedOutputStream(key.applyTo(new Sink(file, folder, room)), BUFFER_BYTES));
   }
 
   /** Reads what {@link #copyTo} wrote. */
@@ -73,19 +69,19 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
       }
       int length = prefix.length == Integer.BYTES ? ByteBuffer.wrap(prefix).getInt() : -1;
       MalformedException.require(
-          length > 0 && length <= FieldRecord.MAX_BYTES, "a record has a bad length");
-      return FieldRecord.fromBytes(in.readNBytes(length));
+          length > 0 && length <= FieldRecord.MAX_BYTES + KeySlot.BYTES,
+          "a record has a bad length");
+      byte[] record = in.readNBytes(length);
+      return FieldRecord.inPlaceWithKey(record, 0, record.length);
     };
   }
 
-  /** Adds a record, and returns its offset. */
-  public long add(FieldRecord record) throws IOException {
-    out.writeInt(record.encodedSize());
-    out.write(record.toArray());
+  public void add(FieldRecord record) throws IOException {
+    out.writeInt(record.sizeWithKey());
+    out.write(record.toArrayWithKey());
     count++;
-    long offset = bytes;
-    bytes += Integer.BYTES + record.encodedSize();
-    return offset;
+
+    bytes += Integer.BYTES + record.sizeWithKey();
   }
 
   /** Adds all that a source gives, and tells {@code counted} the total after each record. */
@@ -102,19 +98,6 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
 
   public long bytes() {
     return bytes;
-  }
-
-  /**
-   * The record at an offset that {@link #add} returned. The file is mapped, to save a system call
-   * for each.
-   */
-  public FieldRecord at(long offset) throws IOException {
-    if (mapped.byteSize() < bytes) {
-      out.flush();
-      mapped = file.map(MapMode.READ_ONLY, 0, bytes, mappings);
-    }
-    int length = mapped.get(LENGTH, offset);
-    return FieldRecord.fromBytes(mapped.asSlice(offset + Integer.BYTES, length).toArray(JAVA_BYTE));
   }
 
   public void copyTo(OutputStream target) throws IOException {
@@ -152,13 +135,13 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
 
   @Override
   public void close() throws IOException {
-    mappings.close();
+
     file.close();
   }
 
   private InputStream fromStart() throws IOException {
     out.flush();
-    return Channels.newInputStream(file.position(0));
+    return key.applyTo(Channels.newInputStream(file.position(0)));
   }
 
   /** Makes room on a full disk, or explains that there is none. */

@@ -2,12 +2,14 @@ package muster.cli.write;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox.Span;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitStatus;
+import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ interface UnitHandle extends Closeable {
 
   /** Queues all of the records or none, and none unless the log ends at a given {@code after}. */
   Span append(@Nullable Entry after, Spool records) throws IOException;
+
+  /** Adds the rest of a stream, for a record of that kind to name. */
+  void attach(InputStream file, String kind) throws IOException;
 
   /** See {@link Unit#makeRoom}. */
   void makeRoom() throws IOException;
@@ -53,6 +58,11 @@ interface UnitHandle extends Closeable {
     @Override
     public Span append(@Nullable Entry after, Spool records) throws IOException {
       return unit.append(after, records.iterator(), null);
+    }
+
+    @Override
+    public void attach(InputStream file, String kind) throws IOException {
+      Attachment _ = unit.attachments().add(file, null, kind);
     }
 
     @Override

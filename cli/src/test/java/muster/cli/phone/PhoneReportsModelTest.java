@@ -155,7 +155,7 @@ class PhoneReportsModelTest {
       var sender =
           new SubmissionRecords.Sender("p", of.phone + 1, 0, sent.isEdit() ? sent.clock : null);
       for (FieldRecord record : SubmissionRecords.of(facts, note, sender, Map.of())) {
-        note.records().add(SubmissionNote.Written.of(record, append(of.unit, record)));
+        note.records().add(SubmissionNote.Written.of(record, append(of.unit, record), false));
       }
       of.notes.add(note);
       if (!sent.isEdit()) {

@@ -14,6 +14,7 @@ import com.google.zxing.qrcode.QRCodeReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
 import javax.imageio.ImageIO;
 import muster.cli.Main;
+import muster.cli.cluster.ByteSearch;
 import muster.cli.cluster.FreePorts;
 import muster.cli.read.ChoiceList;
 import muster.cli.read.RunningCluster;
@@ -63,7 +65,7 @@ class PhonesTest {
 
   @BeforeEach
   void startHubs() throws IOException {
-    cluster = new RunningCluster(temp);
+    cluster = new RunningCluster(temp, 4, List.of("casualty"));
     firstPort = FreePorts.consecutive(2);
   }
 
@@ -116,7 +118,7 @@ class PhonesTest {
     phone.send(xml, Map.of("फोटो.jpg", photo(1, 3_000_000))).is(201, "Saved");
 
     assertThat(temp.resolve("tag 1+.jpg")).hasBinaryContent(photo(0, 99_000));
-    JsonNode entry = value("casualty", "वडा-4").get(0);
+    JsonNode entry = value("casualty", "वडा-4/0017").get(0);
     assertThat(entry.toString())
         .contains(
             "phone/team-4/",
@@ -125,7 +127,7 @@ class PhonesTest {
             "\"age\":31",
             "[85.3,27.7,1400]",
             "image/jpeg");
-    assertThat(fetched(photo(1, 3_000_000))).isTrue();
+    assertThat(opened(entry)).containsExactly(Hash.of(photo(1, 3_000_000)));
     muster("device", "revoke", cluster.folder.unit(0), "--name", "team-4").exitedWith(0);
     phone.post(Phone.body(xml, Map.of())).is(401, "revoked");
   }
@@ -227,6 +229,46 @@ class PhonesTest {
   }
 
   @Test
+  void noPartOfASealedSubmissionIsOnTheUnitsDiskInTheClear() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path rules = temp.resolve("forms/casualty.json");
+    Files.writeString(rules, Files.readString(rules).replace("log", "set"));
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml =
+        fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg", "remark=MARKED")
+            .xml();
+    byte[] photo = "MARKED".repeat(999).getBytes(UTF_8);
+
+    phone
+        .send(xml, Map.of("1.jpg", photo, "*isIncomplete*", "yes".getBytes(UTF_8)))
+        .is(202, "remaining");
+    assertThat(ByteSearch.filesWith("MARKED", cluster.folder.unit(0))).isEmpty();
+    phone.send(xml, Map.of()).is(201, "Saved");
+    phone.send(xml, Map.of("1.jpg", photo)).is(201, "Saved");
+    kill(0);
+
+    assertThat(ByteSearch.filesWith("MARKED", cluster.folder.unit(0))).isEmpty();
+    assertThat(value("casualty", "w/1").path("remark").asText()).isEqualTo("MARKED");
+    assertThat(written(0)).isEqualTo(1);
+  }
+
+  @Test
+  void aFormThatAsksForASealIsRefusedWithoutOne() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path rules = temp.resolve("forms/casualty.json");
+    Files.writeString(rules, Files.readString(rules).replace("casualty", "patient"));
+    start(0);
+    Phone phone = phone(0, "a");
+
+    phone
+        .send(fill(phone, "casualty", "site=w", "tag=1", "triage=minor").xml(), Map.of())
+        .is(503, "patient --seal");
+
+    assertThat(written(0)).isZero();
+  }
+
+  @Test
   void aSplitSubmissionIsNotSentUntilEveryFileIsSaved() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path form = temp.resolve("forms/casualty.xml");
@@ -247,15 +289,15 @@ class PhonesTest {
     kill(0);
     start(0);
     phone.send(xml, last).is(422, "without 1 file");
-    assertThat(value("casualty", "w")).hasSize(1);
+    assertThat(value("casualty", "w/1")).hasSize(1);
     phone.send(xml, first).is(202, "remaining");
     phone.send(xml, last).is(201, "Saved");
 
-    assertThat(value("casualty", "w"))
+    assertThat(value("casualty", "w/1"))
         .filteredOn(entry -> !entry.path("superseded").asBoolean())
         .singleElement()
-        .matches(entry -> entry.path("attachments").size() == 2);
-    assertThat(List.of(photo(1, 9000), photo(2, 9000))).allMatch(this::fetched);
+        .matches(entry ->
+            opened(entry).equals(List.of(Hash.of(photo(1, 9000)), Hash.of(photo(2, 9000)))));
     assertThat(incomingBytes()).isZero();
   }
 
@@ -558,6 +600,8 @@ class PhonesTest {
             kind,
             "--key",
             key,
+            "--reader",
+            cluster.folder.reader(),
             "--fresh",
             "60s",
             "--json")
@@ -583,6 +627,28 @@ class PhonesTest {
 
   private long incomingBytes() throws IOException {
     return PathUtils.sizeOfDirectory(cluster.folder.unit(0).resolve("phones/.incoming"));
+  }
+
+  private List<Hash> opened(JsonNode entry) {
+    Path file = temp.resolve("opened");
+    return entry.path("attachments").findValuesAsText("sha256").stream()
+        .map(hash -> {
+          muster(
+                  "fetch",
+                  cluster.folder.hub(2),
+                  hash,
+                  "-o",
+                  file,
+                  "--reader",
+                  cluster.folder.reader())
+              .exitedWith(0);
+          try {
+            return Hash.of(Files.readAllBytes(file));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        })
+        .toList();
   }
 
   private boolean fetched(byte[] photo) {

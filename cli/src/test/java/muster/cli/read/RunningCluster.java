@@ -69,8 +69,14 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public RunningCluster(Path path, int units) throws IOException {
+    this(path, units, List.of());
+  }
+
+  public RunningCluster(Path path, int units, List<String> sealedKinds) throws IOException {
     var addresses = ClusterPlan.loopback(hubs.length, FreePorts.consecutive(hubs.length));
-    folder = ClusterFolder.create(path.resolve("c"), ClusterPlan.of(addresses, units, 1, 0));
+    folder =
+        ClusterFolder.createSealing(
+            path.resolve("c"), ClusterPlan.of(addresses, units, 1, 0), sealedKinds);
     for (int i = 0; i < hubs.length; i++) {
       start(i, UnaryOperator.identity());
     }

@@ -45,6 +45,15 @@ public final class AttachmentFolder {
     this.folder = unitFolder.resolve(NAME);
   }
 
+  /** Of the rest of a stream, with the type that its name suggests. */
+  public static Attachment describe(String name, InputStream in) throws IOException {
+    RunningHash hash = new RunningHash();
+    long size = hash.copy(in, OutputStream.nullOutputStream(), Attachment.MAX_BYTES);
+    InputTooLargeException.checkAttachment(size);
+    return new Attachment(
+        hash.finish(), size, Attachment.typeOf(URLConnection.guessContentTypeFromName(name)));
+  }
+
   /** Copies a file durably, with the type that its name suggests. */
   public Attachment add(Path file) throws IOException {
     InputTooLargeException.checkAttachment(Files.size(file));
@@ -97,6 +106,17 @@ public final class AttachmentFolder {
   /** Where the bytes of an unsaved attachment are. */
   public Path pathOf(Attachment file) {
     return folder.resolve(file.hash().hex());
+  }
+
+  /** Where a file is, whether or not a record has named it yet. */
+  synchronized Path anyCopy(Attachment file) {
+    Path added = folder.resolve(unclaimed(file, 0));
+    return Files.exists(added) ? added : pathOf(file);
+  }
+
+  /** Deletes one added copy, if there is any. */
+  synchronized void discard(Attachment file) throws IOException {
+    Files.deleteIfExists(folder.resolve(unclaimed(file, countUnclaimed(file) - 1)));
   }
 
   /** Takes one added copy, if there is any, and says whether the file is now here. */

@@ -3,6 +3,7 @@ package muster.client.attach;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import muster.client.input.InputTooLargeException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
@@ -39,6 +41,7 @@ public final class Attachments {
 
   private final AttachmentFolder folder;
   private final long unit;
+  private final StagedFiles staged;
   private final NavigableSet<Attached> unsaved = new ConcurrentSkipListSet<>(OLDEST_FIRST);
 
   /** A file that has been added, and that no record has named since, has an empty list. */
@@ -47,8 +50,15 @@ public final class Attachments {
   private final Set<Attached> unmarked = new HashSet<>();
   private Runnable whenNoted = () -> {};
   private long addedFiles;
+  private volatile Secrecy secrecy = _ -> false;
   private boolean closed;
   private volatile String trouble = "";
+
+  /** Says whether a file must be encrypted as it is added. */
+  public interface Secrecy {
+    /** With no kind, whether any kind is protected. */
+    boolean covers(@Nullable String kind) throws IOException;
+  }
 
   /**
    * Reads the notes, and drops those of appends that a crash cut short, if it is given the unit's
@@ -57,6 +67,7 @@ public final class Attachments {
   public Attachments(Path unitFolder, long unit, @Nullable UnitLog log) throws IOException {
     this.folder = new AttachmentFolder(unitFolder);
     this.unit = unit;
+    this.staged = new StagedFiles(folder);
     for (Attached each : folder.unsaved()) {
       if (log != null && each.unit() == unit && !folder.wasQueued(each) && lacks(log, each)) {
         folder.deleteNote(each);
@@ -67,9 +78,12 @@ public final class Attachments {
     folder.deleteUnclaimed();
   }
 
-  /** Keeps a copy that survives a power cut, with the type that the file's name suggests. */
+  /** Keeps a copy for a record of any kind, with the type that the file's name suggests. */
   public Attachment add(Path file) throws IOException {
-    return added(folder.add(file));
+    InputTooLargeException.checkAttachment(Files.size(file));
+    try (InputStream in = Files.newInputStream(file)) {
+      return add(in, URLConnection.guessContentTypeFromName(file.toString()));
+    }
   }
 
   /**
@@ -78,12 +92,33 @@ public final class Attachments {
    * @throws muster.client.input.InputTooLargeException past {@link Attachment#MAX_BYTES}
    */
   public Attachment add(InputStream in, @Nullable String mediaType) throws IOException {
-    return added(folder.add(in, mediaType));
+    return add(in, mediaType, null);
+  }
+
+  /**
+   * The same for a record of that kind, if it is given. A file that may be for a protected kind is
+   * encrypted at once, and must be added again if the unit closes before a record names it.
+   */
+  public Attachment add(InputStream in, @Nullable String mediaType, @Nullable String kind)
+      throws IOException {
+    tidy();
+    return secrecy.covers(kind) ? staged.add(in, mediaType) : added(folder.add(in, mediaType));
+  }
+
+  public void setSecrecy(Secrecy byRoster) {
+    secrecy = byRoster;
+  }
+
+  public StagedFiles staged() {
+    return staged;
   }
 
   /** Whether a file that was attached at this unit is saved, for every record that names it. */
   public synchronized boolean isSaved(Attachment file) {
-    return !byHash.containsKey(file.hash());
+    // A file that was added in the clear is gone once a protected record has its ciphertext.
+    List<Attached> notes = byHash.get(file.hash());
+    return (notes == null || (notes.isEmpty() && !Files.exists(folder.anyCopy(file))))
+        && !staged.holds(file);
   }
 
   /**
@@ -190,6 +225,7 @@ public final class Attachments {
     if (notes.isEmpty()) {
       byHash.remove(attached.file().hash());
       Files.deleteIfExists(folder.pathOf(attached.file()));
+      staged.forget(attached.file()::equals);
     }
   }
 
@@ -233,10 +269,14 @@ public final class Attachments {
     return attached.unit() != unit || attached.position() < savedRecords;
   }
 
-  private synchronized Attachment added(Attachment file) throws IOException {
+  private synchronized void tidy() throws IOException {
     if (++addedFiles % TIDY_EVERY_FILES == 0) {
       folder.deleteUnclaimed();
+      staged.forget(file -> !Files.exists(folder.anyCopy(file)));
     }
+  }
+
+  private synchronized Attachment added(Attachment file) {
     byHash.putIfAbsent(file.hash(), new ArrayList<>());
     return file;
   }

@@ -52,11 +52,9 @@ public final class NotedRecords implements Iterator<FieldRecord> {
       Attached attached = Attached.of(log.unit(), log.size() + taken, record, file);
       noted.add(attached);
       try {
+        attachments.staged().reveal(file);
         if (!attachments.note(attached) && !copies && record.details().origin() == null) {
-          throw new RefusedException(
-              "The unit has no file of %d bytes with the hash %s."
-                  .formatted(file.size(), file.hash()),
-              "Nothing was written. Add the file before each append that names it.");
+          throw noSuchFile(file);
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -71,5 +69,11 @@ public final class NotedRecords implements Iterator<FieldRecord> {
     for (Attached each : noted) {
       attachments.forget(each);
     }
+  }
+
+  static RefusedException noSuchFile(Attachment file) {
+    return new RefusedException(
+        "The unit has no file of %d bytes with the hash %s.".formatted(file.size(), file.hash()),
+        "Nothing was written. Add the file before each append that names it.");
   }
 }

@@ -1,6 +1,7 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.secret.RecordOpener;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.Bytes;
@@ -49,6 +51,7 @@ final class Decider {
   private final Terms terms;
   private final OwnKnowledge known;
   private final Checker checker;
+  private RecordOpener records = RecordOpener.NONE;
 
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
     this.terms = terms;
@@ -73,12 +76,13 @@ final class Decider {
       return unread(String.valueOf(e.getMessage()));
     }
     try {
+      records = hub.opener(known.folder().key());
       return rule(hub, fresh);
     } catch (IdInUseException e) {
       throw e;
     } catch (ForbiddenRead e) {
       return new Decider(terms.withoutRead(e.item), known, checker).decide(opener, fresh);
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       return unread(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       return unread(
@@ -170,8 +174,8 @@ final class Decider {
   /** Whether the hub's newest answers meet the terms if {@code met}, and otherwise do not. */
   private boolean newestAgrees(Grounds signed, @Nullable List<byte[]> newest, boolean met) {
     try {
-      Grounds all =
-          newest == null ? signed : signed.supposing(newest.stream().map(Bytes::of).toList());
+      Grounds open = signed.opening(new OpenedReports(records));
+      Grounds all = newest == null ? open : open.supposing(newest.stream().map(Bytes::of).toList());
       return !all.showsUsedId() && terms.decide(all, known.now(), "", null).meetsItsTerms() == met;
     } catch (MalformedException _) {
       // They could not be given, or call for a question that was not asked.
@@ -180,7 +184,12 @@ final class Decider {
   }
 
   private Ruling ruling(Read read, Grounds grounds, String advice) {
-    return Ruling.of(terms, known.now(), grounds, advice, unheard(read.withProof(), grounds));
+    return Ruling.of(
+        terms,
+        known.now(),
+        grounds.opening(new OpenedReports(records)),
+        advice,
+        unheard(read.withProof(), grounds));
   }
 
   private GroundsReader reader(HubReads hub) {

@@ -43,6 +43,9 @@ public record Decision(
   public static final String NO_GO = "no-go";
   public static final String OVERRIDE = "override";
 
+  /** What a protected decision shows to all, so that any unit can cancel it. */
+  static final List<String> CLEAR_FIELDS = List.of("verdict", "ref", "status", "take");
+
   /** The conditions that every decision has. */
   public static final String COMPLETE_READ = "a complete read";
 
@@ -74,10 +77,10 @@ public record Decision(
 
   public Decision {
     confirmedBy = List.copyOf(Objects.requireNonNullElse(confirmedBy, List.of()));
-    require = List.copyOf(require);
-    read = List.copyOf(read);
+    require = List.copyOf(Objects.requireNonNullElse(require, List.of()));
+    read = List.copyOf(Objects.requireNonNullElse(read, List.of()));
     take = List.copyOf(Objects.requireNonNullElse(take, List.of()));
-    unmet = List.copyOf(unmet);
+    unmet = List.copyOf(Objects.requireNonNullElse(unmet, List.of()));
   }
 
   /** Null if the text is no decision. */

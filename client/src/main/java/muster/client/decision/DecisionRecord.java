@@ -1,10 +1,15 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.client.read.ApiJson;
+import muster.client.secret.LockedRecord;
+import muster.client.secret.Opening;
+import muster.client.secret.Plaintext;
+import muster.client.secret.RecordOpener;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.Bytes;
@@ -18,6 +23,8 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -72,6 +79,7 @@ public final class DecisionRecord {
     Encoder out = new Encoder();
     grounds.file().write(out);
     grounds.later().write(out);
+    grounds.opened().write(out);
     return out.toByteArray();
   }
 
@@ -93,11 +101,27 @@ public final class DecisionRecord {
    * @param roster any roster that has the dispatcher on it
    * @throws MalformedException saying what does not hold
    */
-  public static Checked check(Report record, ProofParts parts, Roster roster, Checker checker)
+  public static Checked check(
+      Report record, ProofParts parts, Roster roster, Checker checker, RecordOpener opener)
+      throws ProofParts.MissingPartException {
+    try {
+      return check(record, contentOf(record, opener), parts, roster, checker, opener);
+    } catch (IOException | UncheckedIOException | OpenedReports.OutOfReach e) {
+      throw new ProofParts.MissingPartException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Checked check(
+      Report record,
+      Content content,
+      ProofParts parts,
+      Roster roster,
+      Checker checker,
+      RecordOpener opener)
       throws ProofParts.MissingPartException {
     MalformedException.require(
-        record.content().blobLength() > 0, "it has no proof, so `muster decide` did not make it");
-    Bytes blob = record.content().blob();
+        content.blobLength() > 0, "it has no proof, so `muster decide` did not make it");
+    Bytes blob = content.blob();
     if (blob == null) {
       throw new ProofParts.MissingPartException(
           "its proof is not in this file; fetch it with `query --kind decision -o`, or blobs=true");
@@ -113,7 +137,7 @@ public final class DecisionRecord {
     byte[] file =
         partCount == 0 ? in.raw(in.remaining()) : parts.join(unit, Hash.read(in), partCount);
     in.end();
-    byte[] value = record.content().value().toArray();
+    byte[] value = content.value().toArray();
     byte[] message = message(roster.cluster(), occasion, value, file);
     UnitInfo signer =
         Stream.concat(
@@ -126,12 +150,24 @@ public final class DecisionRecord {
     if (recorded == null) {
       throw new MalformedException("its value is not a decision");
     }
-    Ruling again = decideAgain(termsOf(recorded, occasion), occasion, file, checker);
+    Ruling again = decideAgain(termsOf(recorded, occasion), occasion, file, checker, opener);
     MalformedException.require(
         record.series().key().equals(recorded.ref())
             && again.decision().withoutWords().equals(recorded.withoutWords()),
         "it does not follow from its own proof");
     return new Checked(again.with(recorded), signer);
+  }
+
+  private static Content contentOf(Report record, RecordOpener opener) throws IOException {
+    LockedRecord locked =
+        LockedRecord.of(
+            record.series(), new Candidate(record.id(), record.timeMillis(), record.content()));
+    return locked == null
+        ? record.content()
+        : switch (opener.open(List.of(locked)).getFirst()) {
+          case Plaintext plain -> plain.inPlaceOf(record.content());
+          case Opening.Unopened cause -> throw new IOException(cause.why());
+        };
   }
 
   private static Terms termsOf(Decision recorded, Occasion occasion) {
@@ -149,7 +185,8 @@ public final class DecisionRecord {
     }
   }
 
-  private static Ruling decideAgain(Terms terms, Occasion occasion, byte[] bytes, Checker checker) {
+  private static Ruling decideAgain(
+      Terms terms, Occasion occasion, byte[] bytes, Checker checker, RecordOpener opener) {
     if (bytes.length == 0) {
       return Ruling.unread(terms, occasion, "");
     }
@@ -157,6 +194,7 @@ public final class DecisionRecord {
     ProofFile file = ProofFile.read(in);
     LaterRecords later =
         occasion.isBeforeFourthVersion() ? LaterRecords.NONE : LaterRecords.read(in);
+    OpenedReports opened = OpenedReports.read(in, opener);
     in.end();
     return switch (checker.check(file)) {
       case Verdict.Invalid(String reason) ->
@@ -165,7 +203,7 @@ public final class DecisionRecord {
         Grounds signed = new Grounds(file, valid);
         MalformedException.require(
             later.fit(terms.judged(), signed), "it counts records that its proof cannot place");
-        yield Ruling.of(terms, occasion, signed.with(later), "", null);
+        yield Ruling.of(terms, occasion, signed.with(later).opening(opened), "", null);
       }
     };
   }

@@ -13,12 +13,15 @@ import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.read.ApiException;
 import muster.client.read.HubReads;
+import muster.client.secret.Encrypter;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.io.folder.NodeFolder;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Keys;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 
 /** Makes one unit's decisions, and puts each in its log. Safe for use from several threads. */
 public final class Dispatcher {
@@ -141,8 +144,22 @@ public final class Dispatcher {
 
   private static List<FieldRecord> records(Terms terms, Ruling ruling, UnitFolder folder)
       throws IOException {
+    Grounds grounds = ruling.grounds();
+    Roster roster =
+        grounds != null && grounds.verdict().roster().size() > folder.roster().size()
+            ? grounds.verdict().roster()
+            : folder.roster();
+    RosterChange.ProtectKind rule = terms.protection(roster, grounds);
+    // Its words quote reports, and would outlive their erasure.
+    Ruling written = rule == null ? ruling : ruling.with(ruling.decision().withoutWords());
     List<FieldRecord> records =
-        new ArrayList<>(DecisionRecord.of(ruling, folder.roster().cluster(), folder.key()));
+        new ArrayList<>(DecisionRecord.of(written, roster.cluster(), folder.key()));
+    if (rule != null) {
+      var forDecision =
+          new RosterChange.ProtectKind(
+              Decision.KIND, Decision.CLEAR_FIELDS, rule.key(), rule.readers(), List.of());
+      records.set(0, new Encrypter(folder.key()).encrypt(records.getFirst(), forDecision));
+    }
     if (ruling.decision().tookStock()) {
       terms.takes().forEach(take -> records.add(take.record(ruling)));
     }

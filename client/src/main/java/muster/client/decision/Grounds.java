@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
+import muster.client.secret.RecordOpener;
 import muster.proof.check.Verdict;
 import muster.proof.claim.Inventory;
 import muster.proof.codec.Bytes;
@@ -33,12 +34,19 @@ public final class Grounds {
   private final Map<Query, Bytes> firstPages = new LinkedHashMap<>();
 
   private final LaterRecords later;
+  private final OpenedReports opened;
 
   Grounds(ProofFile file, Verdict.Valid verdict) {
-    this(file, verdict, signedIn(file), LaterRecords.NONE);
+    this(file, verdict, signedIn(file), LaterRecords.NONE, new OpenedReports(RecordOpener.NONE));
   }
 
-  private Grounds(ProofFile file, Verdict.Valid verdict, List<Bytes> answers, LaterRecords later) {
+  private Grounds(
+      ProofFile file,
+      Verdict.Valid verdict,
+      List<Bytes> answers,
+      LaterRecords later,
+      OpenedReports opened) {
+    this.opened = opened;
     this.file = file;
     this.verdict = verdict;
     this.later = later;
@@ -61,12 +69,21 @@ public final class Grounds {
 
   /** The signed answers, with the dispatcher's own records worked into them. */
   Grounds with(LaterRecords own) {
-    return new Grounds(file, verdict, signedIn(file), own);
+    return new Grounds(file, verdict, signedIn(file), own, opened);
   }
 
   /** The same queries with other answers. No decision may be recorded on these. */
   Grounds supposing(List<Bytes> answers) {
-    return new Grounds(file, verdict, answers, LaterRecords.NONE);
+    return new Grounds(file, verdict, answers, LaterRecords.NONE, opened);
+  }
+
+  /** The signed answers, whose protected reports open in this way. */
+  Grounds opening(OpenedReports reports) {
+    return new Grounds(file, verdict, signedIn(file), later, reports);
+  }
+
+  OpenedReports opened() {
+    return opened;
   }
 
   LaterRecords later() {

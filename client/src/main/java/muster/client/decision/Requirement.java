@@ -3,6 +3,7 @@ package muster.client.decision;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,8 @@ import muster.proof.merge.Candidate;
 import muster.proof.merge.Comparison;
 import muster.proof.merge.Match;
 import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,40 @@ public record Requirement(Item item, Comparison comparison) {
 
   public String text() {
     return item.text() + ":" + comparison.text();
+  }
+
+  /** Why the key's answer does not meet this, once the protected reports that it needs are open. */
+  @Nullable String objection(Answer answer, Occasion occasion, OpenedReports opened) {
+    List<Result> rows = new ArrayList<>();
+    for (Result row : answer.results()) {
+      if (row instanceof Result.Latest set && needsOpening(set)) {
+        List<Candidate> reports = opened.open(set.series(), set.candidates());
+        // The reports that an abridged row leaves out may differ from two that agree.
+        String obstacle =
+            set.abridged() && set.contested()
+                ? "it is contested" + SETTLE
+                : limitsAge() ? null : opened.obstacle(set.series(), reports);
+        if (obstacle != null) {
+          return obstacle;
+        }
+        rows.add(new Result.Latest(set.series(), reports, set.omitted()));
+      } else {
+        rows.add(row);
+      }
+    }
+    return objection(new Answer(rows, answer.next()), occasion);
+  }
+
+  /** An object in the clear may be only part of a field. */
+  private boolean needsOpening(Result.Latest set) {
+    return set.candidates().stream()
+        .map(Candidate::content)
+        .filter(content -> content.protection() != null)
+        .anyMatch(content ->
+            limitsAge()
+                ? set.contested()
+                : !ValueFields.find(ApiJson.valueOf(content.valueText()), comparison.field())
+                    .isValueNode());
   }
 
   /** Why the key's answer does not meet this at that time; null if it does. */
@@ -129,6 +166,23 @@ public record Requirement(Item item, Comparison comparison) {
       return value;
     }
     return occasion.isBeforeFourthVersion() ? value.path(field) : ValueFields.find(value, field);
+  }
+
+  /** That of its kind, unless the grounds show that it asks only what is in the clear. */
+  RosterChange.@Nullable ProtectKind protection(Roster roster, @Nullable Grounds grounds) {
+    RosterChange.ProtectKind rule = roster.protection(item.keys().kind());
+    if (rule == null || limitsAge()) {
+      return null;
+    }
+    List<Result> values = grounds == null ? List.of() : grounds.values(item).results();
+    boolean hidden =
+        values.isEmpty()
+            ? !rule.clear().contains(comparison.field())
+            : values.stream()
+                .anyMatch(row ->
+                    row instanceof Result.Log
+                        || (row instanceof Result.Latest set && needsOpening(set)));
+    return hidden ? rule : null;
   }
 
   boolean limitsAge() {

@@ -39,16 +39,17 @@ public record Ruling(
       Grounds grounds,
       String advice,
       Decision.@Nullable Unheard unheard) {
+    Decision decision = terms.decide(grounds, occasion, advice, unheard);
     ResultJson json = new ResultJson(grounds.verdict().roster(), false);
     List<JsonNode> results = new ArrayList<>();
     List<JsonNode> overruled = new ArrayList<>();
     for (Item item : terms.items()) {
-      results.addAll(json.of(grounds.values(item)));
+      results.addAll(json.of(grounds.opened().shown(grounds.values(item))));
       if (!occasion.isFirstVersion()) {
         json.of(grounds.overruled(item)).forEach(value -> overruled.addAll(reportsIn(value)));
       }
     }
-    Decision decision = terms.decide(grounds, occasion, advice, unheard);
+
     return new Ruling(decision, occasion.timeMillis(), grounds, results, overruled);
   }
 

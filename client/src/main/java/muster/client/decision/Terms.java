@@ -2,14 +2,19 @@ package muster.client.decision;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import muster.client.input.RefusedException;
 import muster.proof.check.Verdict;
 import muster.proof.file.Label;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.KindReader;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +89,36 @@ public record Terms(
     return new Terms(ref, requirements, reads, takes, override, wanted);
   }
 
+  /**
+   * The protection that the decision needs, since a requirement with its verdict gives a hidden
+   * field away.
+   *
+   * @throws RefusedException if none would keep each of its sealed kinds to that kind's readers
+   */
+  RosterChange.@Nullable ProtectKind protection(Roster roster, @Nullable Grounds grounds) {
+    List<RosterChange.ProtectKind> rules =
+        requirements.stream()
+            .map(one -> one.protection(roster, grounds))
+            .filter(Objects::nonNull)
+            .toList();
+    return rules.isEmpty()
+        ? null
+        : rules.stream()
+            .filter(strictest ->
+                rules.stream()
+                    .allMatch(other ->
+                        other.key() == null
+                            || (strictest.key() != null
+                                && strictest.readers().stream()
+                                    .map(KindReader::key)
+                                    .allMatch(other::hasReader))))
+            .findFirst()
+            .orElseThrow(() ->
+                new RefusedException(
+                    "These requirements are on kinds that are sealed to different readers, so no reader may see the whole decision.",
+                    "Nothing was decided. Make a decision for each kind."));
+  }
+
   /** The keys that can block a go. */
   List<Item> judged() {
     return Stream.concat(
@@ -130,7 +165,11 @@ public record Terms(
           unmet,
           one.text(),
           objection(
-              one.item(), one.limitsAge(), grounds, now, answer -> one.objection(answer, now)));
+              one.item(),
+              one.limitsAge(),
+              grounds,
+              now,
+              answer -> one.objection(answer, now, Objects.requireNonNull(grounds).opened())));
     }
     for (Take one : takes) {
       note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));

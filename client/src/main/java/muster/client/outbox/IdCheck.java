@@ -52,6 +52,12 @@ final class IdCheck implements Closeable {
     }
   }
 
+  /** The digest of the record that first had this id, if any has. */
+  synchronized @Nullable Long digestOf(String requestId) throws IOException {
+    Outbox.FirstUse first = used == null ? null : used.find(requestId);
+    return first == null ? null : first.digest();
+  }
+
   /** Frees the ids of an append that was undone. */
   synchronized void forgetFrom(long logSize) throws IOException {
     if (used != null) {

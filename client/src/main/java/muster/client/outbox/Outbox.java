@@ -195,6 +195,11 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
+  /** The {@link Retries#digest} of the record that first had this request id, if any has. */
+  public @Nullable Long digestOf(String requestId) throws IOException {
+    return idCheck.digestOf(requestId);
+  }
+
   private Span append(
       @Nullable Entry after,
       Iterator<FieldRecord> records,

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import muster.client.read.ApiJson;
 import muster.client.read.Reading;
 import muster.client.read.Words;
+import muster.client.secret.Opening;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,15 @@ public final class AnswerRows {
       copy(List.of(VALUE), report, row);
       copy(List.of("contested"), result, row);
       copy(REPORT, report, row);
-      rows.add(row.setAll(own));
+      row.setAll(own);
+      Opening.Unopened unopened = Opening.Unopened.in(report);
+      if (unopened != null) {
+        row.put(
+            "warning",
+            ("Only clear fields are shown: " + unopened.why() + ". " + own.path("warning").asText())
+                .strip());
+      }
+      rows.add(row);
     }
     return rows;
   }

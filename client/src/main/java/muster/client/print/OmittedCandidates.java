@@ -8,6 +8,7 @@ import muster.client.read.Evidence;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.secret.ProtectedJson;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 
@@ -17,7 +18,15 @@ final class OmittedCandidates {
   private static final long MAX_ROW_BYTES = 16 << 20;
 
   private static final List<String> FIELDS =
-      List.of("value", "blob_bytes", "blob_sha256", "blob", "attachments");
+      List.of(
+          "value",
+          "blob_bytes",
+          "blob_sha256",
+          "blob",
+          "attachments",
+          ProtectedJson.PROTECTION,
+          ProtectedJson.UNOPENED,
+          ProtectedJson.CIPHERTEXT);
 
   private OmittedCandidates() {}
 

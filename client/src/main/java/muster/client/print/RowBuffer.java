@@ -15,9 +15,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import muster.client.secret.FileKey;
 import org.jspecify.annotations.Nullable;
 
-/** Bytes to be read back once. They stay in memory, and only many go to a file that has no name. */
+/**
+ * Bytes to be read back once. They stay in memory, and only many go to an encrypted file that has
+ * no name.
+ */
 public final class RowBuffer extends OutputStream {
   private static final int MEMORY_BYTES = 32 << 20;
 
@@ -34,6 +38,7 @@ public final class RowBuffer extends OutputStream {
   private final List<Path> folders;
   private final ByteArrayOutputStream newest = new ByteArrayOutputStream();
   private @Nullable FileChannel file;
+  private final FileKey key = FileKey.random();
   private long size;
 
   public RowBuffer() {
@@ -60,7 +65,9 @@ public final class RowBuffer extends OutputStream {
     if (newest.size() + length > memoryBytes) {
       try {
         file = file != null ? file : newFile(0);
-        newest.writeTo(Channels.newOutputStream(file));
+        byte[] rows = newest.toByteArray();
+        key.apply(file.position(), rows, 0, rows.length);
+        Channels.newOutputStream(file).write(rows);
       } catch (IOException e) {
         throw new NoRoomException(
             "A table this large needs a temporary file, which cannot be written (%s). Set TMPDIR to a folder with room."
@@ -85,7 +92,7 @@ public final class RowBuffer extends OutputStream {
     InputStream rest = new ByteArrayInputStream(newest.toByteArray());
     return file == null
         ? rest
-        : new SequenceInputStream(Channels.newInputStream(file.position(0)), rest);
+        : new SequenceInputStream(key.applyTo(Channels.newInputStream(file.position(0))), rest);
   }
 
   private FileChannel newFile(int folder) throws IOException {

@@ -93,7 +93,8 @@ final class AlikeRows {
             .thenComparing(TableRow::value)
             .thenComparingLong(TableRow::timeMillis);
     try (SortedRows marks = new SortedRows(own.unit().path(), order)) {
-      rows.forEach(row -> anyTests.forEach(test -> marks.add(test.markOf(row, NEW_ROW))));
+      rows.forEach(
+          row -> anyTests.forEach(test -> marks.add(test.markOf(comparable(row), NEW_ROW))));
       RowOwners owners = new RowOwners(rivals);
       own.visitAll((record, _, _, _) -> {
         int rival = owners.indexOf(record);
@@ -102,7 +103,9 @@ final class AlikeRows {
           tests
               .get(rival)
               .forEach(test ->
-                  marks.add(test.markOf(TableRow.of(record, record.timeMillis(), rival), rival)));
+                  marks.add(
+                      test.markOf(
+                          comparable(TableRow.of(record, record.timeMillis(), rival)), rival)));
         }
       });
       compareMarks(marks);
@@ -110,6 +113,13 @@ final class AlikeRows {
     for (int i = 0; i < rivals.size(); i++) {
       compareCounts(i, !tests.get(i).isEmpty(), own.hub() != null);
     }
+  }
+
+  /** The unit cannot read its earlier protected rows, so any two values may be the same. */
+  private TableRow comparable(TableRow row) {
+    return rows.hidesValues() && !separate
+        ? new TableRow(row.key(), "", row.timeMillis(), row.name(), row.number(), 0, 0)
+        : row;
   }
 
   private void compareFiles() {

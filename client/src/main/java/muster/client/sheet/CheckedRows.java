@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import muster.client.input.InputTooLargeException;
+import muster.client.secret.Encrypter;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.sheet.Totals.Label;
 import muster.client.table.Table;
@@ -28,6 +29,7 @@ import muster.client.table.Table.Row;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -59,12 +61,14 @@ final class CheckedRows implements Closeable {
   private final TreeSet<Long> namedTotals = new TreeSet<>();
   private final TreeMap<Long, TableRow> firstRows = new TreeMap<>();
   private final Lowest someRows = new Lowest(SOME_ROWS);
+
   private final Lowest sample = new Lowest(SAMPLE_MARKS);
   private final Lowest oldSample = new Lowest(OldImportWriter.OLD_MARKS);
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private Set<Label> leftOut = Set.of();
   private String rowNoun = "";
   private boolean takesOldSample;
+  private @Nullable Encrypter hiding;
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
   private Hash rowHashes = Hash.ZERO;
@@ -121,6 +125,7 @@ final class CheckedRows implements Closeable {
   /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
   void forEach(String seed, Consumer<TableRow> action) {
     long[] ordinal = {0};
+    Map<Integer, Long> usedTags = new TreeMap<>();
     forEachWithLast((row, last) -> {
       boolean again = last != null && TableRow.BY_KEY.compare(row, last) == 0;
       ordinal[0] = again ? ordinal[0] + 1 : 0;
@@ -130,6 +135,16 @@ final class CheckedRows implements Closeable {
         }
       } else if (op == Op.SET || op == Op.COUNT || seed.isEmpty()) {
         action.accept(row);
+      } else if (hiding != null) {
+        if (last == null
+            || !last.key().equals(row.key())
+            || last.timeMillis() != row.timeMillis()) {
+          usedTags.clear();
+        }
+        Encoder place = new Encoder().text(seed).text(row.key()).i64(row.timeMillis());
+        int tag = hiding.shortTag(new Encoder().raw(place.toByteArray()).text(row.value()));
+        action.accept(
+            row.namedByHash(place.varint(tag).varint(usedTags.merge(tag, 1L, Long::sum))));
       } else {
         Encoder name =
             new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal[0]);
@@ -162,8 +177,9 @@ final class CheckedRows implements Closeable {
         Description.digestOf(file.path()),
         file.savedMillis(),
         print.content(),
-        print.cells().w0(),
-        someRows.hashes(),
+        // Two versions' sums would differ by the hash of one row.
+        hiding == null ? print.cells().w0() : Hash.of(print.cells().toArray()).w0(),
+        hiding == null ? someRows.hashes() : List.of(),
         request.time != null,
         !request.nameBy.isEmpty(),
         times.getMin(),
@@ -188,6 +204,18 @@ final class CheckedRows implements Closeable {
   /** See {@link SheetVersion#sample}. */
   List<Integer> sample() {
     return sample.hashes().stream().map(Long::intValue).toList();
+  }
+
+  /**
+   * Keeps hashes of single values out of what is written, since they would confirm a guess of a
+   * protected row.
+   */
+  void hideValues(SigningKey writer) {
+    hiding = request.hasAmounts() ? null : new Encrypter(writer);
+  }
+
+  boolean hidesValues() {
+    return hiding != null;
   }
 
   /** Has {@link #read} also take the marks by which 0.3 knows a file. */

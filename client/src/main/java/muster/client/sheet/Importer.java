@@ -10,6 +10,7 @@ import java.time.InstantSource;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import muster.client.outbox.DiskRefusedException;
+import muster.client.unit.UnitFolder;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
@@ -67,7 +68,16 @@ public final class Importer {
       }
       rows.read(listener::counted);
       rows.forEachKey(key -> listener.key(request.kind, key));
-      return inTurn(request, turn -> turn.add(rows));
+      return inTurn(
+          request,
+          turn -> {
+            // By now the unit has asked a hub for the roster.
+            UnitFolder folder = unit.folder();
+            if (folder.roster().protection(request.kind) != null) {
+              rows.hideValues(folder.key());
+            }
+            return turn.add(rows);
+          });
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }

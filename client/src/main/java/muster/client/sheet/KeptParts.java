@@ -69,7 +69,8 @@ final class KeptParts implements Closeable {
     own.visitKept((record, _) -> {
       SheetRow row = record.details().row();
       Integer part = row == null ? null : indexes.get(row.part());
-      if (part != null) {
+      // Its clear fields cannot show that a protected row is the same.
+      if (part != null && !record.isProtected()) {
         partRows[part]++;
         earlier.add(TableRow.of(record, record.timeMillis(), part));
       }

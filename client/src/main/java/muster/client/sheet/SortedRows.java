@@ -18,14 +18,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import muster.client.outbox.DiskRefusedException;
+import muster.client.secret.FileKey;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts any number of rows in bounded memory, by merging sorted runs from a temporary file. Equal
- * rows stay in the order in which they came. Fill it, and then read it as often as needed. A
- * failure of the file throws {@link UncheckedIOException}.
+ * Sorts any number of rows in bounded memory, by merging sorted runs from an encrypted temporary
+ * file. Equal rows stay in the order in which they came. Fill it, and then read it as often as
+ * needed. A failure of the file throws {@link UncheckedIOException}.
  */
 final class SortedRows implements Iterable<TableRow>, Closeable {
   private static final int RUN_BYTES = 8 << 20;
@@ -36,6 +37,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   private static final int PLACE_BYTES = 64;
 
+  private final FileKey key = FileKey.random();
   private final Path folder;
   private final Comparator<TableRow> order;
   private final List<TableRow> held = new ArrayList<>();
@@ -105,6 +107,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
       }
       ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + block.size());
       bytes.putInt(block.size()).put(block.toByteArray()).flip();
+      key.apply(file.position(), bytes.array(), 0, bytes.limit());
       while (bytes.hasRemaining()) {
         int _ = file.write(bytes);
       }
@@ -140,7 +143,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
     };
   }
 
-  private static final class RunReader implements Iterator<TableRow> {
+  private final class RunReader implements Iterator<TableRow> {
     private final FileChannel file;
     private final long end;
     private long position;
@@ -176,6 +179,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      key.apply(position, bytes.array(), 0, length);
       position += length;
       return bytes;
     }

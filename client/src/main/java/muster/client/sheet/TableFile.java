@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import muster.client.input.InputTooLargeException;
+import muster.client.input.ScratchFiles;
 import muster.client.table.CsvTable;
 import muster.client.table.GeoJsonTable;
 import muster.client.table.Table;
+import muster.client.table.TableBytes;
 
 /**
  * A file to import.
@@ -16,8 +18,13 @@ import muster.client.table.Table;
  * @param path what the user calls it, which differs from {@code content} for an upload. The file is
  *     GeoJSON if this ends in {@code .geojson} or {@code .json}, and otherwise CSV.
  * @param savedMillis when it was last saved, which is the time of rows that have none
+ * @param scratch whether {@code content} is one of {@link ScratchFiles}
  */
-public record TableFile(Path content, String path, long savedMillis) {
+public record TableFile(Path content, String path, long savedMillis, boolean scratch) {
+  public TableFile(Path content, String path, long savedMillis) {
+    this(content, path, savedMillis, false);
+  }
+
   public static TableFile of(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new ImportRefusedException(file + " is not a file.", "Check the path.");
@@ -36,9 +43,10 @@ public record TableFile(Path content, String path, long savedMillis) {
     boolean geoJson = path.toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
     ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson);
     ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
+    TableBytes bytes = () -> scratch ? ScratchFiles.read(content) : Files.newInputStream(content);
     return geoJson
-        ? new GeoJsonTable(content, request.encoding)
+        ? new GeoJsonTable(bytes, request.encoding)
         : new CsvTable(
-            content, request.encoding, request.columns(), request.header, request.multiline);
+            bytes, request.encoding, request.columns(), request.header, request.multiline);
   }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import muster.proof.codec.MalformedException;
@@ -33,7 +32,7 @@ public final class CsvLines implements Closeable {
   public record Line(long number, List<String> cells) {}
 
   /** With {@code multiline}, the user has said that no quote is a stray one. */
-  public CsvLines(Path file, Charset encoding, char delimiter, boolean multiline)
+  public CsvLines(TableBytes file, Charset encoding, char delimiter, boolean multiline)
       throws IOException {
     text = new TextFile(file, encoding, "\n" + END);
     this.delimiter = delimiter;

@@ -4,7 +4,6 @@ import static muster.client.table.CsvHeader.cellAt;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -66,7 +65,7 @@ public final class CsvTable implements Table {
    * @param multiline whether the user has said that no quote is a stray one
    */
   public CsvTable(
-      Path file, Charset encoding, List<String> wanted, long headerLine, boolean multiline)
+      TableBytes file, Charset encoding, List<String> wanted, long headerLine, boolean multiline)
       throws IOException {
     header = findHeader(file, encoding, wanted, headerLine);
     List<String> names = header.columns.names();
@@ -157,7 +156,7 @@ public final class CsvTable implements Table {
   }
 
   private static Header findHeader(
-      Path file, Charset encoding, List<String> wanted, long headerLine) throws IOException {
+      TableBytes file, Charset encoding, List<String> wanted, long headerLine) throws IOException {
     Header best = null;
     for (char delimiter : DELIMITERS) {
       List<Line> top = top(file, encoding, delimiter, headerLine);
@@ -221,7 +220,7 @@ public final class CsvTable implements Table {
     return NUMBER.matcher(cell).matches() && !DATED.matcher(cell).find();
   }
 
-  private static List<Line> top(Path file, Charset encoding, char delimiter, long fromLine)
+  private static List<Line> top(TableBytes file, Charset encoding, char delimiter, long fromLine)
       throws IOException {
     List<Line> top = new ArrayList<>();
     try (CsvLines lines = new CsvLines(file, encoding, delimiter, true)) {

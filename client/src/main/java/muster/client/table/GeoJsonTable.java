@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.nio.charset.Charset;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +23,7 @@ public final class GeoJsonTable implements Table {
   private boolean inFeatures;
   private long number;
 
-  public GeoJsonTable(Path file, Charset encoding) throws IOException {
+  public GeoJsonTable(TableBytes file, Charset encoding) throws IOException {
     parser = CanonicalJson.PARSERS.createParser(new TextFile(file, encoding, ""));
   }
 

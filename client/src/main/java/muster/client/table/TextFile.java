@@ -2,10 +2,9 @@ package muster.client.table;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
  * A file's text. Bytes that are not of its encoding are an error. A byte-order mark is dropped at
@@ -19,8 +18,8 @@ final class TextFile extends Reader {
   private boolean atLineStart = true;
 
   /** The trailer is read after the file. */
-  TextFile(Path path, Charset encoding, String trailer) throws IOException {
-    this.file = Files.newBufferedReader(path, encoding);
+  TextFile(TableBytes bytes, Charset encoding, String trailer) throws IOException {
+    this.file = new BufferedReader(new InputStreamReader(bytes.open(), encoding.newDecoder()));
     this.trailer = Reader.of(trailer);
   }
 

@@ -73,6 +73,7 @@ public final class Unit implements Closeable {
     this.outbox = outbox;
     this.attachments = attachments;
     this.driver = new Driver(folder, options, outbox, attachments);
+    attachments.setSecrecy(this::mayProtect);
   }
 
   public static Unit open(Path folder) throws IOException {
@@ -411,15 +412,23 @@ public final class Unit implements Closeable {
     return record;
   }
 
+  private boolean mayProtect(@Nullable String kind) throws IOException {
+    awaitHubsOnce();
+    return kind == null ? !roster().protections().isEmpty() : roster().protection(kind) != null;
+  }
+
   private interface OutboxWrite {
     Span of(Iterator<FieldRecord> records) throws IOException;
   }
 
   private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
       throws IOException {
+    Protector protector = new Protector(folder.key(), outbox, attachments.staged());
     NotedRecords noted =
         new NotedRecords(
-            mapped(fitting(records), record -> unlessErased(record, copies)),
+            mapped(
+                fitting(records),
+                record -> unlessErased(protector.protect(record, roster()), copies)),
             attachments,
             this::entry,
             copies);
@@ -430,6 +439,7 @@ public final class Unit implements Closeable {
     } catch (IOException | RuntimeException e) {
       if (outbox.failure() == null) {
         noted.undo();
+        protector.undo();
       }
       throw e;
     } finally {

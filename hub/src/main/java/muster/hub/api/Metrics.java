@@ -57,6 +57,10 @@ final class Metrics {
         gauge("muster_units", "Units on the roster", hub.budget().units()),
         gauge("muster_silent_units", "Units not heard lately", hub.silent().size()),
         gauge("muster_forked_units", "Logs with several branches", hub.forks().size()),
+        gauge(
+            "muster_records_in_the_clear",
+            "Records of protected kinds that came unencrypted",
+            hub.inTheClear() == null ? 0 : hub.inTheClear().records()),
         gauge("muster_damaged_logs", "Logs that await repair", hub.damaged().size()),
         gauge("muster_stripes", "Stripes in the hub's logs", coding.stripes()),
         gauge("muster_columns", "Stripes of which the hub keeps a column", coding.columns()),

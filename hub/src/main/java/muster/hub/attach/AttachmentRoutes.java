@@ -1,6 +1,8 @@
 package muster.hub.attach;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,12 +13,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import muster.client.read.ApiException;
 import muster.client.read.AttachmentStatus;
+import muster.client.secret.HiddenFile;
+import muster.client.secret.ProtectedJson;
 import muster.hub.api.Disclosure;
 import muster.hub.api.Kinds;
 import muster.hub.api.Reply;
 import muster.hub.api.Request;
 import muster.hub.api.Role;
 import muster.hub.api.Route;
+import muster.hub.read.KeyReader;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
@@ -29,6 +34,7 @@ import muster.protocol.share.Coding;
 import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
 import muster.protocol.stripe.Grid;
+import muster.protocol.view.Holdings;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.AttachmentMessage.Upload;
 import muster.protocol.wire.AttachmentMessage.UploadPart;
@@ -41,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 public record AttachmentRoutes(AttachmentLoop loop) {
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind"), this::fetch)
+        Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind", "open"), this::fetch)
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.get("/v1/attachments/status/{hash}", Role.READ, Set.of("kind"), this::status)
             .disclosing(Disclosure.GRANTED_KINDS),
@@ -57,7 +63,11 @@ public record AttachmentRoutes(AttachmentLoop loop) {
     int shares = found == null ? 0 : found.signers().count();
     return Reply.json(
         new AttachmentStatus(
-            shares >= keepers.receipts(), shares, keepers.receipts(), keepers.needed()));
+            shares >= keepers.receipts(),
+            shares,
+            keepers.receipts(),
+            keepers.needed(),
+            found == null ? null : protectedRecordOf(found.coding())));
   }
 
   /** Always as plain bytes: a type that its writer chose could make a browser run it. */
@@ -73,18 +83,48 @@ public record AttachmentRoutes(AttachmentLoop loop) {
       // While a refusal can still say why. The node keeps the stripe for a moment.
       var _ = stripe(coding, 0);
     }
-    return new Reply.Streamed(out -> {
-      RunningHash hash = new RunningHash();
-      for (int index = 0; index < coding.stripes(); index++) {
-        byte[] content = stripe(coding, index).content();
-        hash.add(content);
-        if (index == coding.stripes() - 1 && !hash.finish().equals(coding.file().hash())) {
-          throw new IOException("The shares of " + coding.file().hash() + " give another file.");
-        }
+    JsonNode record = request.flag("open") ? protectedRecordOf(coding) : null;
+    HiddenFile hidden =
+        record == null
+            ? null
+            : ProtectedJson.fileIn(
+                record, coding.file().hash(), new KeyReader(loop.view().holdings()).opener(null));
+    return new Reply.Streamed(
+        hidden == null
+            ? out -> write(coding, out)
+            : out -> hidden.decrypt(stored -> write(coding, stored), out));
+  }
 
-        out.write(content);
+  private @Nullable JsonNode protectedRecordOf(Coding coding) throws ApiException {
+    Attached attached = coding.attached();
+    if (attached.erasable() == null) {
+      return null;
+    }
+    Holdings held = loop.view().holdings();
+    return held.branches(attached.unit()).stream()
+        .map(branch ->
+            new KeyReader(held)
+                .naming(
+                    attached.file().hash(), branch, attached.position(), attached.position() + 1))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow(() ->
+            new ApiException(
+                503,
+                "This hub has yet to get that attachment's record. Try again, or ask another hub."));
+  }
+
+  private void write(Coding coding, OutputStream out) throws IOException {
+    RunningHash hash = new RunningHash();
+    for (int index = 0; index < coding.stripes(); index++) {
+      byte[] content = stripe(coding, index).content();
+      hash.add(content);
+      if (index == coding.stripes() - 1 && !hash.finish().equals(coding.file().hash())) {
+        throw new IOException("The shares of " + coding.file().hash() + " give another file.");
       }
-    });
+
+      out.write(content);
+    }
   }
 
   private Grid stripe(Coding coding, int index) throws IOException {

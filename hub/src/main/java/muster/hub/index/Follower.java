@@ -71,6 +71,7 @@ final class Follower {
 
   private @Nullable Holdings seen;
   private final AtomicLong indexedRecords = new AtomicLong();
+  private volatile ExposedRecords exposed;
   private int strandCount;
   private int lastOrdinal;
 
@@ -85,6 +86,7 @@ final class Follower {
     this.tables = tables;
     this.store = store;
     this.helpers = helpers;
+    this.exposed = ExposedRecords.decode(store.uses(IndexKeys.exposed()));
     this.unmatched = stored.strandsByUnit();
     this.strandCount = stored.strands().size();
     stored.strands().forEach(strand -> indexedRecords.addAndGet(strand.end() - strand.start()));
@@ -98,6 +100,11 @@ final class Follower {
   /** On all branches. Any thread. */
   long indexedRecords() {
     return indexedRecords.get();
+  }
+
+  /** Any thread. */
+  ExposedRecords exposed() {
+    return exposed;
   }
 
   /** Returns whether another step could index more of these holdings. */
@@ -269,8 +276,13 @@ final class Follower {
       Entries entries =
           new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
       Strand strand = gap.strand().grownTo(gap.strand().end() + run.items().size(), run.root());
+      ExposedRecords nowExposed = exposed.after(run, holdings.roster());
+      if (nowExposed.count() > exposed.count()) {
+        entries.put(IndexKeys.exposed(), nowExposed.encode());
+      }
       // All that can fail is done, so the entries and the strand's new end go in together.
       store.add(entries);
+      exposed = nowExposed;
       store.judgements().touches().note(entries.touched(), holdings);
       indexedRecords.addAndGet(run.items().size());
       strandCount = Math.max(strandCount, strand.id() + 1);

@@ -87,6 +87,11 @@ public final class Index implements AutoCloseable {
     return ifOpen(index -> index.read(frontier, roster, reader));
   }
 
+  ExposedRecords exposed() {
+    OpenIndex index = open;
+    return index == null ? ExposedRecords.NONE : index.exposed();
+  }
+
   /** See {@link HeavySeries#next}. */
   @Nullable Series heavyAfter(@Nullable Series after) {
     return ifOpen(index -> index.heavyAfter(after));

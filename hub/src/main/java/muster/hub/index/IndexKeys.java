@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * r roster 0 label      its {@link LabelHolders}
  * r roster 1 strand b   the number of a {@link ImportBatch}
  * r roster 2 strand n   the batch with that number
+ * r roster 3            {@link ExposedRecords}
  * s record-id link      a record that supersedes that id
  * t series              the series is a {@code set}; with these, a scan passes over all others
  * u series level index  a node of its {@link SubtotalTree}
@@ -178,6 +179,10 @@ final class IndexKeys {
   static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  static byte[] exposed() {
+    return lookedUp(3).toByteArray();
   }
 
   static byte[] progress() {

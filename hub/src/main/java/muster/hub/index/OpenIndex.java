@@ -91,4 +91,8 @@ final class OpenIndex implements AutoCloseable {
     tables.close();
     store.close(follower::progress);
   }
+
+  ExposedRecords exposed() {
+    return follower.exposed();
+  }
 }

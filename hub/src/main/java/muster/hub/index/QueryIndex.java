@@ -346,6 +346,11 @@ public final class QueryIndex implements AutoCloseable {
     return held == null ? 0 : index.roughBacklogRecords(held);
   }
 
+  /** Among those that were indexed while their kinds were protected. It never waits. */
+  public ExposedRecords exposed() {
+    return index.exposed();
+  }
+
   /** Whether it is too far behind for a query to wait, or is behind and cannot go on. */
   public boolean isOutOfReach() {
     return backlogRecords() > (trouble == null ? MAX_AWAITED_RECORDS : 0);

@@ -82,6 +82,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
                 branch.rootAt(position + 1),
                 content.value().length() <= MAX_INLINE_VALUE_BYTES
                         && content.attachments().isEmpty()
+                        && content.protection() == null
                     ? content
                     : null)
             .write(out)

@@ -155,7 +155,7 @@ final class SheetReader {
     for (Report candidate : choice.candidates()) {
       SheetVersion sheet = SheetChoice.sheetOf(candidate);
       items += sheet.parts().size() + sheet.follows().size() + sheet.replaces().size();
-      items += sheet.sample().size() / 4 + candidate.content().value().length() / BYTES_PER_ITEM;
+      items += sheet.sample().size() / 4 + candidate.content().valueBytes() / BYTES_PER_ITEM;
     }
     return items * BYTES_PER_ITEM;
   }

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -8,16 +9,17 @@ import java.util.function.LongConsumer;
 import muster.client.read.KeyState;
 import muster.client.read.Question;
 import muster.client.read.Reading;
-import muster.client.read.RecordKeys;
 import muster.client.read.RowTotals;
 import muster.client.read.WantedKey;
 import muster.client.read.Words;
+import muster.client.secret.ProtectedJson;
+import muster.client.secret.RecordOpener;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.RocksHome;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Frontier;
-import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -45,6 +47,7 @@ public final class ExportReads implements AutoCloseable {
   private final Thread cleanUp = new Thread(this::deleteIndex);
   private final QueryIndex index;
   private final Answerer answerer;
+  private RecordOpener opener;
 
   /**
    * Starts to index the holdings.
@@ -59,6 +62,7 @@ public final class ExportReads implements AutoCloseable {
     this.name = name;
     this.held = held;
     this.gaps = gaps;
+    this.opener = new KeyReader(held).opener(null);
     if (held.records() > MAX_HEAP_RECORDS) {
       loadRocksDb();
       temporary = new RocksHome(Files.createTempDirectory("muster-index-"));
@@ -91,10 +95,11 @@ public final class ExportReads implements AutoCloseable {
     try {
       Answered page = answerer.answer(question, cursor, point);
       var at = new SharedProof.Name(point.frontier().root(), true);
-      return WrittenJson.readable(
-          label(page.summary())
-              .withDoubts(page.doubts())
-              .withPage(page.results(), Cursor.after(at, page)));
+      List<JsonNode> results = page.results().stream().map(WrittenJson::readable).toList();
+      ProtectedJson.open(results, opener);
+      return label(page.summary())
+          .withDoubts(page.doubts())
+          .withPage(results, Cursor.after(at, page));
     } catch (IndexBehindException | DamagedException e) {
       throw new IOException("No answer, since " + e.getMessage() + ".", e);
     }
@@ -102,10 +107,12 @@ public final class ExportReads implements AutoCloseable {
 
   /** As {@code HubClient.recordKeys}. An order in any of the files covers the older ones too. */
   public List<KeyState> recordKeys(List<WantedKey> wanted) throws IOException {
-    return RecordKeys.checked(
-        wanted,
-        ids -> new KeyReader(held).keysOf(ids, _ -> true),
-        () -> Erasures.onAny(held.rosterBranches()));
+    return new KeyReader(held).recordKeys(wanted);
+  }
+
+  /** As {@code HubClient.readAs}. */
+  public void readAs(@Nullable SigningKey reader) {
+    opener = new KeyReader(held).opener(reader);
   }
 
   public List<String> kinds() {

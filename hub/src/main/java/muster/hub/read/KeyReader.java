@@ -1,13 +1,25 @@
 package muster.hub.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import muster.client.read.ApiException;
+import muster.client.read.KeyState;
 import muster.client.read.RecordKeys;
+import muster.client.read.ResultJson;
+import muster.client.read.WantedKey;
+import muster.client.secret.Keyring;
+import muster.client.secret.RecordOpener;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Report;
 import muster.proof.roster.Erasures;
+import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +54,37 @@ public final class KeyReader {
       keys.add(RecordKeys.Said.of(id, orders.covers(record) ? record.withRecordKey(null) : record));
     }
     return keys;
+  }
+
+  /** As {@code HubClient.recordKeys}. */
+  public List<KeyState> recordKeys(List<WantedKey> wanted) throws IOException {
+    return RecordKeys.checked(wanted, ids -> keysOf(ids, _ -> true), () -> orders);
+  }
+
+  /** For records that the caller may see. Sealed ones need a reader. */
+  public RecordOpener opener(@Nullable SigningKey reader) {
+    Keyring ring = reader == null ? Keyring.EMPTY : Keyring.of(reader, held.rosterBranches());
+    return new RecordOpener(this::recordKeys, _ -> ring);
+  }
+
+  /**
+   * The first of a branch's records {@code [from, to)} that names a file, as a history lists it.
+   */
+  public @Nullable JsonNode naming(Hash file, Branch branch, long from, long to) {
+    long end = Math.min(to, branch.size());
+    for (long position = from; position < end; ) {
+      for (FieldRecord record : branch.read(position, end, FieldRecord.MAX_BYTES)) {
+        if (record.details().attachments().stream().anyMatch(each -> each.hash().equals(file))) {
+          RecordId id = new RecordId(branch.unit(), position, branch.rootAt(position + 1));
+          JsonNode json =
+              new ResultJson(held.roster(), false)
+                  .of(Report.of(id, record, false, Report.Status.COUNTED, false));
+          return ((ObjectNode) json).without(List.of("state", "superseded"));
+        }
+        position++;
+      }
+    }
+    return null;
   }
 
   private @Nullable FieldRecord read(RecordId id) {

@@ -196,7 +196,10 @@ public final class Overview implements AutoCloseable {
               ? new FeedWatch.Reached(proof, look, !page.results().isEmpty())
               : null;
       return new Changes(
-          label.withPage(page.results(), cursor).withDoubts(page.doubts()),
+          label
+              .withPage(
+                  ErasableResults.opened(page.results(), service.state().view().holdings()), cursor)
+              .withDoubts(page.doubts()),
           more,
           page.readAgain(),
           page.lacking() == 0 ? null : page.lacking());

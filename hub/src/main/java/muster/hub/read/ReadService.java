@@ -1,6 +1,8 @@
 package muster.hub.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -183,6 +185,7 @@ public final class ReadService implements Reads, AutoCloseable {
             Labelling.of(basis, state, now, pauses),
             measured,
             index.backlogRecords(),
+            index.exposed(),
             counters(measured, state.view(), now),
             withUnits);
   }
@@ -287,7 +290,9 @@ public final class ReadService implements Reads, AutoCloseable {
       Question question, @Nullable Cursor cursor, Basis basis, ReadOptions options)
       throws ApiException {
     Answered page = answerer.answer(question, cursor, basis.proof());
-    return finish(basis, page, page.authors(), options.includeProof());
+    List<JsonNode> results = ErasableResults.opened(page.results(), state().view().holdings());
+    Reading reading = finish(basis, page, page.authors(), options.includeProof());
+    return reading.results().isEmpty() ? reading : reading.withPage(results, reading.cursor());
   }
 
   /** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import muster.client.read.HubStatus;
 import muster.client.read.Names;
 import muster.client.read.Words;
+import muster.hub.index.ExposedRecords;
 import muster.io.Release;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
@@ -45,6 +46,7 @@ final class StatusReport {
       Labelling label,
       HubGauges gauges,
       long unindexedRecords,
+      ExposedRecords exposed,
       HubStatus.Counters counters,
       boolean withUnits) {
     Holdings holdings = view.holdings();
@@ -89,6 +91,14 @@ final class StatusReport {
         peers.stream().filter(p -> p.suspicion() != null).map(HubStatus.Peer::name).toList(),
         needUpgrade(gauges),
         onPreviousRelease(peers, gauges),
+        exposed.count() == 0
+            ? null
+            : new HubStatus.InTheClear(
+                exposed.count(),
+                exposed.latest().stream()
+                    .map(one ->
+                        "%s #%d (%s)".formatted(names.unit(one.unit()), one.position(), one.kind()))
+                    .toList()),
         new HubStatus.Disk(gauges.diskUsedBytes(), gauges.diskFreeBytes(), view.writable()),
         counters,
         null,

@@ -16,6 +16,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Grouping;
 import muster.proof.merge.Query;
 import muster.proof.merge.RowGroup;
+import muster.proof.roster.RosterChange;
 
 /** Keeps a misspelt kind or field from passing for "nothing found". */
 final class UnknownNames {
@@ -48,6 +49,14 @@ final class UnknownNames {
               .formatted(KeyDoubt.spelt(kind)));
     }
     unseen.removeAll(known);
+    RosterChange.ProtectKind rule = point.roster().protection(kind);
+    if (rule != null && !rule.clear().containsAll(unseen)) {
+      throw ApiException.badRequest(
+          "The kind %s is encrypted, so hubs can filter and count only by its keys, its times and the fields in the clear: %s."
+              .formatted(
+                  KeyDoubt.spelt(kind),
+                  rule.clear().isEmpty() ? "none" : Words.some(rule.clear())));
+    }
     throw ApiException.badRequest(
         "No record of kind %s here has %s. Their fields are: %s."
             .formatted(

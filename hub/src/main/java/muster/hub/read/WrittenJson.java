@@ -24,10 +24,7 @@ public record WrittenJson(byte[] utf8) implements JsonSerializable {
         new AbstractList<>() {
           @Override
           public JsonNode get(int index) {
-            return written.get(index) instanceof POJONode node
-                    && node.getPojo() instanceof WrittenJson json
-                ? json.parse()
-                : written.get(index);
+            return readable(written.get(index));
           }
 
           @Override
@@ -36,6 +33,12 @@ public record WrittenJson(byte[] utf8) implements JsonSerializable {
           }
         },
         page.cursor());
+  }
+
+  static JsonNode readable(JsonNode result) {
+    return result instanceof POJONode node && node.getPojo() instanceof WrittenJson json
+        ? json.parse()
+        : result;
   }
 
   private JsonNode parse() {

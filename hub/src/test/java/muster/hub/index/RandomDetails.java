@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
@@ -19,6 +20,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.RecordProtection;
 import muster.proof.log.RecordRole;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
@@ -157,7 +159,15 @@ final class RandomDetails {
         supersedes,
         (fields == null || op.series() == Op.ADD ? value() : fields.value()).getBytes(UTF_8),
         new byte[has(Feature.BLOB) ? 1 : 0],
-        details);
+        details.withProtection(protection(op)));
+  }
+
+  /** In some seeds, ciphertexts and retry digests that are often the same. */
+  private RecordProtection protection(Op op) {
+    int turn = written.size();
+    return percent.get(Feature.BLOB) != 8 || turn % 5 == 0 || (op != Op.SET && op != Op.LOG)
+        ? null
+        : new RecordProtection(Hash.ZERO, null, turn % 3L, Bytes.utf8("cipher" + turn % 2));
   }
 
   private FieldRecord old(String key, Op op) {

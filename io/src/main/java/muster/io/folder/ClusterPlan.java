@@ -106,6 +106,11 @@ public record ClusterPlan(
 
   /** The whole roster log, signed by the authority. */
   public Run signedRoster() {
+    return signedRoster(List.of());
+  }
+
+  /** The same, with further changes at its end. */
+  public Run signedRoster(List<RosterChange> more) {
     List<FieldRecord> records = new ArrayList<>();
     records.add(genesis().toRecord(timeMillis, release));
     for (int from = 0; from < units; from += UNITS_IN_A_RECORD) {
@@ -120,6 +125,7 @@ public record ClusterPlan(
               .toList();
       records.add(new RosterChange.EnrolUnits(some).toRecord(timeMillis));
     }
+    more.forEach(change -> records.add(change.toRecord(timeMillis)));
     Roster roster = Roster.of(records);
     if (roster.units().size() != units) {
       throw new IllegalArgumentException("the roster would not take the plan's units");

@@ -72,14 +72,15 @@ final class DemoCluster implements Closeable {
       throw new IOException("The demo was stopped.");
     }
     int count = quorum.hubs().size();
-    ClusterFolder.create(
+    ClusterFolder.createSealing(
         folder.path(),
         ClusterPlan.of(
                 ClusterPlan.loopback(count, FreePorts.consecutive(count)),
                 units,
                 quorum.crashes(),
                 quorum.liars())
-            .withMaxAgeMillis(MAX_AGE.toMillis()));
+            .withMaxAgeMillis(MAX_AGE.toMillis()),
+        List.of("casualty"));
     for (int hub = 0; hub < count; hub++) {
       ProcessBuilder builder = HubProcess.builder(DemoHub.class, folder.hub(hub).toString());
       // Under so light a load, the optimising compiler costs more CPU than it saves.

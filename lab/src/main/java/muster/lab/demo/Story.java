@@ -50,6 +50,7 @@ final class Story {
     cutOff();
     heal();
     photo();
+    seal();
   }
 
   void say(String text) {
@@ -133,6 +134,38 @@ final class Story {
         "-o",
         folder.path().resolve("fetched.png"));
     say("See it at " + ApiAccess.read(folder.hub(far)).consoleLink() + "&kind=road-report&key=R12");
+  }
+
+  private void seal() throws IOException {
+    Path report =
+        file(
+            "casualty.jsonl",
+            "{\"kind\": \"casualty\", \"key\": \"C-17\", \"op\": \"set\", \"value\": {\"name\": \"Jane Doe\"}}");
+    say(
+        "7. SEALED. A unit encrypts a casualty's name. Hubs save and prove it, and only a reader's key opens it.");
+    show(Exit.DONE, "append", folder.unit(0), report, "--wait", PATIENCE);
+    show(
+        Exit.DONE,
+        "query",
+        folder.hub(far),
+        "--kind",
+        "casualty",
+        "--key",
+        "C-17",
+        "--fresh",
+        PATIENCE);
+    show(
+        Exit.DONE,
+        "query",
+        folder.hub(far),
+        "--kind",
+        "casualty",
+        "--key",
+        "C-17",
+        "--fresh",
+        PATIENCE,
+        "--reader",
+        folder.reader());
   }
 
   private void awaitProvisional() throws InterruptedException {

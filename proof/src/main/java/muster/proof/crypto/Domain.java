@@ -19,6 +19,7 @@ public enum Domain {
   SHARE("share"),
   GREETING("greeting"),
   TOKEN("token"),
+  RETRY("retry"),
   ERASED_KEY("erased-key"),
   ERASURE("erasure"),
   CONFIRMATION("confirmation"),

@@ -3,6 +3,8 @@ package muster.proof.crypto;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -38,6 +40,16 @@ public final class RunningHash {
       size += length;
     }
     return size;
+  }
+
+  /** The same stream, of which it adds whatever is read. */
+  public InputStream watching(InputStream in) {
+    return new DigestInputStream(in, digest);
+  }
+
+  /** The same for what is written. */
+  public OutputStream watching(OutputStream out) {
+    return new DigestOutputStream(out, digest);
   }
 
   public Hash finish() {

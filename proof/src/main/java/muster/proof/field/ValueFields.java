@@ -12,9 +12,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -92,6 +94,31 @@ public final class ValueFields {
       rest = rest.substring(dot + 1);
     }
     return within.path(rest);
+  }
+
+  /** A value in which {@link #find} finds the same for these fields, and nothing else. */
+  public static JsonNode only(JsonNode value, List<String> fields) {
+    if (!value.isObject()) {
+      return fields.contains(WHOLE) && !value.isMissingNode() ? value : MAPPER.createObjectNode();
+    }
+    ObjectNode kept = MAPPER.createObjectNode();
+    value.forEachEntry((name, member) -> {
+      if (fields.contains(name)) {
+        kept.set(name, member);
+      } else if (member.isObject()) {
+        JsonNode within =
+            only(
+                member,
+                fields.stream()
+                    .filter(field -> field.startsWith(name + "."))
+                    .map(field -> field.substring(name.length() + 1))
+                    .toList());
+        if (!within.isEmpty()) {
+          kept.set(name, within);
+        }
+      }
+    });
+    return kept;
   }
 
   /** Gives every name under which {@link #find} may find something. */

@@ -155,7 +155,11 @@ public record Details(
           case PLAIN -> true;
           case TAKE, CANCEL -> op == Op.ADD;
           case FIRST_VERSION ->
-              origin != null && equals(NONE.withOrigin(origin).withRole(RecordRole.FIRST_VERSION));
+              origin != null
+                  && equals(
+                      NONE.withOrigin(origin)
+                          .withRole(RecordRole.FIRST_VERSION)
+                          .withProtection(protection));
         },
         "a record's role does not fit its other fields");
   }

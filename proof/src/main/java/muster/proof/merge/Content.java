@@ -2,6 +2,7 @@ package muster.proof.merge;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -9,6 +10,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordProtection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param blobHash the SHA-256 of the blob, or {@link Hash#ZERO} if it is empty
  * @param blob the blob itself, if the query asked for blobs
  * @param ofDevice whether it is the report of one of the unit's phones
+ * @param protection if present, the value has only the clear fields, and the rest is encrypted
  */
 public record Content(
     Bytes value,
@@ -25,14 +28,16 @@ public record Content(
     Hash blobHash,
     @Nullable Bytes blob,
     List<Attachment> attachments,
-    boolean ofDevice) {
+    boolean ofDevice,
+    @Nullable RecordProtection protection) {
   private static final int WITH_BLOB = 1;
   private static final int WITH_ATTACHMENTS = 2;
   private static final int OF_DEVICE = 4;
+  private static final int PROTECTED = 8;
 
   /** A unit's own, with no attachments. */
   public Content(Bytes value, int blobLength, Hash blobHash, @Nullable Bytes blob) {
-    this(value, blobLength, blobHash, blob, List.of(), false);
+    this(value, blobLength, blobHash, blob, List.of(), false, null);
   }
 
   public static Content of(FieldRecord record, boolean withBlob) {
@@ -42,12 +47,23 @@ public record Content(
         record.blobLength() == 0 ? Hash.ZERO : record.blobHash(),
         withBlob ? Bytes.of(record.blob()) : null,
         record.details().attachments(),
-        record.details().device() != null);
+        record.details().device() != null,
+        record.details().protection());
   }
 
-  /** Whether both say the same. Two witnesses who agree still take different photos. */
+  /**
+   * Whether both say the same. Two witnesses who agree still take different photos. Only a reader
+   * can tell that two ciphertexts do.
+   */
   public boolean agreesWith(Content other) {
-    return value.equals(other.value) && blobHash.equals(other.blobHash);
+    return value.equals(other.value)
+        && blobHash.equals(other.blobHash)
+        && Objects.equals(protection, other.protection);
+  }
+
+  /** Those of its value, and of any ciphertext of that. */
+  public int valueBytes() {
+    return value.length() + (protection == null ? 0 : protection.ciphertext().length());
   }
 
   /** Writes the same bytes for two contents exactly if one {@link #agreesWith} the other. */
@@ -73,6 +89,9 @@ public record Content(
     if (!attachments.isEmpty()) {
       out.list(attachments, Attachment::write);
     }
+    if (protection != null) {
+      protection.write(out);
+    }
   }
 
   public static Content read(Decoder in) {
@@ -86,7 +105,14 @@ public record Content(
             ? List.of()
             : in.list(Attachment.MAX_IN_A_RECORD, Attachment::read);
     Content content =
-        new Content(value, blobLength, blobHash, blob, attachments, (flags & OF_DEVICE) != 0);
+        new Content(
+            value,
+            blobLength,
+            blobHash,
+            blob,
+            attachments,
+            (flags & OF_DEVICE) != 0,
+            (flags & PROTECTED) == 0 ? null : RecordProtection.read(in));
     MalformedException.require(flags == content.flags(), "a content has wrong flags");
     return content;
   }
@@ -94,6 +120,7 @@ public record Content(
   private int flags() {
     return (blob == null ? 0 : WITH_BLOB)
         + (attachments.isEmpty() ? 0 : WITH_ATTACHMENTS)
-        + (ofDevice ? OF_DEVICE : 0);
+        + (ofDevice ? OF_DEVICE : 0)
+        + (protection == null ? 0 : PROTECTED);
   }
 }

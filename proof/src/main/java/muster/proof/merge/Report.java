@@ -168,7 +168,8 @@ public record Report(
     if (version == 1) {
       out.u8(code).bool(superseded);
     } else {
-      details.write(out.u8(code + SECOND_VERSION).bool(superseded));
+      // The content has its protection.
+      details.withProtection(null).write(out.u8(code + SECOND_VERSION).bool(superseded));
     }
   }
 
@@ -196,6 +197,13 @@ public record Report(
         },
         in.bool(),
         code < SECOND_VERSION ? 1 : 2,
-        code < SECOND_VERSION ? Details.NONE : Details.read(in));
+        code < SECOND_VERSION ? Details.NONE : detailsOf(content, in));
+  }
+
+  private static Details detailsOf(Content content, Decoder in) {
+    Details details = Details.read(in);
+    MalformedException.require(
+        details.protection() == null, "a record's protection belongs in its content");
+    return details.withProtection(content.protection());
   }
 }

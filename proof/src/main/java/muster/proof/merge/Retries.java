@@ -5,6 +5,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.RecordProtection;
 
 /** Tells a retry from a different record that was given the same request id. */
 public final class Retries {
@@ -15,6 +16,10 @@ public final class Retries {
    * {@link SheetSample}, which the same row lacks if an earlier release imported it.
    */
   public static long digest(FieldRecord record) {
+    RecordProtection protection = record.details().protection();
+    if (protection != null && protection.retryDigest() != null) {
+      return protection.retryDigest();
+    }
     Encoder out = new Encoder(record.encodedSize());
     Series.of(record).write(out);
     out.list(record.supersedes(), RecordId::write);

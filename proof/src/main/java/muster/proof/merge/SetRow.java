@@ -60,7 +60,7 @@ public final class SetRow {
     long bytes = 0;
     for (Mention mention : mentions) {
       Content content = contentOf.apply(mention);
-      bytes += content.value().length() + (page.blobs() ? content.blobLength() : 0);
+      bytes += content.valueBytes() + (page.blobs() ? content.blobLength() : 0);
       if (page.abridged() && bytes > Page.WHOLE_ROW_BYTES) {
         return abridged(series, mentions, contentOf);
       }

@@ -5,8 +5,10 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.Expect;
@@ -53,6 +55,13 @@ final class ChangeFormat {
       case Revoke c -> c.cutOff().write(out.u8(6));
       case ResolveFork c -> out.u8(7).list(c.abandoned(), Entry::write);
       case Expect c -> out.u8(8).list(c.entries(), Entry::write).bool(c.afresh());
+      case RosterChange.ProtectKind c ->
+          out.u8(11)
+              .text(c.kind())
+              .list(c.clear(), (field, to) -> to.text(field))
+              .optional(c.key(), SealingKey::write)
+              .list(c.readers(), KindReader::write)
+              .list(c.wrapped(), WrappedKey::write);
       case SetRelease c -> c.level().write(out.u8(9));
       case RosterChange.Erase c ->
           out.u8(12).list(c.keys(), ErasedKey::write).list(c.expiries(), Expiry::write);
@@ -82,6 +91,13 @@ final class ChangeFormat {
       case 8 -> new Expect(in.list(Expect.MAX_ENTRIES, Entry::read), in.bool());
       case 9 -> new SetRelease(ReleaseLevel.read(in));
       case 10 -> new RevokeTokens(in.list(RevokeTokens.MAX_IDS, Decoder::i64), in.varint());
+      case 11 ->
+          new RosterChange.ProtectKind(
+              in.text(FieldRecord.MAX_KIND_BYTES),
+              in.list(RosterChange.ProtectKind.MAX_CLEAR, ChangeFormat::text),
+              in.optional(SealingKey::read),
+              in.list(RosterChange.ProtectKind.MAX_READERS, KindReader::read),
+              in.list(RosterChange.ProtectKind.MAX_WRAPPED, WrappedKey::read));
       case 12 ->
           new RosterChange.Erase(
               in.list(RosterChange.Erase.MAX_KEYS, ErasedKey::read),

@@ -3,8 +3,10 @@ package muster.proof.roster;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import muster.proof.codec.MalformedException;
@@ -46,6 +48,8 @@ final class Membership {
   final Set<Entry> abandoned = new HashSet<>();
   final List<Entry> expected = new ArrayList<>();
   final List<RosterChange.Erase> orders = new ArrayList<>();
+  final List<RosterChange.ProtectKind> protectionChanges = new ArrayList<>();
+  final Map<String, RosterChange.ProtectKind> protections = new LinkedHashMap<>();
   long maxAgeMillis;
   ReleaseLevel release;
   RevokedTokens revokedTokens = RevokedTokens.NONE;
@@ -72,6 +76,8 @@ final class Membership {
     abandoned.addAll(other.abandoned);
     expected.addAll(other.expected);
     orders.addAll(other.orders);
+    protectionChanges.addAll(other.protectionChanges);
+    protections.putAll(other.protections);
     maxAgeMillis = other.maxAgeMillis;
     release = other.release;
     revokedTokens = other.revokedTokens;
@@ -90,6 +96,7 @@ final class Membership {
       case ResolveFork c -> abandoned.addAll(c.abandoned());
       case Expect c -> expect(c);
       case RosterChange.Erase c -> erase(c);
+      case RosterChange.ProtectKind c -> protect(c);
       case SetRelease c -> setRelease(c.level());
       case RevokeTokens c -> revokeTokens(c);
     }
@@ -99,6 +106,31 @@ final class Membership {
     int index = UnitId.ordinal(id) - 1;
     UnitInfo unit = index >= 0 && index < units.size() ? units.get(index) : null;
     return unit != null && unit.id() == id ? unit : null;
+  }
+
+  /** A slip of case or spacing must not put a name in the clear. */
+  static String withoutSlips(String kind) {
+    return kind.strip().toLowerCase(Locale.ROOT);
+  }
+
+  private void protect(RosterChange.ProtectKind change) {
+    RosterChange.ProtectKind before = protections.get(withoutSlips(change.kind()));
+    MalformedException.require(
+        release.includes(ReleaseLevel.V0_4), "protecting a kind needs a cluster at release 0.4");
+    MalformedException.require(!change.kind().isBlank(), "a kind cannot be empty");
+    MalformedException.require(
+        change.key() != null || before == null || before.key() == null,
+        "a sealed kind is never unsealed");
+    MalformedException.require(
+        before == null || !before.clear().equals(change.clear()) || !change.wrapped().isEmpty(),
+        "the kind has that protection already");
+    Set<String> names = new HashSet<>();
+    for (KindReader reader : change.readers()) {
+      requireName(reader.name(), names.add(reader.name()));
+      MalformedException.require(!hubsByKey.containsKey(reader.key()), "a hub cannot be a reader");
+    }
+    protectionChanges.add(change);
+    protections.put(withoutSlips(change.kind()), change);
   }
 
   private void revokeTokens(RevokeTokens change) {

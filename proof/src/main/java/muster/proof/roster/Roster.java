@@ -2,6 +2,7 @@ package muster.proof.roster;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -136,6 +137,7 @@ public final class Roster {
     List<VerifyingKey> keys =
         switch (change) {
           case EnrolUnits c -> c.units().stream().map(NewUnit::key).toList();
+          case RosterChange.ProtectKind c -> c.readers().stream().map(KindReader::key).toList();
           case ChangeHubs c -> c.add().stream().map(NewHub::key).toList();
           default -> List.of();
         };
@@ -241,6 +243,42 @@ public final class Roster {
 
   public RevokedTokens revokedTokens() {
     return members.revokedTokens;
+  }
+
+  /** How each protected kind is protected now. */
+  public Collection<RosterChange.ProtectKind> protections() {
+    return Collections.unmodifiableCollection(members.protections.values());
+  }
+
+  /** Those, and all that they replaced, oldest first. */
+  public List<RosterChange.ProtectKind> protectionChanges() {
+    return Collections.unmodifiableList(members.protectionChanges);
+  }
+
+  /** Null if the kind is written in the clear. Case and spaces at its ends make no difference. */
+  public RosterChange.@Nullable ProtectKind protection(String kind) {
+    return members.protections.isEmpty()
+        ? null
+        : members.protections.get(Membership.withoutSlips(kind));
+  }
+
+  /**
+   * The protection that a record should have and lacks. A bare amount or a sheet record needs none,
+   * since hubs must read it.
+   */
+  public RosterChange.@Nullable ProtectKind protectionLackedBy(FieldRecord record) {
+    if (members.protections.isEmpty() || record.isProtected()) {
+      return null;
+    }
+    boolean hides =
+        switch (record.op()) {
+          case SET, LOG -> true;
+          case ADD, COUNT ->
+              !record.details().attachments().isEmpty()
+                  || (record.blobLength() > 0 && record.details().row() == null);
+          case SHEET -> false;
+        };
+    return hides ? protection(record.kind()) : null;
   }
 
   /** The orders to erase, oldest first. */

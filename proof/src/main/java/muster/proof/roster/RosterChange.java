@@ -7,10 +7,12 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
 
 /** What one record of the roster does. {@link Roster#objection} says whether it would apply. */
 public sealed interface RosterChange {
@@ -94,6 +96,32 @@ public sealed interface RosterChange {
   record RevokeTokens(List<Long> ids, long generation) implements RosterChange {
     /** As many as fit in one record. */
     public static final int MAX_IDS = 65_536;
+  }
+
+  /**
+   * Has units encrypt a kind. It replaces the last for that kind, whose wrapped keys stay of use.
+   *
+   * @param clear the fields that stay readable
+   * @param key what records are sealed to; null if they are only erasable
+   */
+  record ProtectKind(
+      String kind,
+      List<String> clear,
+      @Nullable SealingKey key,
+      List<KindReader> readers,
+      List<WrappedKey> wrapped)
+      implements RosterChange {
+    public static final int MAX_CLEAR = 64;
+    public static final int MAX_READERS = 256;
+    static final int MAX_WRAPPED = 4_096;
+
+    public static ProtectKind erasable(String kind, List<String> clear) {
+      return new ProtectKind(kind, clear, null, List.of(), List.of());
+    }
+
+    public boolean hasReader(VerifyingKey reader) {
+      return readers.stream().anyMatch(one -> one.key().equals(reader));
+    }
   }
 
   /** An order to wipe, for good, the keys of the protected records that it names. */

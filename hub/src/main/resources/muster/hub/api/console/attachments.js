@@ -10,7 +10,7 @@ const FETCH_MILLIS = 600_000;
 
 /** The address has a type that the console chose, so that opening it in a tab runs nothing. */
 async function addressOf(file, type) {
-  const content = await getFile(`attachments/${encodeURIComponent(file.sha256)}`, {}, FETCH_MILLIS);
+  const content = await getFile(`attachments/${encodeURIComponent(file.sha256)}`, { open: true }, FETCH_MILLIS);
   const address = URL.createObjectURL(new Blob([content], { type }));
   setTimeout(() => URL.revokeObjectURL(address), FETCH_MILLIS);
   return address;

@@ -8,6 +8,11 @@ import { foldAfter, valueView } from "./value.js";
 
 const UNFOLDED_REPORTS = 20;
 const MARKS = { repeat: "a repeat, not counted", excluded: "not counted: its unit was revoked" };
+const UNOPENED = {
+  sealed: "Sealed. Only a reader can open the rest, with muster query --reader.",
+  erased: "Erased on the authority's order.",
+  damaged: "Its unit did not encrypt it properly, so nobody can open it.",
+};
 const DATE = new Intl.DateTimeFormat("en-GB", {
   day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short",
 });
@@ -38,7 +43,10 @@ export function report(item, lead = "from ") {
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
   const value = item.omitted ? element("i", "quiet", "Too large to show with the others. It is in the history.") : valueView(item.value);
-  return element("div", marks.length ? "report void" : "report", value, source, ...(item.attachments ?? []).map(attachmentView));
+  const clear = JSON.stringify(item.value) === "{}" ? [] : [value];
+  const shown = item.unopened ? [...clear, element("p", "wait", UNOPENED[item.unopened] ?? "Encrypted.")] : [value];
+  const files = item.unopened ? [] : item.attachments ?? [];
+  return element("div", marks.length ? "report void" : "report", ...shown, source, ...files.map(attachmentView));
 }
 
 /** A unit's clock can give a year that `Date` does not read, so years are compared apart. */

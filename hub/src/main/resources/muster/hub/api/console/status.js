@@ -59,7 +59,7 @@ function showPeers({ peers, budget, need_upgrade: needUpgrade }) {
   byId("peers").replaceChildren(...rows);
 }
 
-function showFacts({ cluster, version, records, root, disk, counters, stop_advice: stopAdvice, need_upgrade: needUpgrade }) {
+function showFacts({ cluster, version, records, root, disk, counters, stop_advice: stopAdvice, need_upgrade: needUpgrade, in_the_clear: exposed }) {
   const facts = {
     Records: count(records),
     "State root": `${root.slice(0, 16)}…`,
@@ -67,6 +67,7 @@ function showFacts({ cluster, version, records, root, disk, counters, stop_advic
     Process: `up ${duration(counters.uptime_ms)}, ${bytes(counters.rss_bytes)} of memory`,
     "Stopping it": stopAdvice,
     ...(needUpgrade.length > 0 && { "Refused until upgraded": userText(some(needUpgrade)) }),
+    ...(exposed && { "Protected, but IN THE CLEAR": userText(`${count(exposed.records)}; latest: ${some(exposed.latest)}`) }),
     Cluster: `${cluster.slice(0, 12)}…, version ${version}`,
   };
   byId("facts").replaceChildren(...Object.entries(facts).map(([name, value]) =>

@@ -1,0 +1,83 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import muster.client.attach.StagedFiles;
+import muster.client.input.RecordVersions;
+import muster.client.input.RefusedException;
+import muster.client.outbox.Outbox;
+import muster.client.secret.Encrypter;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Retries;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.ProtectKind;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the records of one append the protection that the roster asks for. Not thread-safe. */
+final class Protector {
+  private final SigningKey key;
+  private final Outbox outbox;
+  private final StagedFiles staged;
+  private final List<StagedFiles.Staged> claimed = new ArrayList<>();
+  private @Nullable Encrypter encrypter;
+
+  Protector(SigningKey key, Outbox outbox, StagedFiles staged) {
+    this.key = key;
+    this.outbox = outbox;
+    this.staged = staged;
+  }
+
+  FieldRecord protect(FieldRecord record, Roster roster) {
+    ProtectKind rule = roster.protectionLackedBy(record);
+    // The merge reads the values of an import that an earlier release wrote.
+    if (rule == null || (isCopy(record) && RecordVersions.isOfOldImport(record))) {
+      return record;
+    }
+    try {
+      return encrypt(record, rule);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (MalformedException e) {
+      throw new RefusedException(
+          "The record for %s:%s cannot be encrypted, since %s with its encryption."
+              .formatted(record.kind(), record.key(), e.getMessage()),
+          "Nothing was written, and this kind is never written in the clear. Send large data as an attachment.");
+    }
+  }
+
+  /** For an append that wrote nothing. Its files stay, for another try. */
+  void undo() {
+    claimed.forEach(staged::release);
+  }
+
+  private FieldRecord encrypt(FieldRecord record, ProtectKind rule) throws IOException {
+    encrypter = encrypter == null ? new Encrypter(key) : encrypter;
+    List<StagedFiles.Staged> files = new ArrayList<>();
+    // A copy's files may be saved and gone.
+    for (Attachment file :
+        isCopy(record) ? List.<Attachment>of() : record.details().attachments()) {
+      files.add(staged.claim(file));
+      claimed.add(files.getLast());
+    }
+    return encrypter.encrypt(
+        record,
+        rule,
+        files.stream().map(StagedFiles.Staged::stored).toList(),
+        files.stream().map(StagedFiles.Staged::hidden).toList(),
+        repeatsPlain(record));
+  }
+
+  private boolean repeatsPlain(FieldRecord record) throws IOException {
+    Long first = record.requestId().isEmpty() ? null : outbox.digestOf(record.requestId());
+    return isCopy(record) || (first != null && first == Retries.digest(record));
+  }
+
+  private static boolean isCopy(FieldRecord record) {
+    return record.details().origin() != null;
+  }
+}
