@@ -36,7 +36,7 @@ Reading everything for each order would take hours on a large store. An index ke
 order that reads a segment leaves a summary of it, of 8 bytes for each distinct key.
 
 Nothing on a hub's disk says that an order is done. A backup of a running hub can have the segment from before a wipe and the note from after it. For the same reason a summary names its
-segment's time of creation, which no copy has.
+segment's times of creation and last change. The first alone was tried, and would have missed a backup copied over the old files.
 
 ## Traps
 

@@ -79,6 +79,11 @@ final class ClusterConnection implements ReadConnection {
   }
 
   @Override
+  public <T> T atAny(Call<T> call) throws IOException {
+    return anyAnswer(null, call).answer();
+  }
+
+  @Override
   public <T> T atMakerOf(String proofHash, Call<T> call) throws IOException {
     return onlyAt(makerOf(proofHash), call).answer();
   }

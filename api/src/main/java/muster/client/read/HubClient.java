@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.client.secret.HiddenFile;
 import muster.client.secret.Keyring;
@@ -46,7 +44,6 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
-import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -455,32 +452,12 @@ public final class HubClient implements HubReads {
    * @throws IOException also if a key is withheld or false
    */
   public List<KeyState> recordKeys(Hash cluster, List<WantedKey> wanted) throws IOException {
-    return RecordKeys.checked(wanted, this::keysByItsWord, () -> orders(cluster));
+    return connection.atAny(hub -> new KeyRequests(hub).checked(cluster, wanted));
   }
 
   /** What the hub says of those records' keys, in order and unchecked. */
   public List<RecordKeys.Said> keysByItsWord(List<RecordId> ids) throws IOException {
-    List<RecordKeys.Said> all = new ArrayList<>();
-    for (List<RecordId> some :
-        ids.stream().gather(Gatherers.windowFixed(RecordKeys.MAX_IDS)).toList()) {
-      byte[] body =
-          some.stream().map(RecordId::text).collect(Collectors.joining("\n")).getBytes(UTF_8);
-      List<RecordKeys.Said> said =
-          json(connection.open("/v1/keys", Map.of(), body, Duration.ZERO), RecordKeys.class).keys();
-      if (said == null || said.size() != some.size() || said.stream().anyMatch(Objects::isNull)) {
-        throw new IOException(NOT_A_HUB);
-      }
-      all.addAll(said);
-    }
-    return all;
-  }
-
-  private Erasures orders(Hash cluster) throws IOException {
-    return Erasures.onAny(
-        roster().stream()
-            .map(SignedRoster::roster)
-            .filter(branch -> branch.cluster().equals(cluster))
-            .toList());
+    return connection.atAny(hub -> new KeyRequests(hub).say(ids));
   }
 
   /**
@@ -652,7 +629,7 @@ public final class HubClient implements HubReads {
     return bytes;
   }
 
-  private static <T> T json(InputStream reply, Class<T> type) throws IOException {
+  static <T> T json(InputStream reply, Class<T> type) throws IOException {
     return json(whole(reply), type);
   }
 

@@ -115,6 +115,11 @@ final class HubConnection implements ReadConnection {
   }
 
   @Override
+  public <T> T atAny(ReadConnection.Call<T> call) throws IOException {
+    return call.at(this);
+  }
+
+  @Override
   public <T> T atMakerOf(String proofHash, ReadConnection.Call<T> call) throws IOException {
     return call.at(this);
   }

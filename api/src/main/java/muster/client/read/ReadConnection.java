@@ -26,6 +26,9 @@ sealed interface ReadConnection permits HubConnection, ClusterConnection {
   /** For a reply that has the same bytes at every hub. */
   InputStream openAlike(Call<InputStream> call) throws IOException;
 
+  /** Asks another hub if the call fails at one. */
+  <T> T atAny(Call<T> call) throws IOException;
+
   /** Asks the hub that made a proof. */
   <T> T atMakerOf(String proofHash, Call<T> call) throws IOException;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import muster.io.disk.FolderDisk;
 import muster.io.folder.NodeFolder;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeySlot;
 import muster.proof.log.RecordId;
 import muster.testkit.KeyedRecords;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,29 @@ class EraseTest extends OnAFreshCluster {
         .containsExactly(new KeyState.Erased(), new KeyState.Held(recent.record.recordKey()));
     assertThat(filesOf(old))
         .allMatch(file -> file.startsWith(ExportedAttachments.folderOf(export)));
+  }
+
+  @Test
+  void aKeyThatIsWipedWithNoOrderIsCalledWithheld() throws IOException {
+    Written held = write("C-1", System.currentTimeMillis());
+    Path proof = root.resolve("proof");
+    muster("query", site.dir("h2"), "--kind=casualty", "--fresh=60s", "-o", proof).exitedWith(0);
+    site.stop("h2");
+    String slot = new String(KeySlot.of(held.record.recordKey()), StandardCharsets.ISO_8859_1);
+    Path segment = site.firstSegment("h2");
+    Files.writeString(
+        segment,
+        Files.readString(segment, StandardCharsets.ISO_8859_1)
+            .replace(slot, "\0".repeat(KeySlot.BYTES)),
+        StandardCharsets.ISO_8859_1);
+    site.start("h2").total("h2");
+
+    assertThatThrownBy(() -> keysAt("h2", held.wanted())).hasMessageContaining("ask another hub");
+    assertThat(
+            muster("verify", proof, "--trust", site.trust, "--audit", site.dir("h2"))
+                .exitedWith(1)
+                .out())
+        .contains("withheld");
   }
 
   @Test

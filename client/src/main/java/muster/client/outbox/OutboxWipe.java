@@ -4,15 +4,16 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import muster.io.disk.Disk;
 import muster.io.disk.SlotWiper;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.KeySlot;
@@ -21,29 +22,24 @@ import muster.proof.roster.Erasures;
 
 /** One pass over an outbox's files, which wipes the keys that some orders erase. */
 final class OutboxWipe {
-  /**
-   * Says which orders are done in all files before one. It counts for nothing in a copy of the
-   * folder.
-   */
+  /** Marks the full files that need not be read again for the same orders. */
   private static final String DONE = "wiped";
 
   private final Disk disk;
   private final Erasures orders;
   private final long size;
   private final Deque<Long> starts;
-  private final long lastStart;
-  private final long doneBefore;
+  private final Set<Hash> doneBefore;
+  private final List<Hash> done = new ArrayList<>();
 
   /** The first {@code size} records must be queued, and no later one may have a key to wipe. */
   OutboxWipe(Disk disk, Erasures orders, long size) throws IOException {
     this.disk = disk;
     this.orders = orders;
     this.size = size;
+    this.doneBefore = marksOn(disk);
     this.starts = new ArrayDeque<>(Segment.starts(disk));
     starts.removeIf(start -> start > size);
-    this.lastStart = starts.isEmpty() ? 0 : starts.getLast();
-    this.doneBefore = doneBefore();
-    starts.removeIf(start -> start < doneBefore);
   }
 
   boolean isOf(Erasures other) {
@@ -57,16 +53,22 @@ final class OutboxWipe {
   /** Wipes one file. A step that throws is taken again. */
   void step() throws IOException {
     long start = starts.getFirst();
+    boolean last = starts.size() == 1;
     try {
-      SlotWiper.wipe(disk, Segment.name(start), slotsIn(start));
-      if (start == lastStart) {
-        SlotWiper.finish(disk);
+      if (!doneBefore.contains(markOf(start))) {
+        SlotWiper.wipe(disk, Segment.name(start), slotsIn(start));
       }
-      if (start == lastStart && start > doneBefore) {
-        disk.replace(DONE, note(start));
+      if (!last) {
+        done.add(markOf(start));
       }
     } catch (NoSuchFileException trimmed) {
       // Its keys have gone with it.
+    }
+    if (last) {
+      SlotWiper.finish(disk);
+      if (!doneBefore.containsAll(done)) {
+        disk.replace(DONE, new Encoder().list(done, (mark, out) -> out.hash(mark)).toByteArray());
+      }
     }
     starts.removeFirst();
   }
@@ -100,22 +102,23 @@ final class OutboxWipe {
     return slots;
   }
 
-  private long doneBefore() throws IOException {
-    byte[] note = disk.list().contains(DONE) ? disk.readAll(DONE) : new byte[0];
-    long start = note.length < Long.BYTES ? -1 : new Decoder(note).i64();
-    return starts.contains(start) && Arrays.equals(note, note(start)) ? start : -1;
-  }
-
-  private byte[] note(long start) throws IOException {
+  /** Stands for one file as it is now, and these orders. */
+  private Hash markOf(long start) throws IOException {
     Encoder all =
         new Encoder()
-            .varint(orders.keys().size())
+            .hash(disk.stampOf(Segment.name(start)))
             .i64(orders.keys().stream().mapToLong(ErasedKey::high).sum());
     new TreeMap<>(orders.expiries()).forEach((kind, millis) -> all.text(kind).i64(millis));
-    return new Encoder()
-        .i64(start)
-        .i64(disk.createdNanos(Segment.name(start)))
-        .hash(Hash.of(all))
-        .toByteArray();
+    return Hash.of(all);
+  }
+
+  private static Set<Hash> marksOn(Disk disk) throws IOException {
+    try {
+      return disk.list().contains(DONE)
+          ? Set.copyOf(Decoder.whole(disk.readAll(DONE), in -> in.list(in.remaining(), Hash::read)))
+          : Set.of();
+    } catch (MalformedException _) {
+      return Set.of();
+    }
   }
 }

@@ -57,6 +57,8 @@ class OutboxWipeTest {
     }
     assertOnlyTheRightKeysAreOn(disk);
     try (Outbox outbox = open(disk)) {
+      disk.spoil(Segment.name(0), 1 << 20);
+      outbox.wipe(ORDERS);
       assertThat(outbox.wipeMore(ORDERS)).isFalse();
     }
   }

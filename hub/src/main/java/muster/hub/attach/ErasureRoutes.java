@@ -38,6 +38,11 @@ public record ErasureRoutes(AttachmentLoop loop) {
                     .limit(RecordKeys.MAX_IDS + 1L)
                     .map(RecordId::parse)
                     .toList());
+    if (loop.view().standing().lost()) {
+      throw new ApiException(
+          503,
+          "This hub has lost data, perhaps an order to erase, so it gives no keys until it has recovered. Ask another hub.");
+    }
     if (ids.size() > RecordKeys.MAX_IDS) {
       throw ApiException.badRequest("Ask for at most " + RecordKeys.MAX_IDS + " keys at a time.");
     }

@@ -20,19 +20,18 @@ import org.jspecify.annotations.Nullable;
  * Whose keys one segment has, so that an order need not read the others. It is made when an order
  * first reads that segment, and kept in a file beside it.
  *
- * @param stamp tells the segment as it was read from a longer one, a rewritten one and any copy
  * @param keys the first half of the {@link ErasedKey} of each record that has its key
  * @param oldestMillis for each kind, the time of the oldest such record
  */
-record KeySummary(Hash stamp, Set<Long> keys, Map<String, Long> oldestMillis) {
+record KeySummary(Set<Long> keys, Map<String, Long> oldestMillis) {
   private static final int VERSION = 1;
   private static final String SUFFIX = ".summary";
 
-  static KeySummary empty(Hash stamp) {
-    return new KeySummary(stamp, new HashSet<>(), new HashMap<>());
+  static KeySummary empty() {
+    return new KeySummary(new HashSet<>(), new HashMap<>());
   }
 
-  /** Null unless there is a sound one with this stamp. */
+  /** Null unless there is a sound one for the segment with this {@link Disk#stampOf stamp}. */
   static @Nullable KeySummary load(Disk disk, String segment, Hash stamp) {
     try (DiskFile file = disk.openToRead(segment + SUFFIX)) {
       byte[] block = file.read(0, (int) Math.min(file.size(), BatchHeader.MAX_BATCH_BYTES));
@@ -43,7 +42,7 @@ record KeySummary(Hash stamp, Set<Long> keys, Map<String, Long> oldestMillis) {
       if (in.u8() != VERSION || !Hash.read(in).equals(stamp)) {
         return null;
       }
-      KeySummary summary = empty(stamp);
+      KeySummary summary = empty();
       summary.keys.addAll(in.list(block.length, Decoder::i64));
       for (long kinds = in.varint(); kinds > 0; kinds--) {
         summary.oldestMillis.put(in.text(FieldRecord.MAX_KIND_BYTES), in.i64());
@@ -54,7 +53,7 @@ record KeySummary(Hash stamp, Set<Long> keys, Map<String, Long> oldestMillis) {
     }
   }
 
-  void save(Disk disk, String segment) {
+  void save(Disk disk, String segment, Hash stamp) {
     Encoder out = new Encoder().u8(VERSION).hash(stamp).varint(keys.size());
     keys.forEach(out::i64);
     out.varint(oldestMillis.size());

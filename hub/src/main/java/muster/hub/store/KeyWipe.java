@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.SlotWiper;
-import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Erasures;
 import org.jspecify.annotations.Nullable;
@@ -60,17 +59,11 @@ final class KeyWipe {
 
   private void wipeSegment(Erasures orders, long start, long end) throws IOException {
     String name = SegmentFiles.nameOf(start);
-    Hash stamp =
-        Hash.of(
-            new Encoder()
-                .varint(start)
-                .varint(parts.segments.bytesWithin(start, end))
-                .i64(parts.disk.createdNanos(name)));
-    KeySummary known = KeySummary.load(parts.disk, name, stamp);
+    KeySummary known = KeySummary.load(parts.disk, name, parts.disk.stampOf(name));
     if (known != null && !known.mayHaveAnyOf(orders)) {
       return;
     }
-    KeySummary left = KeySummary.empty(stamp);
+    KeySummary left = KeySummary.empty();
     List<Long> offsets = new ArrayList<>();
     KeyFinder finder =
         new KeyFinder(
@@ -84,9 +77,10 @@ final class KeyWipe {
             });
     boolean sound = finder.search(start, end);
     SlotWiper.wipe(parts.disk, name, offsets);
-    // Good copies of damaged records would bring keys that the summary lacks.
-    if (sound) {
-      left.save(parts.disk, name);
+    Hash stamp = parts.disk.stampOf(name);
+    // Good copies of damaged records, or a batch since, would bring keys that the summary lacks.
+    if (sound && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {
+      left.save(parts.disk, name, stamp);
     }
   }
 }

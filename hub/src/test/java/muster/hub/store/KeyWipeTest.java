@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import muster.io.disk.Disk;
+import muster.io.disk.FolderDisk;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -32,6 +37,7 @@ import muster.protocol.replica.Extent;
 import muster.testkit.KeyedRecords;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Orders to erase, on a store whose disk fails. */
 class KeyWipeTest {
@@ -166,6 +172,24 @@ class KeyWipeTest {
     FieldRecord mended =
         store.withStoredKey(store.damage().getFirst(), 6, records.get(6).withRecordKey(null));
     assertThat(mended.recordKey()).isEqualTo(records.get(6).recordKey());
+  }
+
+  @Test
+  void aBackupThatIsCopiedOverTheFilesIsWipedAgain(@TempDir Path folder) throws IOException {
+    Disk real = FolderDisk.at(folder);
+    Path segment = folder.resolve(SegmentFiles.nameOf(0));
+    byte[] backup;
+    try (Store store = Stores.open(real)) {
+      append(store, 8);
+      backup = Files.readAllBytes(segment);
+      assertThat(wipe(store, ORDERS)).isTrue();
+    }
+    Files.setLastModifiedTime(Files.write(segment, backup), FileTime.fromMillis(1));
+
+    try (Store store = Stores.open(real)) {
+      assertThat(wipe(store, ORDERS)).isTrue();
+    }
+    assertThat(KeyedRecords.withKeysOn(real, records)).isEqualTo(kept());
   }
 
   private Store filled(int count) throws IOException {

@@ -3,6 +3,8 @@ package muster.io.disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 
 /**
  * One flat folder of files. Safe for use from several threads.
@@ -46,6 +48,26 @@ public interface Disk {
   /** When a file was made, which tells it from any copy of it. It is 0 if that is not known. */
   default long createdNanos(String name) throws IOException {
     return 0;
+  }
+
+  /** When a file was last written. It is 0 if that is not known. */
+  default long modifiedNanos(String name) throws IOException {
+    return 0;
+  }
+
+  /**
+   * Tells a file as it is now from any copy, and from itself once a backup has been written over
+   * it.
+   */
+  default Hash stampOf(String name) throws IOException {
+    try (DiskFile file = openToRead(name)) {
+      return Hash.of(
+          new Encoder()
+              .text(name)
+              .varint(file.size())
+              .i64(createdNanos(name))
+              .i64(modifiedNanos(name)));
+    }
   }
 
   /** How many more bytes can be written. */

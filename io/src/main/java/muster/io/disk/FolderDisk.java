@@ -103,6 +103,11 @@ public final class FolderDisk implements Disk {
   }
 
   @Override
+  public long modifiedNanos(String name) throws IOException {
+    return Files.getLastModifiedTime(folder.resolve(name)).to(TimeUnit.NANOSECONDS);
+  }
+
+  @Override
   public long freeBytes() throws IOException {
     return volume.getUsableSpace();
   }

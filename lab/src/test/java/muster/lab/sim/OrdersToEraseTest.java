@@ -24,6 +24,8 @@ class OrdersToEraseTest {
   void aUnitSavesOnThoughTheOnlyHubThatHadTheOrderIsGone() {
     SimUnit unit = cluster.unit(0);
     cluster.isolate(unit, 0);
+    // Until its links have ended, what hub 0 sends on them would arrive after the heal.
+    cluster.run(60_000);
     unit.append(List.of(report("gone"), report("stays")));
     world.authority.changeAt(cluster.hub(0), SimErasures.orderFor("gone"));
     cluster.until(() -> !unit.roster().orders().isEmpty() && unit.hasWiped());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
+import muster.protocol.replica.Branch;
 import muster.protocol.sample.Finding.Tally;
 import muster.protocol.sample.Finding.Verdict;
 import muster.protocol.stripe.Certificate;
@@ -228,7 +229,18 @@ final class Inquiry {
       return;
     }
     tools.host().ingest(run);
-    conclude(verdict, true);
+    boolean whole = !lacksKeys(run);
+    conclude(whole ? verdict : Verdict.AT_RISK, whole);
+  }
+
+  /** Stripes have no keys, so of the protected records they can bring only erased ones. */
+  private boolean lacksKeys(Run run) {
+    long heldSize = Branch.longest(sampleContext.held().branches(run.unit()));
+    int held = Math.clamp(heldSize - run.start(), 0, run.records().size());
+    return sampleContext
+        .roster()
+        .erasures()
+        .isAnyWithheld(run.records().subList(held, run.records().size()));
   }
 
   private void conclude(Verdict reached, boolean rebuilt) {

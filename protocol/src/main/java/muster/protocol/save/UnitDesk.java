@@ -368,7 +368,7 @@ public final class UnitDesk {
               Cause.BUSY,
               "these records need a release that this hub's roster has yet to turn on; they stay"
                   + " queued until the change of `muster roster set --release` reaches a hub");
-      case KEYLESS -> session.refuse(Cause.BUSY, HubMessage.Refused.LACKS_ORDER.text());
+      case KEYLESS -> session.refuseForLackOfOrder(ledger.holdings());
       case FORK_REFUSED ->
           session.refuse(
               Cause.TOO_MANY_FORKS,

@@ -4,10 +4,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
+import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
@@ -131,16 +134,26 @@ final class UnitSession {
   }
 
   private static int bytesOf(Message message) {
-    return MESSAGE_BYTES
-        + (message instanceof UnitMessage.Append append
-            ? append.run().byteSize() + RECORD_BYTES * append.run().records().size()
-            : 0);
+    Run run =
+        switch (message) {
+          case UnitMessage.Append append -> append.run();
+          case UnitMessage.ShowRoster shown -> shown.run();
+          default -> null;
+        };
+    return MESSAGE_BYTES + (run == null ? 0 : run.byteSize() + RECORD_BYTES * run.records().size());
   }
 
   void send(Message message) {
     if (!closed) {
       turn.emit(new Effect.ToUnit(id, message));
     }
+  }
+
+  /** It first says where this hub's roster ends, so that the unit need show only the rest. */
+  void refuseForLackOfOrder(Holdings held) {
+    Seal seal = Objects.requireNonNull(held.branchWith(held.roster().entry())).seal();
+    send(new HubMessage.RosterUpdate(new Run(seal.size(), null, List.of(), seal)));
+    refuse(HubMessage.Refused.Cause.BUSY, HubMessage.Refused.LACKS_ORDER.text());
   }
 
   void refuse(HubMessage.Refused.Cause cause, String text) {

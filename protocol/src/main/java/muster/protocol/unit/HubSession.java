@@ -55,6 +55,9 @@ final class HubSession {
   final SendWindow window;
   final RosterDownload download = new RosterDownload();
 
+  /** How many records of the unit's roster the hub is known to have. */
+  long sharedRosterSize = 1;
+
   /** When the hub's machine took the connection. */
   long reachedAtMillis = NEVER;
 

@@ -59,13 +59,13 @@ public final class RosterFollower {
     seal = seal == null ? first : seal;
   }
 
-  /** The roster after its first record, a record to a run. None if its seal is unknown. */
-  List<Run> asRuns() {
+  /** The roster from a position on, a record to a run. None if its seal is unknown. */
+  List<Run> runsFrom(long position) {
     List<FieldRecord> records = roster.records();
     HashTree tree = HashTree.of(FieldRecord.leafHashes(records));
     List<Run> runs = new ArrayList<>();
 
-    for (int at = 1; seal != null && at < records.size(); at++) {
+    for (int at = (int) position; seal != null && at < records.size(); at++) {
       runs.add(new Run(at, null, List.of(records.get(at)), seal.at(tree, at + 1L)));
     }
     return runs;

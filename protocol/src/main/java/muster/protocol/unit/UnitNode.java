@@ -1,10 +1,10 @@
 package muster.protocol.unit;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import muster.proof.claim.Copies;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -56,8 +56,11 @@ public final class UnitNode {
   private @Nullable Ahead ahead;
   private boolean everWelcomed;
 
-  /** The hubs that lack an order by which this unit has wiped keys. */
-  private final Set<Integer> lackOrder = new HashSet<>();
+  /**
+   * For hubs that lack an order by which this unit has wiped keys, how much of its roster they
+   * have.
+   */
+  private final Map<Integer, Long> lackOrder = new HashMap<>();
 
   private long links;
   private long accepted;
@@ -279,7 +282,7 @@ public final class UnitNode {
       case HubMessage.Reserved(long bytes) -> session.reserved(bytes, now);
       case Refused refused -> {
         if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
-          lackOrder.add(session.hub.id());
+          lackOrder.put(session.hub.id(), session.sharedRosterSize);
         }
         refusal = session.hub.name() + " refused: " + refused.text();
         failover.failed(session, now.millis());
@@ -310,6 +313,9 @@ public final class UnitNode {
     if (run.records().isEmpty() && rosters.isBehind(run.head())) {
       failover.bringsRoster(session, run.head().size(), now.millis());
     }
+    if (roster().hasPrefix(run.head().entry())) {
+      session.sharedRosterSize = Math.max(1, run.end());
+    }
     Run whole = rosters.offer(run);
     if (whole != null) {
       effects.add(new UnitEffect.StoreRoster(whole));
@@ -334,8 +340,9 @@ public final class UnitNode {
       return;
     }
     everWelcomed = true;
-    if (lackOrder.remove(session.hub.id())) {
-      rosters.asRuns().forEach(run -> session.send(new UnitMessage.ShowRoster(run)));
+    Long sharedSize = lackOrder.remove(session.hub.id());
+    if (sharedSize != null) {
+      rosters.runsFrom(sharedSize).forEach(run -> session.send(new UnitMessage.ShowRoster(run)));
     }
     shown.noteOtherCopies(welcome.tips());
     Peaks queued = log.queued();
