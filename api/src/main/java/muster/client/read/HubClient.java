@@ -44,6 +44,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
