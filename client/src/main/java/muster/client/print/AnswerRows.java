@@ -70,8 +70,7 @@ public final class AnswerRows {
   }
 
   private ObjectNode labelWith(List<String> warnings) {
-    ObjectNode row = common.deepCopy();
-    return warnings.isEmpty() ? row : row.put("warning", String.join(" ", warnings));
+    return warnings.isEmpty() ? common : common.deepCopy().put("warning", String.join(" ", warnings));
   }
 
   /**
@@ -158,6 +157,11 @@ public final class AnswerRows {
   }
 
   private static void copy(List<String> names, JsonNode from, ObjectNode to) {
-    names.stream().filter(from::has).forEach(name -> to.set(name, from.get(name)));
+    for (String name : names) {
+      JsonNode value = from.get(name);
+      if (value != null) {
+        to.set(name, value);
+      }
+    }
   }
 }

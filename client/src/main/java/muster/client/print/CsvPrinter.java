@@ -1,5 +1,15 @@
 package muster.client.print;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
@@ -28,6 +38,8 @@ public final class CsvPrinter implements TablePrinter {
   /** With the other columns, under the 1,024 that older spreadsheets hold. */
   public static final int MAX_FIELD_COLUMNS = 1000;
 
+  private static final int READ_BYTES = 64 << 10;
+
   /** Without it Excel reads UTF-8 as a local code page. */
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
@@ -40,73 +52,100 @@ public final class CsvPrinter implements TablePrinter {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
 
-  private final SortedSet<String> fields = new TreeSet<>();
+  /** Every column has a number, in the order in which it was first seen. */
+  private final Map<String, Integer> fixed = new HashMap<>();
+
+  private final Map<String, Integer> fields = new HashMap<>();
+  private final Encoder cells = new Encoder();
   private final AnswerLabel label;
   private final AnswerRows rows;
-  private final Writer out;
   private final RowBuffer spool;
-  private final SequenceWriter spooled;
+  private final DataOutputStream spooled;
+  private final Writer out;
+  private long rowCount;
 
   /** {@code asked} is a moment before the hub measured the answer's age. */
-  public CsvPrinter(AnswerLabel label, Instant asked, RowBuffer spool, Writer out)
-      throws IOException {
+  public CsvPrinter(AnswerLabel label, Instant asked, RowBuffer spool, Writer out) {
     this.label = label;
     this.rows = new AnswerRows(label, asked);
     this.spool = spool;
+    this.spooled = new DataOutputStream(spool);
     this.out = out;
-
-    spooled =
-        ApiJson.MAPPER
-            .writer()
-            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-            .writeValues(spool);
+    rows.leadingColumns().forEach(name -> fixed.put(name, fixed.size()));
+    rows.trailingColumns().forEach(name -> fixed.put(name, fixed.size()));
   }
 
   @Override
   public void print(JsonNode result) throws IOException {
     for (ObjectNode row : rows.of(result)) {
-      spooled.write(withFieldsSpread(row));
+      keep(row);
     }
   }
 
-  /** Fields that come after the columns have run out stay together in {@code value}. */
-  private ObjectNode withFieldsSpread(ObjectNode row) {
-    if (row.get(AnswerRows.VALUE) instanceof ObjectNode value && !value.isEmpty()) {
-      ObjectNode rest = row.objectNode();
-      for (Map.Entry<String, JsonNode> field : value.properties()) {
-        String column = rows.columnOf(field.getKey());
-        if (fields.size() < MAX_FIELD_COLUMNS || fields.contains(column)) {
-          fields.add(column);
-          row.set(column, field.getValue());
-        } else {
-          rest.set(field.getKey(), field.getValue());
-        }
-      }
-      row.set(AnswerRows.VALUE, rest.isEmpty() ? null : rest);
+  private void keep(ObjectNode row) throws IOException {
+    cells.clear();
+    for (Map.Entry<String, JsonNode> cell : row.properties()) {
+      JsonNode value = cell.getValue();
+      boolean spreads = cell.getKey().equals(AnswerRows.VALUE) && value.isObject() && !value.isEmpty();
+      keep(Objects.requireNonNull(fixed.get(cell.getKey())), spreads ? spread(value) : value);
     }
-    return row;
+    spooled.writeInt(cells.size());
+    spooled.write(cells.toByteArray());
+    rowCount++;
+  }
+
+  private void keep(int column, JsonNode value) {
+    if (!value.isNull()) {
+      String text = value.isContainerNode() ? value.toString() : value.asText();
+      cells.varint(column).bytes((value.isNumber() ? text : asText(text)).getBytes(UTF_8));
+    }
+  }
+
+  /** Returns the fields that come after the columns have run out, which stay in {@code value}. */
+  private JsonNode spread(JsonNode value) {
+    ObjectNode rest = ApiJson.MAPPER.createObjectNode();
+    for (Map.Entry<String, JsonNode> field : value.properties()) {
+      if (fields.size() < MAX_FIELD_COLUMNS) {
+        fields.putIfAbsent(field.getKey(), fixed.size() + fields.size());
+      }
+      Integer column = fields.get(field.getKey());
+      if (column == null) {
+        rest.set(field.getKey(), field.getValue());
+      } else {
+        keep(column, field.getValue());
+      }
+    }
+    return rest.isEmpty() ? rest.nullNode() : rest;
   }
 
   @Override
   public void finish() throws IOException {
-    spooled.flush();
-    if (spool.size() == 0 && !AnswerLabel.warnings(label.reading()).isEmpty()) {
+    if (rowCount == 0 && !AnswerLabel.warnings(label.reading()).isEmpty()) {
       // An empty table would read as "there are none".
-      spooled.write(rows.label()).flush();
+      keep(rows.label());
     }
-    List<String> columns = new ArrayList<>(rows.leadingColumns());
-    columns.addAll(fields);
-    columns.addAll(rows.trailingColumns());
+    Map<String, Integer> columns = new LinkedHashMap<>();
+    rows.leadingColumns().forEach(name -> columns.put(name, fixed.get(name)));
+    new TreeMap<>(fields).forEach((name, column) -> columns.put(rows.columnOf(name), column));
+    rows.trailingColumns().forEach(name -> columns.put(name, fixed.get(name)));
+    int[] places = new int[columns.size()];
+    int place = 0;
+    for (int column : columns.values()) {
+      places[column] = place++;
+    }
 
     out.write(BYTE_ORDER_MARK);
     CsvWriter csv = CsvWriter.builder().quoteStrategy(QuoteStrategies.NON_EMPTY).build(out);
-    csv.writeRecord(columns.stream().map(CsvPrinter::asText).toList());
-    try (MappingIterator<JsonNode> all =
-        ApiJson.MAPPER.readerFor(JsonNode.class).readValues(spool.fromStart())) {
-      while (all.hasNextValue()) {
-        JsonNode row = all.nextValue();
-        csv.writeRecord(columns.stream().map(column -> cell(row.path(column))).toList());
+    csv.writeRecord(columns.keySet().stream().map(CsvPrinter::asText).toList());
+    var kept = new DataInputStream(new BufferedInputStream(spool.fromStart(), READ_BYTES));
+    for (long i = 0; i < rowCount; i++) {
+      String[] row = new String[places.length];
+      for (Decoder in = new Decoder(kept.readNBytes(kept.readInt())); in.remaining() > 0; ) {
+        int column = in.count(places.length);
+        int length = in.count(in.remaining());
+        row[places[column]] = new String(in.source(), in.skip(length), length, UTF_8);
       }
+      csv.writeRecord(row);
     }
     csv.flush();
   }
@@ -121,17 +160,21 @@ public final class CsvPrinter implements TablePrinter {
     spool.close();
   }
 
-  private static String cell(JsonNode value) {
-    if (value.isMissingNode() || value.isNull()) {
-      return "";
+  /** Whether neither pattern can match. Nearly every cell is so, and the patterns are slow. */
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) == ';' || Character.isISOControl(text.charAt(i))) {
+        return false;
+      }
     }
-    return value.isNumber()
-        ? value.asText()
-        : asText(value.isTextual() ? value.asText() : value.toString());
+    return text.isEmpty() || Character.isLetterOrDigit(text.charAt(0));
   }
 
   /** Puts an apostrophe before whatever a spreadsheet would run. An imported -40 is a number. */
   static String asText(String text) {
+    if (isPlain(text)) {
+      return text;
+    }
     String printable =
         CONTROL
             .matcher(text)
