@@ -1,42 +1,51 @@
 package muster.client.print;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.util.Objects;
 import muster.client.read.ApiException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.net.HttpURLConnection;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import org.jspecify.annotations.Nullable;
-
-/** The pages of one answer, all at the first one's frontier. */
-public final class WholeAnswer {
+/** The pages of one answer, all at the first one's frontier. It reads one page ahead. */
+public final class WholeAnswer implements AutoCloseable {
+  private final ExecutorService ahead = Executors.newVirtualThreadPerTaskExecutor();
   private final PageSource source;
   private final Question question;
-  private final Reading first;
-  private @Nullable Reading last;
+  private final @Nullable String proof;
+  private @Nullable Future<Reading> coming;
 
   public WholeAnswer(PageSource source, Question question, Reading first) {
     this.source = source;
     this.question = question;
-    this.first = first;
+    proof = proofOf(first);
+    coming = CompletableFuture.completedFuture(first);
   }
 
   /** Null after the last. */
   public @Nullable Reading nextPage() throws IOException {
-    String cursor = last == null ? null : last.cursor();
-    if (last != null && cursor == null) {
+    if (coming == null) {
       return null;
     }
-    Reading page =
-        cursor == null ? first : source.query(question.withCursor(cursor), ReadOptions.RECENT);
-    if (!Objects.equals(rootOf(first), rootOf(page))) {
+    Reading page = await(coming);
+    if (!Objects.equals(proof, proofOf(page))) {
       throw new ApiException(
           HttpURLConnection.HTTP_CONFLICT,
           "The hub withdrew its proof part-way through the answer. Ask again, or ask another hub.");
     }
-    last = page;
+    String cursor = page.cursor();
+    coming =
+        cursor == null
+            ? null
+            : ahead.submit(() -> source.query(question.withCursor(cursor), ReadOptions.RECENT));
     return page;
   }
 
@@ -50,8 +59,28 @@ public final class WholeAnswer {
     return result;
   }
 
-  /** Not the proof, since another hub may go on at the same frontier. */
-  private static @Nullable String rootOf(Reading page) {
-    return page.evidence() == null ? null : page.root();
+  /** Waits for a page that is being read, since an interrupt would close the files under it. */
+  @Override
+  public void close() {
+    ahead.close();
+  }
+
+  private static @Nullable String proofOf(Reading page) {
+    return page.evidence() == null ? null : page.evidence().proofHash();
+  }
+
+  private static Reading await(Future<Reading> page) throws IOException {
+    try {
+      return page.get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IOException(e);
+      }
+    }
   }
 }
