@@ -3,6 +3,7 @@ package muster.client.read;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -69,6 +70,34 @@ public final class ResultJson {
     }
   }
 
+  /**
+   * As {@link #of}, but with no text in between, for a table. It lists candidates only if they disagree.
+   */
+  public JsonNode forTable(Result result) {
+    try (TokenBuffer tokens =
+        new TokenBuffer(ApiJson.MAPPER, false) {
+          @Override
+          public void writeObject(Object value) throws IOException {
+            if (value instanceof JsonNode) {
+              writeEmbeddedObject(value);
+            } else {
+              super.writeObject(value);
+            }
+          }
+        }) {
+      tokens.writeStartObject();
+      if (result instanceof Result.Latest latest && !latest.contested()) {
+        putWinner(putSeries(tokens, latest, Op.SET), latest);
+      } else {
+        put(tokens, result);
+      }
+      tokens.writeEndObject();
+      return ApiJson.MAPPER.readTree(tokens.asParser());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Written straight out, since a hot key has a thousand parts and a tree of them is slow. */
   public byte[] utf8(Result result) {
     return written(result, true);
@@ -129,9 +158,13 @@ public final class ResultJson {
     putAuthor(json, part.unit(), part.position(), part.timeMillis());
   }
 
-  private void putLatest(JsonGenerator json, Result.Latest latest) throws IOException {
+  private void putWinner(JsonGenerator json, Result.Latest latest) throws IOException {
     putCandidate(json, latest.winner());
     json.writeBooleanField("contested", latest.contested());
+  }
+
+  private void putLatest(JsonGenerator json, Result.Latest latest) throws IOException {
+    putWinner(json, latest);
     Map<RecordId, Candidate> shown =
         latest.candidates().stream()
             .collect(Collectors.toMap(Candidate::id, c -> c, (first, _) -> first));

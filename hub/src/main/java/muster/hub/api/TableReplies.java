@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.client.read.ResultJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -82,7 +83,7 @@ final class TableReplies {
     }
     Question question = ReadParameters.question(request).withLimit(Page.MAX_LIMIT);
     Instant asked = Instant.now();
-    Reading first = WrittenJson.readable(reads.query(question, options));
+    Reading first = WrittenJson.readable(reads.query(question, options), ResultJson::forTable);
     String name = Objects.requireNonNullElse(request.text("kind"), "");
     String file = name.matches("\\w[\\w-]*") ? name : "muster";
     if ("csv".equals(request.text("format"))) {
@@ -159,7 +160,7 @@ final class TableReplies {
   /** A row may be filled in during a turn, and to wait for a second one could last for ever. */
   private Reading page(Question question, ReadOptions options) throws IOException {
     try (var _ = ReadLimiter.lend()) {
-      return WrittenJson.readable(turns.take(() -> reads.query(question, options)));
+      return WrittenJson.readable(turns.take(() -> reads.query(question, options)), ResultJson::forTable);
     } catch (InterruptedException _) {
       throw new InterruptedIOException("The reader has gone, or the hub is stopping.");
     }

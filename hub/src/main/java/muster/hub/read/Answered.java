@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.proof.merge.Page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -44,6 +45,8 @@ record Answered(
     @Nullable Place next,
     long heldBytes) {
 
+  private static final int OBJECT_BYTES_PER_BYTE = 4;
+
   static Answered of(
       Query asked,
       Answer answer,
@@ -58,7 +61,14 @@ record Answered(
     List<JsonNode> results = new ArrayList<>();
     long[] authors = answer.results().stream().flatMapToLong(Answered::authorsOf).toArray();
     long heldBytes = (long) Long.BYTES * authors.length + query.length + canonical.length;
+    // A page of a bulk read is seldom sent twice.
+    boolean bulk = asked.page().limit() == Page.MAX_LIMIT && answer.next() != null;
+    heldBytes += bulk && rendered ? (long) OBJECT_BYTES_PER_BYTE * canonical.length : 0;
     for (Result result : rendered ? answer.results() : List.<Result>of()) {
+      if (bulk && DeferredJson.suits(result)) {
+        results.add(new POJONode(new DeferredJson(render, result)));
+        continue;
+      }
       byte[] text = render.utf8(result);
       results.add(new POJONode(new WrittenJson(text)));
       heldBytes += text.length;

@@ -18,13 +18,13 @@ import muster.client.read.Reading;
 @SuppressWarnings("ArrayRecordComponent") // Up to a megabyte, passed on uncopied; never compared.
 public record WrittenJson(byte[] utf8) implements JsonSerializable {
   /** A hub's own page, with results that can be looked into. Each is parsed as it is taken. */
-  public static Reading readable(Reading page) {
+  public static Reading forTable(Reading page) {
     List<JsonNode> written = page.results();
     return page.withPage(
         new AbstractList<>() {
           @Override
           public JsonNode get(int index) {
-            return readable(written.get(index));
+            return written.get(index) instanceof POJONode node && node.getPojo() instanceof DeferredJson json ? json.render().forTable(json.result()) : readable(written.get(index));
           }
 
           @Override
@@ -36,9 +36,11 @@ public record WrittenJson(byte[] utf8) implements JsonSerializable {
   }
 
   static JsonNode readable(JsonNode result) {
-    return result instanceof POJONode node && node.getPojo() instanceof WrittenJson json
-        ? json.parse()
-        : result;
+    return switch (result instanceof POJONode node ? node.getPojo() : result) {
+      case WrittenJson json -> json.parse();
+      case DeferredJson json -> json.render().of(json.result());
+      default -> result;
+    };
   }
 
   private JsonNode parse() {

@@ -1,0 +1,41 @@
+package muster.hub.read;
+
+import muster.proof.merge.Content;
+import java.io.IOException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.client.read.ResultJson;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+/** A result that becomes JSON only when it is sent, so that a table need not parse it again. */
+record DeferredJson(ResultJson render, Result result) implements JsonSerializable {
+  /** A larger value takes much memory to render, which {@link Answerer} must ration. */
+  private static final int MAX_VALUE_BYTES = 16 << 10;
+
+  static boolean suits(Result result) {
+    return switch (result) {
+      case Result.Sum _ -> true;
+      case Result.Latest latest -> latest.candidates().stream().allMatch(one -> isSmall(one.content()));
+      case Result.Log log -> log.reports().stream().allMatch(DeferredJson::suits);
+      case Report report -> isSmall(report.content());
+      case Result.Doubt _ -> false;
+    };
+  }
+
+  @Override
+  public void serialize(JsonGenerator out, SerializerProvider provider) throws IOException {
+    new WrittenJson(render.utf8(result)).serialize(out, provider);
+  }
+
+  @Override
+  public void serializeWithType(JsonGenerator out, SerializerProvider provider, TypeSerializer type)
+      throws IOException {
+    serialize(out, provider);
+  }
+
+  private static boolean isSmall(Content content) {
+    return content.value().length() <= MAX_VALUE_BYTES;
+  }
+}
