@@ -361,6 +361,16 @@ public final class HubClient implements HubReads {
     return connection.atMakerOf(hash.hex(), hub -> proofAt(hub, hash.hex()));
   }
 
+  /** Has the hub that gave this proof print a whole answer at it. A hub of 0.3 refuses. */
+  public LabelledCsv csv(Question question, Hash proof) throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    question.withLimit(0).addTo(parameters);
+    parameters.put("proof", proof.hex());
+    parameters.put("format", "labelled_csv");
+    return connection.atMakerOf(
+        proof.hex(), hub -> LabelledCsv.read(hub.open("/v1/query", parameters, null, ReadOptions.MAX_FRESH)));
+  }
+
   static byte[] proofAt(HubConnection hub, String hash) throws IOException {
     return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ZERO));
   }

@@ -64,6 +64,10 @@ final class FormatOptions {
     };
   }
 
+  boolean isCsv() {
+    return "csv".equals(format);
+  }
+
   boolean isSet() {
     return format != null;
   }

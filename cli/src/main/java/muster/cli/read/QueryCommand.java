@@ -1,5 +1,8 @@
 package muster.cli.read;
 
+import java.io.InputStreamReader;
+import muster.client.read.LabelledCsv;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -209,6 +212,10 @@ public final class QueryCommand implements Callable<Integer> {
       Begun begun = begin(client::query, subject.subject(file != null), options);
       Question question = begun.question();
       Reading first = begun.first();
+      Reading copied = copyCsvOfHub(client, question, first);
+      if (copied != null) {
+        return copied;
+      }
       AnswerLabel label = new AnswerLabel(first, question.subject());
       AnswerPrinter printer = printing.with(label);
       print(client::query, question, first, label, printer);
@@ -274,6 +281,29 @@ public final class QueryCommand implements Callable<Integer> {
                   KeyDoubt.spelt(kind),
                   kinds.isEmpty() ? "" : " There are: " + Words.some(kinds) + "."));
     }
+  }
+
+  /**
+   * A long table is half the size of its pages, and a hub's code is warm. Null if the hub was not
+   * asked or would not make it, and then nothing has been printed.
+   */
+  private @Nullable Reading copyCsvOfHub(HubClient client, Question question, Reading first) throws IOException {
+    boolean needsPages = file != null || subject.listsUnit();
+    if (!format.isCsv() || needsPages || first.cursor() == null || !first.complete() || first.evidence() == null) {
+      return null;
+    }
+    LabelledCsv table;
+    try {
+      table = client.csv(question, Hash.fromHex(first.evidence().proofHash()));
+    } catch (IOException _) {
+      return null;
+    }
+    try (table) {
+      new InputStreamReader(table.csv(), UTF_8).transferTo(output.out());
+    }
+    table.preface().notes().forEach(output::progress);
+    ReadingText.lines(table.preface().label()).forEach(output::progress);
+    return table.preface().label();
   }
 
   /** The questions whose signed answers show an answer's doubts to an outsider. */

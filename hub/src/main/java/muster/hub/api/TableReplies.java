@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.client.read.LabelledCsv;
 import muster.client.read.ResultJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -40,6 +41,7 @@ import muster.proof.merge.Page;
  * pass it, and gives the turn up while its reader is slow.
  */
 final class TableReplies {
+  private static final String LABELLED = "labelled_csv";
   private static final String CSV = "text/csv; charset=utf-8";
 
   /** Of tables with several pages. Each holds up to three, which is about 10 MB. */
@@ -71,7 +73,7 @@ final class TableReplies {
     if (named != (request.text("lon") != null) || (named && !"geojson".equals(format))) {
       throw ApiException.badRequest("lat and lon go together, with format=geojson.");
     }
-    return "csv".equals(format) || "geojson".equals(format);
+    return "csv".equals(format) || LABELLED.equals(format) || "geojson".equals(format);
   }
 
   /** Call it in a turn. It reads the first page, so a bad question is refused here. */
@@ -86,8 +88,9 @@ final class TableReplies {
     Reading first = WrittenJson.readable(reads.query(question, options), ResultJson::forTable);
     String name = Objects.requireNonNullElse(request.text("kind"), "");
     String file = name.matches("\\w[\\w-]*") ? name : "muster";
-    if ("csv".equals(request.text("format"))) {
-      return new Reply.Streamed(CSV, file + ".csv", out -> writeCsv(question, first, asked, out));
+    if (!"geojson".equals(request.text("format"))) {
+ boolean labelled = LABELLED.equals(request.text("format"));
+      return new Reply.Streamed(CSV, file + ".csv", out -> writeCsv(question, first, asked, labelled, out));
     }
     GeometryFinder geometries = GeometryFinder.ofFields(request.text("lat"), request.text("lon"));
     return new Reply.Streamed(
@@ -103,13 +106,16 @@ final class TableReplies {
         });
   }
 
-  private void writeCsv(Question question, Reading first, Instant asked, OutputStream out)
+  private void writeCsv(Question question, Reading first, Instant asked, boolean labelled, OutputStream out)
       throws IOException, InterruptedException {
     AnswerLabel label = new AnswerLabel(first, question.subject());
     RowBuffer spool =
         new RowBuffer(SPOOL_MEMORY_BYTES, List.of(Path.of(System.getProperty("java.io.tmpdir"))));
     try (var printer = new CsvPrinter(label, asked, spool, new OutputStreamWriter(out, UTF_8))) {
       printPages(question, first, label, printer, () -> requireRoom(spool));
+      if (labelled) {
+ new LabelledCsv.Preface(label.reading().label(), printer.notes()).writeTo(out);
+}
       turns.take(() -> {
         printer.finish();
         return printer;
