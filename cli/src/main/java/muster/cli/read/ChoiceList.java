@@ -39,7 +39,7 @@ public final class ChoiceList {
     AnswerRows rows = new AnswerRows(label, asked);
     out.write(EMPTY.getBytes(UTF_8));
     CsvWriter csv = CsvWriter.builder().build(out);
-    WholeAnswer answer = new WholeAnswer(hub::query, question, first);
+    try (WholeAnswer answer = new WholeAnswer(hub::query, question, first)) {
     for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
       label.add(page);
       for (JsonNode result : page.results()) {
@@ -49,6 +49,7 @@ public final class ChoiceList {
         }
       }
     }
+}
     csv.flush();
   }
 

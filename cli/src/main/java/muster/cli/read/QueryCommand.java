@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.client.print.RowBuffer;
 import java.io.InputStreamReader;
 import muster.client.read.LabelledCsv;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -285,25 +286,26 @@ public final class QueryCommand implements Callable<Integer> {
 
   /**
    * A long table is half the size of its pages, and a hub's code is warm. Null if the hub was not
-   * asked or would not make it, and then nothing has been printed.
+   * asked or did not send it all, and then nothing has been printed.
    */
   private @Nullable Reading copyCsvOfHub(HubClient client, Question question, Reading first) throws IOException {
     boolean needsPages = file != null || subject.listsUnit();
     if (!format.isCsv() || needsPages || first.cursor() == null || !first.complete() || first.evidence() == null) {
       return null;
     }
-    LabelledCsv table;
-    try {
-      table = client.csv(question, Hash.fromHex(first.evidence().proofHash()));
-    } catch (IOException _) {
-      return null;
+    try (RowBuffer whole = new RowBuffer()) {
+      LabelledCsv.Preface preface;
+      try (LabelledCsv table = client.csv(question, Hash.fromHex(first.evidence().proofHash()))) {
+        preface = table.preface();
+        table.csv().transferTo(whole);
+      } catch (IOException _) {
+        return null;
+      }
+      new InputStreamReader(whole.fromStart(), UTF_8).transferTo(output.out());
+      preface.notes().forEach(output::progress);
+      ReadingText.lines(preface.label()).forEach(output::progress);
+      return preface.label();
     }
-    try (table) {
-      new InputStreamReader(table.csv(), UTF_8).transferTo(output.out());
-    }
-    table.preface().notes().forEach(output::progress);
-    ReadingText.lines(table.preface().label()).forEach(output::progress);
-    return table.preface().label();
   }
 
   /** The questions whose signed answers show an answer's doubts to an outsider. */
@@ -342,7 +344,7 @@ public final class QueryCommand implements Callable<Integer> {
       throws IOException {
     UnitListing listing =
         !subject.listsUnit() || first.evidence() == null ? null : new UnitListing(first.evidence());
-    WholeAnswer answer = new WholeAnswer(source, question, first);
+    try (WholeAnswer answer = new WholeAnswer(source, question, first)) {
     for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
       keepEvidence(first, page);
       label.add(page);
@@ -369,6 +371,7 @@ public final class QueryCommand implements Callable<Integer> {
                       : "That key is not among their readers."));
         }
       }
+    }
     }
     if (listing != null) {
       listing.requireWhole();

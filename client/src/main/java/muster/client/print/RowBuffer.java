@@ -88,7 +88,7 @@ public final class RowBuffer extends OutputStream {
   }
 
   /** All that was written. Closing it deletes the file. */
-  InputStream fromStart() throws IOException {
+  public InputStream fromStart() throws IOException {
     InputStream rest = new ByteArrayInputStream(newest.toByteArray());
     return file == null
         ? rest

@@ -20,13 +20,13 @@ public final class WholeAnswer implements AutoCloseable {
   private final ExecutorService ahead = Executors.newVirtualThreadPerTaskExecutor();
   private final PageSource source;
   private final Question question;
-  private final @Nullable String proof;
+  private final @Nullable String root;
   private @Nullable Future<Reading> coming;
 
   public WholeAnswer(PageSource source, Question question, Reading first) {
     this.source = source;
     this.question = question;
-    proof = proofOf(first);
+    root = rootOf(first);
     coming = CompletableFuture.completedFuture(first);
   }
 
@@ -36,7 +36,7 @@ public final class WholeAnswer implements AutoCloseable {
       return null;
     }
     Reading page = await(coming);
-    if (!Objects.equals(proof, proofOf(page))) {
+    if (!Objects.equals(root, rootOf(page))) {
       throw new ApiException(
           HttpURLConnection.HTTP_CONFLICT,
           "The hub withdrew its proof part-way through the answer. Ask again, or ask another hub.");
@@ -51,12 +51,16 @@ public final class WholeAnswer implements AutoCloseable {
 
   /** A result of that page, with the candidates that the page had left out. */
   public JsonNode filledIn(JsonNode listed, Reading page) throws IOException {
-    JsonNode result =
-        question.subject() instanceof Question.ContestedKeys
-            ? OmittedCandidates.wholeValue(listed, page, source, question.blobs())
-            : listed;
+    JsonNode result = withAllCandidates(listed, page);
     OmittedCandidates.fill(result, page, source, question.blobs());
     return result;
+  }
+
+  /** The same in less memory: those of a very large row are named, and marked as omitted. */
+  public JsonNode withAllCandidates(JsonNode listed, Reading page) throws IOException {
+    return question.subject() instanceof Question.ContestedKeys
+        ? OmittedCandidates.wholeValue(listed, page, source, question.blobs())
+        : listed;
   }
 
   /** Waits for a page that is being read, since an interrupt would close the files under it. */
@@ -65,8 +69,9 @@ public final class WholeAnswer implements AutoCloseable {
     ahead.close();
   }
 
-  private static @Nullable String proofOf(Reading page) {
-    return page.evidence() == null ? null : page.evidence().proofHash();
+  /** Not the proof, since another hub may go on at the same frontier. */
+  private static @Nullable String rootOf(Reading page) {
+    return page.evidence() == null ? null : page.root();
   }
 
   private static Reading await(Future<Reading> page) throws IOException {

@@ -44,7 +44,7 @@ final class TableReplies {
   private static final String LABELLED = "labelled_csv";
   private static final String CSV = "text/csv; charset=utf-8";
 
-  /** Of tables with several pages. Each holds up to three, which is about 10 MB. */
+  /** Of tables that fill a page. Each holds up to three pages, which is about 15 MB. */
   private static final int MAX_AT_ONCE = 6;
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -139,20 +139,20 @@ final class TableReplies {
   private void printPages(
       Question question, Reading first, AnswerLabel label, TablePrinter printer, AfterPage check)
       throws IOException, InterruptedException {
-    int needed = first.cursor() == null ? 0 : 1;
+    byte[] signed = first.evidence() == null ? null : first.evidence().answer();
+    int needed = first.cursor() != null || (signed != null && signed.length > Page.FULL_BYTES) ? 1 : 0;
     if (needed > 0
         && !Caller.await(() -> places.tryAcquire(PATIENCE.toSeconds(), TimeUnit.SECONDS))) {
       throw new ApiException(
           503, "This hub is making as many long tables as it can. Try again, or ask another hub.");
     }
-    try {
-      WholeAnswer answer = new WholeAnswer(this::page, question, first);
+    try (WholeAnswer answer = new WholeAnswer(this::page, question, first)) {
       for (Reading next = answer.nextPage(); next != null; next = answer.nextPage()) {
         Reading page = next;
         label.add(page);
         turns.take(() -> {
           for (JsonNode listed : page.results()) {
-            printer.print(answer.filledIn(listed, page));
+            printer.print(answer.withAllCandidates(listed, page));
           }
           return page;
         });
