@@ -12,4 +12,7 @@ tail. The total was then estimated from that stripe's few records.
 
 **Fix.** If the log has outgrown its tail, the draw asks for the first record past it. Hubs code that stripe from the last boundary, so it covers both.
 
-**Test.** `VerdictsTest.recordsPastACodedTailAreSampledToo`, which counted five stripes before the fix.
+A second cause gave the same symptom. Until a hub has had spare time to look at a log's records, it guesses 700 bytes for each, and that guess of the total stood even when the sampled stripes had covered the whole log.
+Now it does not.
+
+**Test.** `VerdictsTest.stripesThatCoverALogAreAllOfItWhateverItsSizeWasGuessedToBe`, and `VerdictsTest.recordsPastACodedTailAreSampledToo`, which counted five stripes before the fix.

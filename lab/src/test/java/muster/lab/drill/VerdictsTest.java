@@ -26,6 +26,24 @@ class VerdictsTest {
   private final List<RigHub> others = rig.hubs.subList(1, 5);
 
   @Test
+  void stripesThatCoverALogAreAllOfItWhateverItsSizeWasGuessedToBe() {
+    List<FieldRecord> records =
+        IntStream.range(0, 12_000)
+            .mapToObj(n -> FieldRecord.of("k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[0]))
+            .toList();
+    MadeLog log = MadeLog.of(rig.plan, 0, records);
+    rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.hubs.forEach(hub -> hub.sampler().giveWay(true));
+    rig.hubs.forEach(hub -> hub.ingest(log.run()));
+    rig.run(10_000);
+
+    Survey.Result result = survey(log, 4);
+
+    assertThat(result.findings()).singleElement().matches(found -> found.to() - found.from() == 12_000);
+    assertThat(result.stripes()).isEqualTo(1);
+  }
+
+  @Test
   void recordsPastACodedTailAreSampledToo() {
     MadeLog log = rig.preload(0, 10_000, rig.hubs);
     rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
