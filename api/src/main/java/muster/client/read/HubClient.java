@@ -368,7 +368,8 @@ public final class HubClient implements HubReads {
     parameters.put("proof", proof.hex());
     parameters.put("format", "labelled_csv");
     return connection.atMakerOf(
-        proof.hex(), hub -> LabelledCsv.read(hub.open("/v1/query", parameters, null, ReadOptions.MAX_FRESH)));
+        proof.hex(),
+        hub -> LabelledCsv.read(hub.open("/v1/query", parameters, null, ReadOptions.MAX_FRESH)));
   }
 
   static byte[] proofAt(HubConnection hub, String hash) throws IOException {

@@ -5,8 +5,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.io.OutputStream;
+import java.util.List;
+
 /**
  * A whole answer as CSV, which starts with a line of JSON that says what a reader should be told.
  *

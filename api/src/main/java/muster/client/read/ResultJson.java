@@ -71,7 +71,8 @@ public final class ResultJson {
   }
 
   /**
-   * As {@link #of}, but with no text in between, for a table. It lists candidates only if they disagree.
+   * As {@link #of}, but with no text in between, for a table. It lists candidates only if they
+   * disagree.
    */
   public JsonNode forTable(Result result) {
     try (TokenBuffer tokens =

@@ -96,7 +96,9 @@ class HttpTablesTest {
   void theCommandPrintsTheSameWhetherItOrTheHubMakesALongTable() {
     Path hub = cluster.folder.hub(0);
     var copied = muster("query", hub, "--kind=site", "--format=csv").exitedWith(0);
-    var own = muster("query", hub, "--kind=site", "--format=csv", "-o", temp.resolve("proof")).exitedWith(0);
+    var own =
+        muster("query", hub, "--kind=site", "--format=csv", "-o", temp.resolve("proof"))
+            .exitedWith(0);
 
     assertThat(timeless(copied.out()).equals(timeless(own.out()))).isTrue();
     assertThat(copied.err()).contains("copy complete", "IN DOUBT");
@@ -158,7 +160,11 @@ class HttpTablesTest {
             });
     cluster.awaitCurrent(2);
 
-    assertThat(muster("query", cluster.folder.hub(2), "--kind=site", "--fresh=60s", "--format=csv").exitedWith(1).out()).isEmpty();
+    assertThat(
+            muster("query", cluster.folder.hub(2), "--kind=site", "--fresh=60s", "--format=csv")
+                .exitedWith(1)
+                .out())
+        .isEmpty();
     for (String encoding : List.of("identity", "gzip")) {
       assertThat(get(2, "kind=site&fresh_ms=60000&format=csv", encoding).statusCode())
           .isEqualTo(503);

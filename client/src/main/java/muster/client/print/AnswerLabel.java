@@ -60,7 +60,8 @@ public final class AnswerLabel {
 
   /** What must stay with a row of that key: its own doubts, and only a word of any others. */
   List<String> warningsOn(String key) {
-    List<KeyDoubt> own = byFoldedKey.isEmpty() ? List.of() : byFoldedKey.getOrDefault(Spelling.fold(key), List.of());
+    List<KeyDoubt> own =
+        byFoldedKey.isEmpty() ? List.of() : byFoldedKey.getOrDefault(Spelling.fold(key), List.of());
     List<String> warnings = warnings(first.withDoubts(own));
     if (own.isEmpty() && !doubts.isEmpty()) {
       warnings.add(

@@ -70,7 +70,9 @@ public final class AnswerRows {
   }
 
   private ObjectNode labelWith(List<String> warnings) {
-    return warnings.isEmpty() ? common : common.deepCopy().put("warning", String.join(" ", warnings));
+    return warnings.isEmpty()
+        ? common
+        : common.deepCopy().put("warning", String.join(" ", warnings));
   }
 
   /**

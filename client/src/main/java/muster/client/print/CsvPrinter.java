@@ -1,34 +1,29 @@
 package muster.client.print;
 
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import muster.proof.codec.Decoder;
-import muster.proof.codec.Encoder;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.SequenceWriter;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.client.read.ApiJson;
 import muster.client.read.Words;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
 
 /**
  * An answer as CSV, with a column for each field of its values. The header is known only after the
@@ -86,8 +81,12 @@ public final class CsvPrinter implements TablePrinter {
     cells.clear();
     for (Map.Entry<String, JsonNode> cell : row.properties()) {
       JsonNode value = cell.getValue();
-      boolean spreads = cell.getKey().equals(AnswerRows.VALUE) && value.isObject() && !value.isEmpty();
-      keep(Objects.requireNonNull(fixed.get(cell.getKey())), spreads ? spread(value) : value);
+      boolean spreads =
+          cell.getKey().equals(AnswerRows.VALUE) && value.isObject() && !value.isEmpty();
+      JsonNode left = spreads ? spread(value) : value;
+      if (!left.isNull()) {
+        keep(Objects.requireNonNull(fixed.get(cell.getKey())), left);
+      }
     }
     spooled.writeInt(cells.size());
     spooled.write(cells.toByteArray());

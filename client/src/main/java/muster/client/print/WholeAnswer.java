@@ -1,20 +1,21 @@
 package muster.client.print;
 
-import muster.client.read.ApiException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.net.HttpURLConnection;
-import java.io.IOException;
-import java.io.InterruptedIOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import org.jspecify.annotations.Nullable;
+
 /** The pages of one answer, all at the first one's frontier. It reads one page ahead. */
 public final class WholeAnswer implements AutoCloseable {
   private final ExecutorService ahead = Executors.newVirtualThreadPerTaskExecutor();

@@ -1,7 +1,5 @@
 package muster.hub.api;
 
-import muster.client.read.LabelledCsv;
-import muster.client.read.ResultJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,9 +24,11 @@ import muster.client.print.RowBuffer;
 import muster.client.print.TablePrinter;
 import muster.client.print.WholeAnswer;
 import muster.client.read.ApiException;
+import muster.client.read.LabelledCsv;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ResultJson;
 import muster.hub.read.Caller;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
@@ -89,8 +89,9 @@ final class TableReplies {
     String name = Objects.requireNonNullElse(request.text("kind"), "");
     String file = name.matches("\\w[\\w-]*") ? name : "muster";
     if (!"geojson".equals(request.text("format"))) {
- boolean labelled = LABELLED.equals(request.text("format"));
-      return new Reply.Streamed(CSV, file + ".csv", out -> writeCsv(question, first, asked, labelled, out));
+      boolean labelled = LABELLED.equals(request.text("format"));
+      return new Reply.Streamed(
+          CSV, file + ".csv", out -> writeCsv(question, first, asked, labelled, out));
     }
     GeometryFinder geometries = GeometryFinder.ofFields(request.text("lat"), request.text("lon"));
     return new Reply.Streamed(
@@ -106,7 +107,8 @@ final class TableReplies {
         });
   }
 
-  private void writeCsv(Question question, Reading first, Instant asked, boolean labelled, OutputStream out)
+  private void writeCsv(
+      Question question, Reading first, Instant asked, boolean labelled, OutputStream out)
       throws IOException, InterruptedException {
     AnswerLabel label = new AnswerLabel(first, question.subject());
     RowBuffer spool =
@@ -114,8 +116,8 @@ final class TableReplies {
     try (var printer = new CsvPrinter(label, asked, spool, new OutputStreamWriter(out, UTF_8))) {
       printPages(question, first, label, printer, () -> requireRoom(spool));
       if (labelled) {
- new LabelledCsv.Preface(label.reading().label(), printer.notes()).writeTo(out);
-}
+        new LabelledCsv.Preface(label.reading().label(), printer.notes()).writeTo(out);
+      }
       turns.take(() -> {
         printer.finish();
         return printer;
@@ -140,7 +142,8 @@ final class TableReplies {
       Question question, Reading first, AnswerLabel label, TablePrinter printer, AfterPage check)
       throws IOException, InterruptedException {
     byte[] signed = first.evidence() == null ? null : first.evidence().answer();
-    int needed = first.cursor() != null || (signed != null && signed.length > Page.FULL_BYTES) ? 1 : 0;
+    int needed =
+        first.cursor() != null || (signed != null && signed.length > Page.FULL_BYTES) ? 1 : 0;
     if (needed > 0
         && !Caller.await(() -> places.tryAcquire(PATIENCE.toSeconds(), TimeUnit.SECONDS))) {
       throw new ApiException(
@@ -166,7 +169,8 @@ final class TableReplies {
   /** A row may be filled in during a turn, and to wait for a second one could last for ever. */
   private Reading page(Question question, ReadOptions options) throws IOException {
     try (var _ = ReadLimiter.lend()) {
-      return WrittenJson.readable(turns.take(() -> reads.query(question, options)), ResultJson::forTable);
+      return WrittenJson.readable(
+          turns.take(() -> reads.query(question, options)), ResultJson::forTable);
     } catch (InterruptedException _) {
       throw new InterruptedIOException("The reader has gone, or the hub is stopping.");
     }

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.proof.merge.Page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +17,7 @@ import muster.proof.log.RecordId;
 import muster.proof.log.StateTrees;
 import muster.proof.log.UnitProof;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Page;
 import muster.proof.merge.Part;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;

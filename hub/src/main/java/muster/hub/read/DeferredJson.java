@@ -1,14 +1,15 @@
 package muster.hub.read;
 
-import muster.proof.merge.Content;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializable;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
-import muster.client.read.ResultJson;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import java.io.IOException;
+import muster.client.read.ResultJson;
+import muster.proof.merge.Content;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+
 /** A result that becomes JSON only when it is sent, so that a table need not parse it again. */
 record DeferredJson(ResultJson render, Result result) implements JsonSerializable {
   /** A larger value takes much memory to render, which {@link Answerer} must ration. */
@@ -17,7 +18,8 @@ record DeferredJson(ResultJson render, Result result) implements JsonSerializabl
   static boolean suits(Result result) {
     return switch (result) {
       case Result.Sum _ -> true;
-      case Result.Latest latest -> latest.candidates().stream().allMatch(one -> isSmall(one.content()));
+      case Result.Latest latest ->
+          latest.candidates().stream().allMatch(one -> isSmall(one.content()));
       case Result.Log log -> log.reports().stream().allMatch(DeferredJson::suits);
       case Report report -> isSmall(report.content());
       case Result.Doubt _ -> false;

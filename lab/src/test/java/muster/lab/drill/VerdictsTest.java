@@ -29,7 +29,8 @@ class VerdictsTest {
   void stripesThatCoverALogAreAllOfItWhateverItsSizeWasGuessedToBe() {
     List<FieldRecord> records =
         IntStream.range(0, 12_000)
-            .mapToObj(n -> FieldRecord.of("k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[0]))
+            .mapToObj(n ->
+                FieldRecord.of("k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[0]))
             .toList();
     MadeLog log = MadeLog.of(rig.plan, 0, records);
     rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
@@ -39,7 +40,9 @@ class VerdictsTest {
 
     Survey.Result result = survey(log, 4);
 
-    assertThat(result.findings()).singleElement().matches(found -> found.to() - found.from() == 12_000);
+    assertThat(result.findings())
+        .singleElement()
+        .matches(found -> found.to() - found.from() == 12_000);
     assertThat(result.stripes()).isEqualTo(1);
   }
 

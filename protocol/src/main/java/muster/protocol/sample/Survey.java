@@ -111,7 +111,9 @@ public final class Survey {
     long covered = found.stream().mapToLong(finding -> finding.to() - finding.from()).sum();
     long rest = log.stream().mapToLong(range -> range.unsampled(found, held)).sum();
     long shown = covered == 0 ? 0 : found.size() + Math.ceilDiv(rest * found.size(), covered);
-    return covered > 0 && rest == 0 ? shown : Math.max(log.stream().mapToLong(SurveyRange::stripes).sum(), shown);
+    return covered > 0 && rest == 0
+        ? shown
+        : Math.max(log.stream().mapToLong(SurveyRange::stripes).sum(), shown);
   }
 
   private @Nullable Target next() {
