@@ -40,16 +40,16 @@ public final class ChoiceList {
     out.write(EMPTY.getBytes(UTF_8));
     CsvWriter csv = CsvWriter.builder().build(out);
     try (WholeAnswer answer = new WholeAnswer(hub::query, question, first)) {
-    for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
-      label.add(page);
-      for (JsonNode result : page.results()) {
-        List<ObjectNode> reports = rows.of(result);
-        if (!reports.isEmpty()) {
-          csv.writeRecord(choice(reports, ProtectedJson.isProtected(result), asked));
+      for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
+        label.add(page);
+        for (JsonNode result : page.results()) {
+          List<ObjectNode> reports = rows.of(result);
+          if (!reports.isEmpty()) {
+            csv.writeRecord(choice(reports, ProtectedJson.isProtected(result), asked));
+          }
         }
       }
     }
-}
     csv.flush();
   }
 

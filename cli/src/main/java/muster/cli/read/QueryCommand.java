@@ -1,11 +1,10 @@
 package muster.cli.read;
 
-import muster.client.print.RowBuffer;
-import java.io.InputStreamReader;
-import muster.client.read.LabelledCsv;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import muster.cli.Output;
 import muster.client.decision.Decision;
 import muster.client.print.AnswerLabel;
 import muster.client.print.PageSource;
+import muster.client.print.RowBuffer;
 import muster.client.print.WholeAnswer;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
@@ -28,6 +28,7 @@ import muster.client.read.Evidence;
 import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.KeyDoubt;
+import muster.client.read.LabelledCsv;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -288,9 +289,14 @@ public final class QueryCommand implements Callable<Integer> {
    * A long table is half the size of its pages, and a hub's code is warm. Null if the hub was not
    * asked or did not send it all, and then nothing has been printed.
    */
-  private @Nullable Reading copyCsvOfHub(HubClient client, Question question, Reading first) throws IOException {
-    boolean needsPages = file != null || subject.listsUnit();
-    if (!format.isCsv() || needsPages || first.cursor() == null || !first.complete() || first.evidence() == null) {
+  private @Nullable Reading copyCsvOfHub(HubClient client, Question question, Reading first)
+      throws IOException {
+    boolean needsPages = reader.key() != null || file != null || subject.listsUnit();
+    if (!format.isCsv()
+        || needsPages
+        || first.cursor() == null
+        || !first.complete()
+        || first.evidence() == null) {
       return null;
     }
     try (RowBuffer whole = new RowBuffer()) {
@@ -345,33 +351,33 @@ public final class QueryCommand implements Callable<Integer> {
     UnitListing listing =
         !subject.listsUnit() || first.evidence() == null ? null : new UnitListing(first.evidence());
     try (WholeAnswer answer = new WholeAnswer(source, question, first)) {
-    for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
-      keepEvidence(first, page);
-      label.add(page);
-      if (listing != null) {
-        listing.add(Objects.requireNonNull(page.evidence()));
+      for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
+        keepEvidence(first, page);
+        label.add(page);
+        if (listing != null) {
+          listing.add(Objects.requireNonNull(page.evidence()));
+        }
+        for (JsonNode listed : page.results()) {
+          if (subject.endsBefore(listed)) {
+            return;
+          }
+          JsonNode result = answer.filledIn(listed, page);
+          // A hub lists as contested the protected reports that turn out to agree.
+          if (!(question.subject() instanceof Question.ContestedKeys)
+              || result.path("contested").asBoolean()
+              || !ProtectedJson.isProtected(result)) {
+            printer.print(result);
+          }
+          if (!toldOfSealed && ProtectedJson.staysSealed(result)) {
+            toldOfSealed = true;
+            output.progress(
+                "warning: Some values are sealed. "
+                    + (reader.key() == null
+                        ? "Open them with --reader DIR."
+                        : "That key is not among their readers."));
+          }
+        }
       }
-      for (JsonNode listed : page.results()) {
-        if (subject.endsBefore(listed)) {
-          return;
-        }
-        JsonNode result = answer.filledIn(listed, page);
-        // A hub lists as contested the protected reports that turn out to agree.
-        if (!(question.subject() instanceof Question.ContestedKeys)
-            || result.path("contested").asBoolean()
-            || !ProtectedJson.isProtected(result)) {
-          printer.print(result);
-        }
-        if (!toldOfSealed && ProtectedJson.staysSealed(result)) {
-          toldOfSealed = true;
-          output.progress(
-              "warning: Some values are sealed. "
-                  + (reader.key() == null
-                      ? "Open them with --reader DIR."
-                      : "That key is not among their readers."));
-        }
-      }
-    }
     }
     if (listing != null) {
       listing.requireWhole();

@@ -28,7 +28,6 @@ import muster.client.read.LabelledCsv;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.client.read.ResultJson;
 import muster.hub.read.Caller;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
@@ -85,7 +84,7 @@ final class TableReplies {
     }
     Question question = ReadParameters.question(request).withLimit(Page.MAX_LIMIT);
     Instant asked = Instant.now();
-    Reading first = WrittenJson.readable(reads.query(question, options), ResultJson::forTable);
+    Reading first = WrittenJson.forTable(reads.query(question, options));
     String name = Objects.requireNonNullElse(request.text("kind"), "");
     String file = name.matches("\\w[\\w-]*") ? name : "muster";
     if (!"geojson".equals(request.text("format"))) {
@@ -169,8 +168,7 @@ final class TableReplies {
   /** A row may be filled in during a turn, and to wait for a second one could last for ever. */
   private Reading page(Question question, ReadOptions options) throws IOException {
     try (var _ = ReadLimiter.lend()) {
-      return WrittenJson.readable(
-          turns.take(() -> reads.query(question, options)), ResultJson::forTable);
+      return WrittenJson.forTable(turns.take(() -> reads.query(question, options)));
     } catch (InterruptedException _) {
       throw new InterruptedIOException("The reader has gone, or the hub is stopping.");
     }

@@ -19,9 +19,9 @@ record DeferredJson(ResultJson render, Result result) implements JsonSerializabl
     return switch (result) {
       case Result.Sum _ -> true;
       case Result.Latest latest ->
-          latest.candidates().stream().allMatch(one -> isSmall(one.content()));
+          latest.candidates().stream().allMatch(one -> isSmallAndClear(one.content()));
       case Result.Log log -> log.reports().stream().allMatch(DeferredJson::suits);
-      case Report report -> isSmall(report.content());
+      case Report report -> isSmallAndClear(report.content());
       case Result.Doubt _ -> false;
     };
   }
@@ -37,7 +37,8 @@ record DeferredJson(ResultJson render, Result result) implements JsonSerializabl
     serialize(out, provider);
   }
 
-  private static boolean isSmall(Content content) {
-    return content.value().length() <= MAX_VALUE_BYTES;
+  /** {@link ErasableResults} looks only at what is text already. */
+  private static boolean isSmallAndClear(Content content) {
+    return content.value().length() <= MAX_VALUE_BYTES && content.protection() == null;
   }
 }

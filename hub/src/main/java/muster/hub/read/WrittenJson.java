@@ -24,7 +24,10 @@ public record WrittenJson(byte[] utf8) implements JsonSerializable {
         new AbstractList<>() {
           @Override
           public JsonNode get(int index) {
-            return written.get(index) instanceof POJONode node && node.getPojo() instanceof DeferredJson json ? json.render().forTable(json.result()) : readable(written.get(index));
+            return written.get(index) instanceof POJONode node
+                    && node.getPojo() instanceof DeferredJson json
+                ? json.render().forTable(json.result())
+                : readable(written.get(index));
           }
 
           @Override
