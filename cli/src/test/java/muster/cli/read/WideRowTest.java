@@ -22,6 +22,25 @@ class WideRowTest {
   private static final int VALUE_BYTES = 1_000_000;
 
   @Test
+  void aTableOfSeveralPagesHasEveryReportOfAWideRow(@TempDir Path temp) throws IOException {
+    try (var cluster = new RunningCluster(temp, 6)) {
+      for (int unit = 0; unit < 6; unit++) {
+        cluster.save(
+            unit, "{'kind':'map','key':'flood','op':'set','value':'" + valueOf(unit) + "'}");
+      }
+      cluster.save(0, "{'kind':'map','key':'slide','op':'set','value':1}");
+      cluster.awaitCurrent(0);
+
+      String table =
+          muster("query", cluster.folder.hub(0), "--kind=map", "--format=csv").exitedWith(0).out();
+
+      for (int unit = 0; unit < 6; unit++) {
+        assertThat(table.contains(valueOf(unit))).as("u%d", unit).isTrue();
+      }
+    }
+  }
+
+  @Test
   void aRowTooLargeForAPageIsAbridgedAndEachCandidateCanBeRead(@TempDir Path temp)
       throws IOException {
     try (var cluster = new RunningCluster(temp, WRITERS + 1)) {

@@ -100,7 +100,7 @@ final class TableReplies {
           Writer text = new OutputStreamWriter(out, UTF_8);
           AnswerLabel label = new AnswerLabel(first, question.subject());
           TablePrinter printer = new GeoJsonPrinter(label, asked, geometries, text);
-          printPages(question, first, label, printer, () -> {});
+          printPages(question, first, label, printer, true, () -> {});
           printer.finish();
           text.flush();
         });
@@ -113,7 +113,7 @@ final class TableReplies {
     RowBuffer spool =
         new RowBuffer(SPOOL_MEMORY_BYTES, List.of(Path.of(System.getProperty("java.io.tmpdir"))));
     try (var printer = new CsvPrinter(label, asked, spool, new OutputStreamWriter(out, UTF_8))) {
-      printPages(question, first, label, printer, () -> requireRoom(spool));
+      printPages(question, first, label, printer, !labelled, () -> requireRoom(spool));
       if (labelled) {
         new LabelledCsv.Preface(label.reading().label(), printer.notes()).writeTo(out);
       }
@@ -138,7 +138,12 @@ final class TableReplies {
   }
 
   private void printPages(
-      Question question, Reading first, AnswerLabel label, TablePrinter printer, AfterPage check)
+      Question question,
+      Reading first,
+      AnswerLabel label,
+      TablePrinter printer,
+      boolean mayOmit,
+      AfterPage check)
       throws IOException, InterruptedException {
     byte[] signed = first.evidence() == null ? null : first.evidence().answer();
     int needed =
@@ -154,7 +159,14 @@ final class TableReplies {
         label.add(page);
         turns.take(() -> {
           for (JsonNode listed : page.results()) {
-            printer.print(answer.withAllCandidates(listed, page));
+            JsonNode row = answer.withAllCandidates(listed, page);
+            for (JsonNode candidate : row.path("candidates")) {
+              if (!mayOmit && candidate.has("omitted")) {
+                throw new ApiException(
+                    406, "A row is too large for a hub to fill in. Read the pages.");
+              }
+            }
+            printer.print(row);
           }
           return page;
         });
