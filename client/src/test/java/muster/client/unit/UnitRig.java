@@ -187,6 +187,18 @@ final class UnitRig {
     cut.forEach(link -> handle(new UnitEvent.Closed(link, "closed the connection")));
   }
 
+  void kill(int hub) {
+    scripts.get(hub).down = true;
+    for (long id : links.keySet().stream().filter(id -> links.get(id).hub == hub).toList()) {
+      links.remove(id);
+      handle(new UnitEvent.Closed(id, "closed the connection"));
+    }
+  }
+
+  int openLinks() {
+    return links.size();
+  }
+
   Entry entry() {
     return new Entry(ScriptedHubs.UNIT, outbox.queued().size(), outbox.queued().root());
   }

@@ -298,6 +298,8 @@ public final class UnitDesk {
   }
 
   private void welcome(UnitSession session, UnitMessage.Hello hello) {
+    // Records under unchecked heads would be sent again, or make this hub seem to be behind.
+    intake.settle(session.unit);
     Holdings held = ledger.holdings();
     if (!held.roster().quorum().contains(bundler.self())) {
       session.refuse(Cause.BUSY, "this hub has been retired; use another hub");

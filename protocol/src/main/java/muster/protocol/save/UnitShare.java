@@ -56,6 +56,7 @@ final class UnitShare {
 
   /** The records that a unit has made by its hello are all old. It goes on at the rate it says. */
   void began(long records, double bytesPerSecond, long nowMillis) {
+    given = null;
     madeRecords = records;
     oldRecords = records;
     tookAtMillis = nowMillis;

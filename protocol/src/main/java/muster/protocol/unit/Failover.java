@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import muster.proof.roster.HubInfo;
 import muster.protocol.Moment;
 import org.jspecify.annotations.Nullable;
@@ -48,21 +50,15 @@ final class Failover {
   /** Beside what a busy unit sends a move costs little, so a small gain is worth it. */
   private static final long BUSY_MARGIN_MILLIS = 10;
 
-  /** One each for TCP, TLS and the hello. */
-  private static final int ROUND_TRIPS_TO_DIAL = 3;
-
-  /** Starts a link. */
-  interface Dialler {
-    HubSession dial(HubInfo hub, Moment now);
-  }
-
-  private final Dialler dialler;
+  private final Function<HubInfo, HubSession> dialler;
+  private final BiConsumer<HubSession, Moment> greeter;
   private final Consumer<UnitEffect> effects;
   private final SplittableRandom jitter;
   private final QuoteRound quotes;
   private final WriteRate writing;
   private final List<HubSession> dialling = new ArrayList<>();
   private final HubBackoff backoff = new HubBackoff();
+  private final Standby standby = new Standby();
   private final Patience patience = new Patience();
 
   /** The hubs that were left for being overdue since anything was last saved. */
@@ -88,9 +84,10 @@ final class Failover {
   /** On a thin link, dials that followed each other faster than they finish would fill it. */
   private long dialEveryMillis = DIAL_NEXT_MILLIS;
 
-  Failover(Dialler dialler, Consumer<UnitEffect> effects, WriteRate writing, long seed) {
+  Failover(Function<HubInfo, HubSession> dialler, BiConsumer<HubSession, Moment> greeter, Consumer<UnitEffect> effects, WriteRate writing, long seed) {
     this.writing = writing;
     this.dialler = dialler;
+    this.greeter = greeter;
     this.effects = effects;
     this.jitter = new SplittableRandom(seed);
     this.quotes = new QuoteRound(jitter);
@@ -110,6 +107,10 @@ final class Failover {
   /** Whether as many links have failed as there are hubs, with none working since. */
   boolean exhausted() {
     return failedLinks >= hubs.size();
+  }
+
+  boolean isStandby(HubSession session) {
+    return session == standby.session();
   }
 
   boolean isAtFormerAddress(HubSession session) {
@@ -133,7 +134,7 @@ final class Failover {
 
   /** Dials and hangs up as needed, and returns when to call again. */
   long advance(Moment now) {
-    long nextMillis = expire(now.millis());
+    long nextMillis = Math.min(expire(now.millis()), tendStandby(now));
     long dueMillis = dueMillis();
     if (hubs.isEmpty()) {
       return NEVER;
@@ -172,20 +173,23 @@ final class Failover {
    * @param behind whether it lacks records that were already saved when it was dialled
    */
   boolean welcomed(HubSession session, boolean behind, Moment now) {
-    if (!dialling.contains(session)) {
+    if (!session.welcomed(now.millis()) || !dialling.contains(session)) {
       return false;
     }
-    session.window.roundTrip(
-        (now.millis() - session.dialledAtMillis) / ROUND_TRIPS_TO_DIAL, now.millis());
     dialEveryMillis =
-        Math.clamp(now.millis() - session.dialledAtMillis, DIAL_NEXT_MILLIS, MAX_DIAL_NEXT_MILLIS);
+        Math.clamp(now.millis() - session.greetedAtMillis, DIAL_NEXT_MILLIS, MAX_DIAL_NEXT_MILLIS);
     weighOffer(session, behind, now.millis());
     boolean overdue = now.millis() >= dueMillis(session.hub);
     if (!overdue && (behind || !isBetter(session, now.millis()))) {
       if (behind) {
         quotes.askAgainBy(now.millis() + HubBackoff.MIN_MILLIS);
       }
-      hangUp(session);
+      if (!behind && standby.isVacant(now.millis()) && !isAtFormerAddress(session)) {
+        dialling.remove(session);
+        standby.keep(session);
+      } else {
+        hangUp(session);
+      }
       return false;
     }
     if (active != null) {
@@ -197,7 +201,7 @@ final class Failover {
     if (!fruitless.contains(session.hub)) {
       // These were dialled only because this hub was slow to answer.
       List.copyOf(dialling).stream()
-          .filter(later -> later.dialledAtMillis > session.dialledAtMillis)
+          .filter(later -> later.greetedAtMillis > session.greetedAtMillis)
           .forEach(this::hangUp);
     }
     quotes.moved(overdue ? 0 : session.window.saveMillis(), now.millis());
@@ -212,7 +216,7 @@ final class Failover {
 
   /** A hub is about to send the roster up to that size. One copy at a time is all that helps. */
   void bringsRoster(HubSession session, long size, long nowMillis) {
-    if (dialling.contains(session)
+    if ((dialling.contains(session) || isStandby(session))
         && open().stream()
             .anyMatch(other -> other != session && other.download.isUnderWay(nowMillis))) {
       hangUp(session);
@@ -223,6 +227,11 @@ final class Failover {
 
   /** A link has closed, or its hub has refused or misbehaved. */
   void failed(HubSession session, long nowMillis) {
+    if (isStandby(session)) {
+      standby.failed(nowMillis);
+      hangUp(session);
+      return;
+    }
     if (session == active) {
       noteFailure(session, nowMillis);
     } else if (isKeptWaiting(nowMillis) && session != parting) {
@@ -282,7 +291,7 @@ final class Failover {
       return;
     }
     long sinceMillis = waitingSinceMillis();
-    if (behind && active.window.hasFilledSince(other.dialledAtMillis)) {
+    if (behind && active.window.hasFilledSince(other.greetedAtMillis)) {
       patience.cannotUse(other.hub, sinceMillis, nowMillis);
     } else if (sinceMillis + other.window.offerMillis() > nowMillis) {
       patience.offered(other.hub, other.window.offerMillis(), sinceMillis, nowMillis);
@@ -355,10 +364,10 @@ final class Failover {
   /** Once the hub's machine has answered, the rest may take as many round trips as it needs. */
   private static long dialTimeoutMillis(HubSession session) {
     long firstTripMillis =
-        session.isReached() ? session.reachedAtMillis - session.dialledAtMillis : 0;
-    return session.dialledAtMillis
+        session.isReached() ? Math.max(0, session.reachedAtMillis - session.greetedAtMillis) : 0;
+    return session.greetedAtMillis
         + DIAL_TIMEOUT_MILLIS
-        + 2 * ROUND_TRIPS_TO_DIAL * firstTripMillis;
+        + 2 * HubSession.ROUND_TRIPS_TO_DIAL * firstTripMillis;
   }
 
   private static long muteAtMillis(HubSession session) {
@@ -380,6 +389,10 @@ final class Failover {
       formerAtMillis = now.millis() + dialEveryMillis;
       former.addLast(former.removeFirst());
       dial(former.getLast(), now);
+    }
+    HubSession ready = standby.session();
+    if (ready != null && now.millis() >= dueMillis(ready.hub)) {
+      cursor = hubs.indexOf(ready.hub);
     }
     for (int tried = 0; tried < hubs.size(); tried++) {
       HubInfo hub = nextHub();
@@ -409,11 +422,52 @@ final class Failover {
   }
 
   private boolean dial(HubInfo hub, Moment now) {
-    boolean unused = open().stream().noneMatch(session -> session.hub.equals(hub));
-    if (unused) {
-      dialling.add(dialler.dial(hub, now));
+    HubSession session = open().stream().filter(each -> each.hub.equals(hub)).findAny().orElse(null);
+    if (session != null && !isStandby(session)) {
+      return false;
     }
-    return unused;
+    session = session == null ? dialler.apply(hub) : session;
+    standby.release(session);
+    dialling.add(session);
+    greeter.accept(session, now);
+    return true;
+  }
+
+  /** Opens, keeps up or ends the standby link, and returns when to call again. */
+  private long tendStandby(Moment now) {
+    boolean calm =
+        active != null
+            && dialling.isEmpty()
+            && now.millis() - activeSinceMillis > PARTING_MILLIS
+            && !active.window.isCrowded()
+            && !isKeptWaiting(now.millis());
+    standby.follow(writing.isBusy(now.millis()), now.millis());
+    HubSession idle = standby.session();
+    if (idle == null && calm && standby.isVacant(now.millis())) {
+      openStandby(now);
+    } else if (idle != null && now.millis() >= standby.helloAtMillis()) {
+      if (idle.awaitsWelcome()) {
+        failed(idle, now.millis());
+      } else if (standby.isWanted(now.millis())) {
+        greeter.accept(idle, now);
+      } else {
+        hangUp(idle);
+      }
+    }
+    return standby.helloAtMillis();
+  }
+
+  private void openStandby(Moment now) {
+    List<HubInfo> others = new ArrayList<>(hubs);
+    open().forEach(session -> others.remove(session.hub));
+    others.removeIf(hub -> now.millis() < backoff.untilMillis(hub, now.millis()));
+    if (others.isEmpty()) {
+      standby.failed(now.millis());
+    } else {
+      HubSession idle = dialler.apply(others.get(standby.failures() % others.size()));
+      standby.keep(idle);
+      greeter.accept(idle, now);
+    }
   }
 
   /** Nothing within a round of the hubs, and then a pause that doubles with each round. */
@@ -470,11 +524,16 @@ final class Failover {
     if (parting != null) {
       open.add(parting);
     }
+    HubSession idle = standby.session();
+    if (idle != null) {
+      open.add(idle);
+    }
     return open;
   }
 
   private void hangUp(HubSession session) {
     dialling.remove(session);
+    standby.release(session);
     active = session == active ? null : active;
     parting = session == parting ? null : parting;
     effects.accept(new UnitEffect.HangUp(session.link));

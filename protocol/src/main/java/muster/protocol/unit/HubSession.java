@@ -23,6 +23,7 @@ import muster.protocol.wire.HubMessage.Fill;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Doubt;
+import muster.protocol.wire.UnitMessage.Hello;
 import muster.protocol.wire.UnitMessage.Reserve;
 import muster.transport.flow.Batching;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class HubSession {
 
   private static final long EARLY_MILLIS = 7;
 
+  /** One each for TCP, TLS and the hello. */
+  static final int ROUND_TRIPS_TO_DIAL = 3;
+
   private static final int MAX_STANDINGS = 1024;
 
   /** Loss notices and damaged logs in all of those together: at most about 25 MB. */
@@ -50,13 +54,16 @@ final class HubSession {
 
   final long link;
   final HubInfo hub;
-  final long dialledAtMillis;
-  final long savedWhenDialled;
   final SendWindow window;
   final RosterDownload download = new RosterDownload();
 
   /** How many records of the unit's roster the hub is known to have. */
   long sharedRosterSize = 1;
+
+  /** When the last hello left. The first waits for the connection. */
+  long greetedAtMillis;
+
+  long savedWhenGreeted;
 
   /** When the hub's machine took the connection. */
   long reachedAtMillis = NEVER;
@@ -79,6 +86,9 @@ final class HubSession {
 
   private long fillAtMillis = -NEVER;
   private long unheardSinceMillis = NEVER;
+  private int unansweredHellos;
+  private boolean welcomed;
+  private int roundTripsToGreet;
   private int recordBytes;
   private long fillFrom;
   private long fillTo;
@@ -92,20 +102,39 @@ final class HubSession {
   HubSession(
       long link,
       HubInfo hub,
-      long nowMillis,
       SendWindow window,
       UnitLog log,
       Signer signer,
       Consumer<UnitEffect> effects) {
     this.link = link;
     this.hub = hub;
-    this.dialledAtMillis = nowMillis;
-    this.savedWhenDialled = log.saved();
     this.window = window;
 
     this.log = log;
     this.signer = signer;
     this.effects = effects;
+  }
+
+  void greet(Hello hello, long nowMillis) {
+    greetedAtMillis = nowMillis;
+    savedWhenGreeted = log.saved();
+    roundTripsToGreet = welcomed ? 1 : ROUND_TRIPS_TO_DIAL;
+    unansweredHellos++;
+    send(hello);
+  }
+
+  /** A welcome has come. Says whether it answers the last hello. */
+  boolean welcomed(long nowMillis) {
+    welcomed = true;
+    if (unansweredHellos == 0 || --unansweredHellos > 0) {
+      return false;
+    }
+    window.roundTrip((nowMillis - greetedAtMillis) / roundTripsToGreet, nowMillis);
+    return true;
+  }
+
+  boolean awaitsWelcome() {
+    return unansweredHellos > 0;
   }
 
   boolean isReached() {

@@ -92,7 +92,7 @@ public final class UnitNode {
     this.rosters = new RosterFollower(roster, checks);
     this.book = new ReceiptBook(checks);
     this.writing = new WriteRate(log.queued().size());
-    this.failover = new Failover(this::dial, effects::add, writing, self.id());
+    this.failover = new Failover(this::dial, this::greet, effects::add, writing, self.id());
     this.savedRoot = Objects.requireNonNull(log.peaksAt(log.saved()), "unreadable log").root();
     this.copies = book.copies(log.saved() + 1, roster);
   }
@@ -243,22 +243,23 @@ public final class UnitNode {
     return settling.pump(active, ahead != null, now);
   }
 
-  private HubSession dial(HubInfo hub, Moment now) {
-    SendWindow window = new SendWindow(forAnswer);
+  private HubSession dial(HubInfo hub) {
+    effects.add(new UnitEffect.Dial(++links, hub));
+    return new HubSession(links, hub, new SendWindow(forAnswer), log, signer, this::emit);
+  }
+
+  private void greet(HubSession session, Moment now) {
     if (failover.active() == null && writing.hasBacklog(now.millis())) {
-      window.bringsBacklog(log.queued().size());
+      session.window.bringsBacklog(log.queued().size());
     }
-    HubSession session =
-        new HubSession(++links, hub, now.millis(), window, log, signer, this::emit);
-    long bytesPerSecond = writing.bytesPerSecond(now.millis());
-    effects.add(new UnitEffect.Dial(session.link, hub));
+    // A hub makes room in its quotes for the rate that it is told.
+    long bytesPerSecond = failover.isStandby(session) ? 1 : writing.bytesPerSecond(now.millis());
     HubSession active = failover.active();
     boolean roaming =
         copies.have() > 0
-            || (accepted > log.saved() && !hub.equals(acceptedBy))
+            || (accepted > log.saved() && !session.hub.equals(acceptedBy))
             || (active != null && now.millis() < active.window.answerDueMillis());
-    session.send(new Hello(roster().entry(), signer.entry(log.queued()), roaming, bytesPerSecond));
-    return session;
+    session.greet(new Hello(roster().entry(), signer.entry(log.queued()), roaming, bytesPerSecond), now.millis());
   }
 
   private void emit(UnitEffect effect) {
@@ -284,7 +285,7 @@ public final class UnitNode {
         if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
           lackOrder.put(session.hub.id(), session.sharedRosterSize);
         }
-        refusal = session.hub.name() + " refused: " + refused.text();
+        refusal = failover.isStandby(session) ? refusal : session.hub.name() + " refused: " + refused.text();
         failover.failed(session, now.millis());
       }
       default -> fail(session, "sent a message that is not for a unit", now);
@@ -293,7 +294,7 @@ public final class UnitNode {
 
   private void fail(@Nullable HubSession session, String reason, Moment now) {
     if (session != null) {
-      trouble = failover.isAtFormerAddress(session) ? trouble : session.hub.name() + " " + reason;
+      trouble = failover.isAtFormerAddress(session) || failover.isStandby(session) ? trouble : session.hub.name() + " " + reason;
       failover.failed(session, now.millis());
     }
   }
@@ -336,7 +337,7 @@ public final class UnitNode {
 
   private void welcome(HubSession session, Welcome welcome, Moment now) {
     long heldSize = welcome.tips().stream().mapToLong(Entry::size).max().orElse(0);
-    if (!failover.welcomed(session, heldSize < session.savedWhenDialled, now)) {
+    if (!failover.welcomed(session, heldSize < session.savedWhenGreeted, now)) {
       return;
     }
     everWelcomed = true;
