@@ -95,7 +95,6 @@ final class Receiver {
     if (sender.setup.betweenHubs()) {
       endpoint.downlink.overflow.received(afterGap, nowMicros);
       endpoint.downlink.sample(slot, queueMillis, nowMicros);
-      endpoint.uplink.inward(endpoint.downlink.millis(nowMicros));
     }
     if ((flags & Packet.STATUS) != 0) {
       long told = in.getLong();

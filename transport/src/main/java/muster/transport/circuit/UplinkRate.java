@@ -1,6 +1,7 @@
 package muster.transport.circuit;
 
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,7 @@ final class UplinkRate {
   double mostNearness = 1;
 
   private final Runnable lengthened;
+  private final IntSupplier inwardMillis;
   private final SharedQueue queue = new SharedQueue();
   private double linkBytesPerSecond;
 
@@ -103,7 +105,6 @@ final class UplinkRate {
 
   private int levelRounds;
   private int queueMillis;
-  private int inwardMillis;
   private long round;
   private int heardPaths;
   private long roundSinceMicros;
@@ -121,10 +122,12 @@ final class UplinkRate {
 
   /**
    * @param lengthened is told that the paths have grown longer
+   * @param inwardMillis the queue that the paths towards this node share
    */
-  UplinkRate(double firstBytesPerSecond, Runnable lengthened, long nowMicros) {
+  UplinkRate(double firstBytesPerSecond, Runnable lengthened, IntSupplier inwardMillis, long nowMicros) {
     this.linkBytesPerSecond = firstBytesPerSecond;
     this.lengthened = lengthened;
+    this.inwardMillis = inwardMillis;
     this.roundSinceMicros = nowMicros;
     this.firstBytesPerSecond = firstBytesPerSecond;
     this.loss = new UplinkLoss(nowMicros);
@@ -145,7 +148,7 @@ final class UplinkRate {
 
   /** One that has yet to learn anything. */
   UplinkRate afresh(long nowMicros) {
-    return new UplinkRate(firstBytesPerSecond, lengthened, nowMicros);
+    return new UplinkRate(firstBytesPerSecond, lengthened, inwardMillis, nowMicros);
   }
 
   double bytesPerSecond() {
@@ -155,11 +158,6 @@ final class UplinkRate {
   /** The rate, but for any cut that is only to drain a queue. */
   double linkBytesPerSecond() {
     return linkBytesPerSecond;
-  }
-
-  /** The queue that the paths towards this node share. */
-  void inward(int millis) {
-    inwardMillis = millis;
   }
 
   void sent(int bytes) {
@@ -291,7 +289,7 @@ final class UplinkRate {
 
   /** Two queues would hardly stand still at one length. */
   private boolean isLevelBothWays(int fallMillis) {
-    return Math.max(Math.abs(fallMillis), Math.abs(queueMillis - inwardMillis)) <= HINT_MILLIS;
+    return Math.max(Math.abs(fallMillis), Math.abs(queueMillis - inwardMillis.getAsInt())) <= HINT_MILLIS;
   }
 
   /** A round's samples are from its start, so they show what the round before it did. */
