@@ -22,7 +22,7 @@ final class ParityPlan {
   private static final double UNMENDED_SHARE = 0.0005;
 
   /** But only if it adds no more than one byte for this many. */
-  private static final int BYTES_FOR_SECOND = 2;
+  private static final double BYTES_FOR_SECOND = 2.5;
 
   /** A group ends once it is likely to lose this many packets. */
   private static final double LOSSES_IN_A_GROUP = 0.25;
@@ -115,7 +115,7 @@ final class ParityPlan {
     groupGuarded = false;
   }
 
-  private boolean costsOneIn(int bytes) {
+  private boolean costsOneIn(double bytes) {
     return groupBytes >= bytes * group.plain.longestBytes();
   }
 }

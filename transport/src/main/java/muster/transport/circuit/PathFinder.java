@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  * address (RFC 9000, 8.2) and the size (RFC 8899) at once.
  */
 final class PathFinder {
-  /** The least for IPv6; most tunnels; Ethernet; jumbo frames; loopback. */
+  /** The least for IPv6; most tunnels; Ethernet under IPv6, and under IPv4; jumbo frames; loopback. */
   private static final List<Integer> SIZES =
-      List.of(1_232, 1_392, Packet.USUAL_BYTES, 8_952, Packet.MAX_BYTES);
+      List.of(1_232, 1_392, Packet.USUAL_BYTES, 1_472, 8_952, Packet.MAX_BYTES);
+
+  /** Twenty more bytes are not worth a probe on each of a crowd's links. */
+  private static final List<Integer> UNIT_SIZES = SIZES.stream().filter(bytes -> bytes != 1_472).toList();
 
   private static final int USUAL_STEP = SIZES.indexOf(Packet.USUAL_BYTES);
 
@@ -46,6 +49,7 @@ final class PathFinder {
 
   private final Carrier stream;
   private final RandomGenerator random;
+  private final List<Integer> sizes;
   private Carrier inUse;
   private int step = USUAL_STEP;
   private @Nullable Carrier candidate;
@@ -60,13 +64,11 @@ final class PathFinder {
   /** The packets that were lost since one as large arrived. */
   private final List<Loss> losses = new ArrayList<>();
 
-  /**
-   * @param datagrams where the other end should be, or null if only its own packets can show that
-   */
-  PathFinder(Carrier stream, @Nullable Carrier datagrams, RandomGenerator random, long nowMicros) {
-    this.stream = stream;
+  PathFinder(Circuit.Setup setup, RandomGenerator random, long nowMicros) {
+    this.sizes = setup.betweenHubs() ? SIZES : UNIT_SIZES;
+    this.stream = setup.stream();
     this.inUse = stream;
-    this.candidate = datagrams;
+    this.candidate = setup.datagrams();
     this.random = random;
     this.dueAtMicros = nowMicros;
   }
@@ -80,7 +82,7 @@ final class PathFinder {
   }
 
   int packetBytes() {
-    return SIZES.get(step);
+    return sizes.get(step);
   }
 
   /** The newest packet has come this way. Behind address translation, that is the only way back. */
@@ -113,12 +115,12 @@ final class PathFinder {
           Math.min(2 * pauseMicros, proven ? MAX_PAUSE_MICROS : MAX_TUNNELLED_PAUSE_MICROS);
       return null;
     }
-    if (probeStep == SIZES.size()) {
+    if (probeStep == sizes.size()) {
       dueAtMicros = Long.MAX_VALUE;
       return null;
     }
     dueAtMicros = nowMicros + timeoutMicros;
-    awaited = new Probe(target, SIZES.get(probeStep), random.nextLong());
+    awaited = new Probe(target, sizes.get(probeStep), random.nextLong());
     if (unanswered.size() == REMEMBERED_PROBES) {
       unanswered.removeFirst();
     }
@@ -132,7 +134,7 @@ final class PathFinder {
       if (probe.token() == token
           && (!probe.carrier().equals(inUse) || probe.bytes() > packetBytes())) {
         unanswered.subList(0, index + 1).clear();
-        use(probe.carrier(), SIZES.indexOf(probe.bytes()), nowMicros);
+        use(probe.carrier(), sizes.indexOf(probe.bytes()), nowMicros);
         return;
       }
     }

@@ -38,6 +38,15 @@ final class SendQueue {
     return bytes > 0 && !lost.isEmpty();
   }
 
+  /**
+   * How much to take for a packet with that much room. Parity is as long as the longest packet, so
+   * a guarded message that waits alone goes in equal parts.
+   */
+  int evenBytes(int roomBytes) {
+    boolean alone = waiting.size() == 1 && waiting.getFirst().guarded && lost.isEmpty();
+    return alone ? Math.ceilDiv(bytes, Math.ceilDiv(bytes, roomBytes)) : roomBytes;
+  }
+
   /** Takes the next piece, of at most that many bytes. The queue must not be empty. */
   Piece take(int maxBytes) {
     Piece piece = hasLost() ? takeLost(maxBytes) : takeNew(maxBytes);

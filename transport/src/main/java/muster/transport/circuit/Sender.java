@@ -49,7 +49,7 @@ final class Sender {
     this.setup = setup;
     this.parity = new ParityPlan(setup.betweenHubs(), rtt);
     this.flight = new Flight(rtt, parity.loss, this::settled);
-    this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
+    this.path = new PathFinder(setup, endpoint.random, nowMicros);
     this.window = new CongestionWindow(nowMicros);
     this.statusAtMicros = nowMicros;
   }
@@ -116,6 +116,9 @@ final class Sender {
       while (end - out.position() >= MIN_PIECE_BYTES
           && takesPart(queue, turn, flags == Packet.URGENT)) {
         boolean again = queue.hasLost();
+        if (first == null && queue.bytes() > end - from) {
+          end = from + queue.evenBytes(end - from);
+        }
         Piece piece = queue.take(end - out.position());
         piece.write(out);
         if (last == null) {
