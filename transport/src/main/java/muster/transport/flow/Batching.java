@@ -43,6 +43,13 @@ public record Batching(
   private static final double SHORTEST = 0.7;
   private static final double LONGEST_EXTRA = 0.75;
 
+  /** Between a last packet that is empty and one that is full, the wait falls by this share. */
+  private static final double FIT_SHARE = 0.7;
+
+  /** What a packet has room for, and about what leaves with a bundle's runs. */
+  private static final int PACKET_BYTES = 1_420;
+
+  private static final int BUNDLE_EXTRA_BYTES = 60;
   private static final double LOSSES_IN_A_BUNDLE = 0.16;
 
   /** Each bundle costs a signature and a packet at every hub. */
@@ -76,14 +83,16 @@ public record Batching(
 
   /**
    * After a bundle, until the next, if so much waits for that. A bundle costs the same however few
-   * records it hastens, so a large one leaves sooner, and a small one later.
+   * records it hastens, so a large one leaves sooner, and a small one later. So does one that would leave its last packet mostly empty.
    */
   public long bundleMillis(long waitingBytes) {
     long usual = Math.max(Math.clamp(peers / 2, 2, 20), roundTripMillis / 5);
     double longest = 1 + LONGEST_EXTRA * Math.min(1, recordsPerSecond / BUSY_RECORDS_PER_SECOND);
     double share =
         Math.clamp(USUAL_BUNDLE_BYTES / (1.0 + waitingBytes), isBusy() ? SHORTEST : 1, longest);
-    return (long) (usual * share) + strainMillis();
+    double unfilled = Math.floorMod(-waitingBytes - BUNDLE_EXTRA_BYTES, PACKET_BYTES) / (double) PACKET_BYTES;
+    double fit = isBusy() ? 1 + FIT_SHARE * (unfilled - 0.5) : 1;
+    return (long) (usual * share * fit) + strainMillis();
   }
 
   /**
