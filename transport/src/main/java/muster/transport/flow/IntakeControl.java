@@ -163,8 +163,12 @@ public final class IntakeControl {
         1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3)) / hubs / 2;
     double byMean = links.relaysRoomBytesPerSecond() / links.concentration() / hubs / 2;
     double doubling = Math.max(usualBytesPerSecond / hubs, ownLive.perSecond(nowMillis));
-    return Math.clamp(
-        doubling, isQuiet(nowMillis) ? byMedian : byMedian / 8, Math.max(byMedian, byMean));
+    if (isQuiet(nowMillis)) {
+      return Math.clamp(doubling, byMedian, Math.max(byMedian, byMean));
+    }
+    // A hub with more of the live records has more of the units that return.
+    double shares = Math.clamp(doubling * hubs / (1 + clusterBytesPerSecond), 1, hubs);
+    return Math.clamp(doubling, byMedian / 8, shares * Math.max(byMedian, byMean));
   }
 
   private double mostBacklogGrowth(long roundMillis, long nowMillis) {
