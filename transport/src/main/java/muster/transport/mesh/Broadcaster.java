@@ -40,6 +40,7 @@ final class Broadcaster {
   private final Bottleneck bottleneck = new Bottleneck();
   private Set<Integer> suspects = Set.of();
   private long roundTripMicros;
+  private double usualRoomBytesPerSecond = 1;
   private int chunkBytes = MIN_CHUNK_BYTES;
   private int serial;
 
@@ -97,6 +98,7 @@ final class Broadcaster {
     long[] roundTrips =
         answering.stream().mapToLong(each -> each.circuit.roundTripMicros()).sorted().toArray();
     roundTripMicros = answering.isEmpty() ? 0 : roundTrips[roundTrips.length / 2];
+    usualRoomBytesPerSecond = links.relaysRoomBytesPerSecond();
     bottleneck.review(answering, nowMicros);
     for (Handovers.Handover failed : handovers.takeFailed(nowMicros)) {
       failed.relay.failed(nowMicros);
@@ -190,11 +192,12 @@ final class Broadcaster {
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }
 
-  /** A relay's room, less so for one that is much further off than most. */
+  /** A relay's room. It counts for less if it is further off than most, or has less room: one chunk for many hubs would fill a thin uplink for long. */
   private double weightOf(Neighbour relay, long nowMicros) {
     boolean sound = relay.mayRelay(nowMicros) && !suspects.contains(relay.hub);
     long detourMillis = (relay.circuit.roundTripMicros() - roundTripMicros) / 2000;
-    return relay.load().roomBytesPerSecond()
+    double room = relay.load().roomBytesPerSecond();
+    return room * Math.min(1, room / usualRoomBytesPerSecond)
         * Mesh.discount(detourMillis)
         * (sound ? 1 : LAST_RESORT);
   }

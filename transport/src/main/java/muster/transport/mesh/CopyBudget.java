@@ -11,7 +11,7 @@ final class CopyBudget {
   private static final double OWN_SHARE = 0.45;
 
   /** Beyond a rate that costs little, they stay within this share of what every hub receives. */
-  private static final double OWN_STREAMS = 1.3;
+  private static final double OWN_STREAMS = 1.0;
 
   private static final double CHEAP_BYTES_PER_SECOND = 12e6;
 
@@ -19,6 +19,9 @@ final class CopyBudget {
   private static final double SAVING_SHARE = 0.7;
 
   private static final double SAVING_STREAMS = 1.5;
+
+  /** A hub that saves in one hop may pass those by this much, or chance would make it alternate. */
+  private static final double SAVING_MARGIN = 1.12;
 
   /** Without this many more first-hand, a save would mostly wait for the relays all the same. */
   private static final double SPARE_SAVERS = 0.15;
@@ -45,6 +48,7 @@ final class CopyBudget {
   private double usualBytesPerSecond;
   private double savingBytesPerSecond;
   private long promptAtMillis;
+  private boolean oneHop;
   private int savers = Integer.MAX_VALUE;
 
   CopyBudget(double uplinkBytesPerSecond, long nowMillis) {
@@ -67,7 +71,7 @@ final class CopyBudget {
     }
     double uplink = links.uplinkBytesPerSecond();
     // Beside far wider hubs, a thin one does better to keep its link clear.
-    double usable = uplink * Math.sqrt(Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond()));
+    double usable = uplink * Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond());
     double discount = Mesh.discount(links.own().sendWaitMillis() / 2 + strainMillis);
     double usual =
         Math.min(
@@ -99,9 +103,9 @@ final class CopyBudget {
     double affordable = bursts.balance(nowMillis) / messageBytes;
     long now = (long) affordable - otherCopies;
     long lasting = (long) (usualBytesPerSecond / own.perSecond(nowMillis)) - otherCopies;
-    long stretched = (long) (savingBytesPerSecond / own.perSecond(nowMillis)) - otherCopies;
+    long stretched = (long) ((oneHop ? SAVING_MARGIN : 1) * savingBytesPerSecond / own.perSecond(nowMillis)) - otherCopies;
     int steady = Math.clamp(Math.min(now, Math.max(lasting, Math.min(stretched, savers))), 0, hubs);
-    boolean oneHop = savesInOneHop(steady);
+    oneHop = savesInOneHop(steady);
     int copies = oneHop ? steady : now >= hubs ? hubs : Math.clamp(now, 1, MAX_RELAYS);
     // The copies that must go are not held against later messages.
     int charged = otherCopies + (oneHop ? Math.clamp(lasting, 0, copies) : copies);

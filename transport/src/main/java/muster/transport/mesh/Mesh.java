@@ -44,6 +44,12 @@ public final class Mesh {
 
   private static final int MAX_STRAIN_MILLIS = 100;
 
+  /** Lag beyond that of most hubs counts this much more, since they can take over the sending. */
+  private static final double EXCESS_STRAIN_WEIGHT = 8;
+
+  /** Lag is told in whole milliseconds. */
+  private static final double STRAIN_SLACK_MILLIS = 2;
+
   /**
    * An uplink that has never been full is thought the wider the more it sends. Offering all of that
    * would draw ever more to it. So no hub offers more than the largest of these: a rate, a multiple
@@ -107,6 +113,7 @@ public final class Mesh {
   private long leastWaitMicros = Long.MAX_VALUE;
   private long usualWaitMicros;
   private double strainMillis;
+  private double usualStrainMillis;
 
   public Mesh(
       int maxMessageBytes, Tally tally, RandomGenerator random, Listener listener, long nowMicros) {
@@ -290,7 +297,12 @@ public final class Mesh {
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
     state = new LinkState(uplink, own, peers, paths, loss, stream);
-    broadcaster.tick(state, stream, (long) (STRAIN_WEIGHT * strainMillis), answering, nowMicros);
+    broadcaster.tick(state, stream, strainWaitMillis(), answering, nowMicros);
+  }
+
+  private long strainWaitMillis() {
+    double excessMillis = Math.max(0, strainMillis - usualStrainMillis - STRAIN_SLACK_MILLIS);
+    return (long) (STRAIN_WEIGHT * strainMillis + EXCESS_STRAIN_WEIGHT * excessMillis);
   }
 
   private HubLoad ownLoad(double uplink, double stream, int sendWaitMillis, long nowMicros) {
@@ -309,9 +321,10 @@ public final class Mesh {
     leastWaitMicros = Long.MAX_VALUE;
     int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
     strainMillis += (Math.min(lagMillis, MAX_STRAIN_MILLIS) - strainMillis) * STRAIN_GAIN;
+    usualStrainMillis += (Math.min(state.median(HubLoad::lagMillis), MAX_STRAIN_MILLIS) - usualStrainMillis) * STRAIN_GAIN;
     double room =
         spare
-            * discount(sendWaitMillis + downlinkMillis / 2 + (long) (STRAIN_WEIGHT * strainMillis));
+            * discount(sendWaitMillis + downlinkMillis / 2 + strainWaitMillis());
 
     return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
   }
