@@ -12,12 +12,9 @@ import org.jspecify.annotations.Nullable;
  * address (RFC 9000, 8.2) and the size (RFC 8899) at once.
  */
 final class PathFinder {
-  /** The least for IPv6; most tunnels; Ethernet under IPv6, and under IPv4; jumbo frames; loopback. */
+  /** The least for IPv6; most tunnels; Ethernet; jumbo frames; loopback. */
   private static final List<Integer> SIZES =
-      List.of(1_232, 1_392, Packet.USUAL_BYTES, 1_472, 8_952, Packet.MAX_BYTES);
-
-  /** Twenty more bytes are not worth a probe on each of a crowd's links. */
-  private static final List<Integer> UNIT_SIZES = SIZES.stream().filter(bytes -> bytes != 1_472).toList();
+      List.of(1_232, 1_392, Packet.USUAL_BYTES, 8_952, Packet.MAX_BYTES);
 
   private static final int USUAL_STEP = SIZES.indexOf(Packet.USUAL_BYTES);
 
@@ -49,7 +46,6 @@ final class PathFinder {
 
   private final Carrier stream;
   private final RandomGenerator random;
-  private final List<Integer> sizes;
   private Carrier inUse;
   private int step = USUAL_STEP;
   private @Nullable Carrier candidate;
@@ -64,11 +60,13 @@ final class PathFinder {
   /** The packets that were lost since one as large arrived. */
   private final List<Loss> losses = new ArrayList<>();
 
-  PathFinder(Circuit.Setup setup, RandomGenerator random, long nowMicros) {
-    this.sizes = setup.betweenHubs() ? SIZES : UNIT_SIZES;
-    this.stream = setup.stream();
+  /**
+   * @param datagrams where the other end should be, or null if only its own packets can show that
+   */
+  PathFinder(Carrier stream, @Nullable Carrier datagrams, RandomGenerator random, long nowMicros) {
+    this.stream = stream;
     this.inUse = stream;
-    this.candidate = setup.datagrams();
+    this.candidate = datagrams;
     this.random = random;
     this.dueAtMicros = nowMicros;
   }
@@ -82,7 +80,7 @@ final class PathFinder {
   }
 
   int packetBytes() {
-    return sizes.get(step);
+    return SIZES.get(step);
   }
 
   /** The newest packet has come this way. Behind address translation, that is the only way back. */
@@ -115,12 +113,12 @@ final class PathFinder {
           Math.min(2 * pauseMicros, proven ? MAX_PAUSE_MICROS : MAX_TUNNELLED_PAUSE_MICROS);
       return null;
     }
-    if (probeStep == sizes.size()) {
+    if (probeStep == SIZES.size()) {
       dueAtMicros = Long.MAX_VALUE;
       return null;
     }
     dueAtMicros = nowMicros + timeoutMicros;
-    awaited = new Probe(target, sizes.get(probeStep), random.nextLong());
+    awaited = new Probe(target, SIZES.get(probeStep), random.nextLong());
     if (unanswered.size() == REMEMBERED_PROBES) {
       unanswered.removeFirst();
     }
@@ -134,7 +132,7 @@ final class PathFinder {
       if (probe.token() == token
           && (!probe.carrier().equals(inUse) || probe.bytes() > packetBytes())) {
         unanswered.subList(0, index + 1).clear();
-        use(probe.carrier(), sizes.indexOf(probe.bytes()), nowMicros);
+        use(probe.carrier(), SIZES.indexOf(probe.bytes()), nowMicros);
         return;
       }
     }

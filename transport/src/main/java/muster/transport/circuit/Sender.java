@@ -49,7 +49,7 @@ final class Sender {
     this.setup = setup;
     this.parity = new ParityPlan(setup.betweenHubs(), rtt);
     this.flight = new Flight(rtt, parity.loss, this::settled);
-    this.path = new PathFinder(setup, endpoint.random, nowMicros);
+    this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
     this.window = new CongestionWindow(nowMicros);
     this.statusAtMicros = nowMicros;
   }

@@ -2,6 +2,7 @@ package muster.transport.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,8 +17,17 @@ class BatchingTest {
     Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
 
     assertThat(busy.bundleMillis(700)).isBetween(30L, 40L);
-    assertThat(busy.bundleMillis(6_000)).isEqualTo(20);
-    assertThat(busy.bundleMillis(1_000_000)).isBetween(10L, 15L);
+    assertThat(LongStream.range(5_400, 6_820).map(busy::bundleMillis).average().orElseThrow()).isBetween(19.0, 21.0);
+    assertThat(LongStream.range(900_000, 1_000_000).map(busy::bundleMillis).average().orElseThrow()).isBetween(10.0, 15.0);
+  }
+
+  @Test
+  void inABusyClusterABundleWaitsToFillItsLastPacket() {
+    Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
+    Batching calm = new Batching(59, 80, 0, 100, 30e6);
+
+    assertThat(busy.bundleMillis(4_300)).isGreaterThan(3 * busy.bundleMillis(4_100) / 2);
+    assertThat(calm.bundleMillis(4_300)).isEqualTo(calm.bundleMillis(4_100));
   }
 
   @Test
