@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import muster.transport.circuit.TrafficClass;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,17 @@ class BroadcastTest {
     assertThat(Arrays.stream(copies, 0, WIDE_HUBS).sum()).isGreaterThan(7);
     assertThat(Arrays.stream(copies).sum()).isBetween(11.0, 11.3);
     assertThat(lateShare(400_000)).isLessThan(0.02);
+  }
+
+  @Test
+  void thinHubsBesideWideOnesHardlyRelay() {
+    warmUp(WIDE_HUBS);
+    List<Cluster.Hub> thin = cluster.hubs.subList(WIDE_HUBS, origin.id);
+    LongSupplier relayed = () -> thin.stream().mapToLong(hub -> hub.tally.bytesSent(TrafficClass.LIVE)).sum();
+    long before = relayed.getAsLong();
+    write(10_000);
+
+    assertThat(relayed.getAsLong() - before).isLessThan((long) MESSAGE_BYTES * sentAtMicros.size());
   }
 
   @Test

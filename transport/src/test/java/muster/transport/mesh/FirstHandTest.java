@@ -19,6 +19,7 @@ class FirstHandTest {
 
   private final Cluster cluster = new Cluster(25);
   private final Cluster.Hub origin = cluster.hub(24);
+  private int lagMillis;
 
   @Test
   void aLightHubReachesEveryPeerItself() {
@@ -38,11 +39,33 @@ class FirstHandTest {
     assertThat(alwaysFirstHand(30_000)).isEmpty();
   }
 
+  @Test
+  void aHubAtItsLimitStaysWithOneHop() {
+    alwaysFirstHand(19_000);
+
+    assertThat(alwaysFirstHand(22_500)).hasSize(SAVERS + 1);
+  }
+
+  @Test
+  void aHubThatLagsAloneLeavesCopiesToTheOthers() {
+    lagMillis = 8;
+
+    assertThat(alwaysFirstHand(4_000)).isEmpty();
+  }
+
+  @Test
+  void aLagThatAllShareLeavesItSavingInOneHop() {
+    lagMillis = 8;
+    cluster.hubs.forEach(hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), SAVERS)));
+
+    assertThat(alwaysFirstHand(4_000)).hasSizeGreaterThan(SAVERS);
+  }
+
   /** The hubs to which every message came from its origin, once that had found its pace. */
   private List<Integer> alwaysFirstHand(int messageBytes) {
     List<Integer> peers = IntStream.range(0, origin.id).boxed().toList();
     cluster.hubs.forEach(hub -> hub.upBytesPerSecond = 100e6);
-    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), SAVERS));
+    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), SAVERS));
     Map<ByteBuffer, Long> sentAtMicros = new HashMap<>();
     Runnable send =
         () -> {

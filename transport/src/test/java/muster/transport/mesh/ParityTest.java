@@ -41,6 +41,15 @@ class ParityTest {
   }
 
   @Test
+  void theParityOfReceiptsThatJustNeedTwoPacketsIsHalfTheirSize() {
+    Cluster line = new Cluster(2, false);
+    Outcome outcome = play(line, 0.01, () -> send(line, TrafficClass.CONTROL, 1_550, true));
+
+    assertThat(outcome.lateShare()).isLessThan(0.005);
+    assertThat(outcome.extraBytesShare()).isLessThan(1 / 3.0);
+  }
+
+  @Test
   void aUnitsBulkDoesNotLengthenTheParityOfItsSmallBatches() {
     Cluster line = new Cluster(2, false);
     Outcome outcome =
