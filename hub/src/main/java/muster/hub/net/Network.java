@@ -142,11 +142,11 @@ public final class Network {
     }
   }
 
-  public void broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) {
+  public void broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) {
     Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.getFirst()), bundle);
     if (outgoing != null) {
       links.hubTraffic().messagesOut.increment();
-      links.port().broadcast(bundle.origin(), hubs, Frames.encode(outgoing));
+      links.port().broadcast(bundle.origin(), hubs, signers, Frames.encode(outgoing));
     }
   }
 

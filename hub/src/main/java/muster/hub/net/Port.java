@@ -206,8 +206,8 @@ public final class Port implements AutoCloseable {
     return line;
   }
 
-  public void broadcast(int self, List<Integer> hubs, byte[] message) {
-    run(() -> mesh.broadcast(self, hubs, message, nowMicros()));
+  public void broadcast(int self, List<Integer> hubs, int awaited, byte[] message) {
+    run(() -> mesh.broadcast(self, hubs, awaited, message, nowMicros()));
   }
 
   /** It takes effect in the next round, for which the thread is not woken. */

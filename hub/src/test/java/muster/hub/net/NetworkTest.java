@@ -118,7 +118,7 @@ class NetworkTest {
     repeatUntil(
         h1,
         new Event.FromPeer(0, bundle),
-        () -> h0.run(network -> network.broadcast(List.of(1), bundle)));
+        () -> h0.run(network -> network.broadcast(List.of(1), 1, bundle)));
   }
 
   @Test

@@ -59,8 +59,8 @@ final class BadHeads {
     List<Effect> told = new ArrayList<>();
     for (Effect effect : effects) {
       told.add(
-          effect instanceof Effect.Broadcast(List<Integer> hubs, Bundle bundle)
-              ? new Effect.Broadcast(hubs, altered(bundle, view))
+          effect instanceof Effect.Broadcast(List<Integer> hubs, int signers, Bundle bundle)
+              ? new Effect.Broadcast(hubs, signers, altered(bundle, view))
               : effect);
     }
     if (event instanceof Event.FromPeer(int from, Bundle bundle)

@@ -305,7 +305,7 @@ final class SimHub extends Machine {
     switch (effect) {
       case Effect.ToPeer(int hub, Message message) ->
           links.toPeers(List.of(hub), Lane.LIVE, message);
-      case Effect.Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) ->
+      case Effect.Broadcast(List<Integer> hubs, int _, PeerMessage.Bundle bundle) ->
           links.broadcast(hubs, bundle);
       case Effect.Advise(Mesh.Advice advice) -> links.advise(advice);
       case Effect.Serve(int hub, PeerMessage.Pull pull) ->

@@ -96,7 +96,7 @@ final class StandIn implements AutoCloseable {
 
   void push(Bundle bundle) {
     sentAtNanos.put(bundle.counter(), System.nanoTime());
-    network.broadcast(List.of(all.realHub), bundle);
+    network.broadcast(List.of(all.realHub), 1, bundle);
     all.listing.add(bundle.entries(), nowMillis() + path.delayNanos() / 1_000_000);
   }
 

@@ -76,10 +76,10 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     switch (effect) {
       case Effect.ToPeer(int hub, Message message) ->
           send(peers.get(hub), message, message.trafficClass(0));
-      case Effect.Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) -> {
+      case Effect.Broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) -> {
         Message told = program.outgoing(bundle);
         if (told != null) {
-          mesh.broadcast(bundle.origin(), hubs, Wire.encode(told), port.micros());
+          mesh.broadcast(bundle.origin(), hubs, signers, Wire.encode(told), port.micros());
           port.stir();
         }
       }

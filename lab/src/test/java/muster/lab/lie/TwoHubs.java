@@ -108,7 +108,7 @@ final class TwoHubs {
     private void perform(Effect effect) {
       switch (effect) {
         case Effect.ToPeer(_, Message message) -> send(message);
-        case Effect.Broadcast(_, Bundle bundle) -> send(bundle);
+        case Effect.Broadcast(_, _, Bundle bundle) -> send(bundle);
         case Effect.Serve serve -> send(donor.answer(serve.pull()));
         case Effect.Fetch fetch -> post(new Event.Fetched(donor.answer(fetch.pull()).runs()));
         case Effect.Check _ -> post(new Event.Checked());

@@ -18,8 +18,16 @@ public sealed interface Effect {
   /** Sends a message to a hub. With no connection it is dropped. */
   record ToPeer(int hub, Message message) implements Effect {}
 
-  /** Gets this hub's own bundle to these hubs, by any ways. */
-  record Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) implements Effect {}
+  /**
+   * Gets this hub's own bundle to these hubs, by any ways.
+   *
+   * @param signers how many of the first hubs are to sign for it
+   */
+  record Broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) implements Effect {
+    public Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) {
+      this(hubs, hubs.size(), bundle);
+    }
+  }
 
   /** Has {@link Donor} answer off this thread, and sends that in the class that the pull names. */
   record Serve(int hub, PeerMessage.Pull pull) implements Effect {}

@@ -77,7 +77,7 @@ public final class Fanout {
     }
     if (!pushedTo.isEmpty()) {
       turn.emit(
-          new Effect.Broadcast(signers.order(pushedTo, bundle, receipts.getAsInt() - 1), bundle));
+          signers.address(pushedTo, bundle, receipts.getAsInt() - 1));
     }
   }
 }

@@ -15,6 +15,7 @@ import muster.proof.crypto.Hash;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.node.Effect.Broadcast;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -88,6 +89,7 @@ public final class SignerChoice {
 
   private List<Integer> reviewed = List.of();
   private List<Integer> order = List.of();
+  private int signers;
   private long reviewAtMillis = Long.MIN_VALUE;
   private long lastCounter;
   private long overdueCounter;
@@ -121,9 +123,9 @@ public final class SignerChoice {
    *
    * @param needed how many peers' receipts save a record
    */
-  List<Integer> order(List<Integer> hubs, Bundle bundle, int needed) {
+  Broadcast address(List<Integer> hubs, Bundle bundle, int needed) {
     if (bundle.counter() == Bundle.UNNUMBERED || bundle.runs().isEmpty()) {
-      return hubs;
+      return new Broadcast(hubs, bundle);
     }
     if (turn.millis() >= reviewAtMillis || !hubs.equals(reviewed)) {
       reviewAtMillis = turn.millis() + REVIEW_EVERY_MILLIS;
@@ -134,7 +136,7 @@ public final class SignerChoice {
     manifests.put(lastCounter, bundle.manifest().root());
     recent.add(new Sent(lastCounter, turn.millis()));
     bundle.runs().forEach(run -> bytes.add(run.byteSize(), turn.millis()));
-    return order;
+    return new Broadcast(order, bundle.asks().isEmpty() ? signers : order.size(), bundle);
   }
 
   private void review(int enough) {
@@ -150,6 +152,7 @@ public final class SignerChoice {
     order = ranked.stream().map(each -> each.peer.hub()).toList();
     boolean busy = monitor.batching().recordsPerSecond() >= LEAST_RECORDS_PER_SECOND;
     double wanted = busy ? enough / unhinderedShare() : ranked.size();
+    signers = (int) Math.min(wanted, ranked.size());
     for (int rank = 0; rank < ranked.size(); rank++) {
       Candidate each = ranked.get(rank);
       // One that is failing stays asked, so that it can show when it has mended.

@@ -63,7 +63,7 @@ class SignerChoiceTest {
     Set<Integer> signers = origin.run(2_000);
 
     assertThat(signers.size()).isBetween(NEEDED + 5, HUBS / 2);
-    assertThat(origin.order.subList(0, signers.size())).hasSameElementsAs(signers);
+    assertThat(origin.hurried).hasSameElementsAs(signers);
     assertThat(origin.run(3 * PeerMessage.Signing.HOLDS_MILLIS)).isEqualTo(signers);
   }
 
@@ -151,7 +151,7 @@ class SignerChoiceTest {
     Set<Integer> shamming = Set.of();
     Set<Integer> mute = Set.of();
     List<Entry> asks = List.of();
-    List<Integer> order = List.of();
+    List<Integer> hurried = List.of();
     double lossShare;
     int recordsForEachBundle = 400;
     int words;
@@ -193,7 +193,8 @@ class SignerChoiceTest {
     }
 
     private Set<Integer> send(Bundle bundle) {
-      order = choice.order(List.copyOf(loads.keySet()), bundle, NEEDED);
+      Effect.Broadcast sent = choice.address(List.copyOf(loads.keySet()), bundle, NEEDED);
+      hurried = sent.hubs().subList(0, sent.signers());
       for (Effect effect : turn.end()) {
         if (effect instanceof Effect.ToPeer(int hub, PeerMessage.Signing word)) {
           duties.get(hub).told(peers.self(), word, turn.millis());

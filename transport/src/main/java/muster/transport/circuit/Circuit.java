@@ -93,6 +93,11 @@ public final class Circuit {
     return sender.queue(trafficClass).bytes();
   }
 
+  /** Whether a packet is about to leave, which a control message could share. */
+  public boolean isAboutToSend() {
+    return sender.wants(TrafficClass.CONTROL) || sender.wants(TrafficClass.LIVE);
+  }
+
   /** Whether the path, and not the uplink, is what holds messages back. */
   public boolean isBlocked() {
     return sender.isWindowFull();

@@ -11,6 +11,7 @@ public final class Outgoing {
   int serial;
 
   boolean kept;
+  boolean unhurried;
   int sentBytes;
   int acknowledgedBytes;
 
@@ -24,6 +25,11 @@ public final class Outgoing {
   /** It is not to be dropped for having waited long. */
   public void keep() {
     kept = true;
+  }
+
+  /** What does not fill a packet may wait a little for the next message. */
+  public void allowDelay() {
+    unhurried = true;
   }
 
   public boolean hasArrived() {

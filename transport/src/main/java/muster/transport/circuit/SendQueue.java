@@ -34,6 +34,19 @@ final class SendQueue {
     return waiting.isEmpty() ? 0 : nowMicros - waiting.getFirst().queuedAtMicros;
   }
 
+  /** When the first of its bytes must leave, if unhurried messages may wait that long. */
+  long dueAtMicros(long delayMicros) {
+    if (bytes == 0) {
+      return Long.MAX_VALUE;
+    }
+    for (Outgoing message : waiting) {
+      if (!message.unhurried) {
+        return Long.MIN_VALUE;
+      }
+    }
+    return lost.isEmpty() ? waiting.getFirst().queuedAtMicros + delayMicros : Long.MIN_VALUE;
+  }
+
   boolean hasLost() {
     return bytes > 0 && !lost.isEmpty();
   }

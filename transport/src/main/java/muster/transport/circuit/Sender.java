@@ -21,6 +21,11 @@ final class Sender {
   /** That of live records is worth less, and gives way sooner. */
   private static final int LIVE_QUEUE_MILLIS = 25;
 
+  /** So an unhurried message still comes before another hub's report of it. */
+  private static final double HOLD_ROUND_TRIPS = 0.4;
+
+  private static final long MAX_HOLD_MICROS = 40_000;
+
   private static final long STATUS_EVERY_MICROS = 20_000;
 
   /** A busy hub often leaves packets unread for this long. */
@@ -94,13 +99,25 @@ final class Sender {
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */
   boolean wants(TrafficClass turn) {
     if (turn != TrafficClass.CONTROL) {
-      return queue(turn).bytes() > 0 && !isWindowFull();
+      return queue(turn).bytes() > 0 && !isWindowFull() && !(turn == TrafficClass.LIVE && isHolding());
     }
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
         && (queue(turn).bytes() > 0
             || mayResend(TrafficClass.REPAIR)
             || mayResend(TrafficClass.LIVE));
+  }
+
+  /** Whether the end of a live message waits for others to share its packet (RFC 896). */
+  private boolean isHolding() {
+    return endpoint.nowMicros() < Math.min(heldUntilMicros(), arrivals.dueAtMicros());
+  }
+
+  private long heldUntilMicros() {
+    SendQueue live = queue(TrafficClass.LIVE);
+    return live.bytes() == 0 || live.bytes() >= path.packetBytes() - Packet.OVERHEAD_BYTES
+        ? Long.MIN_VALUE
+        : live.dueAtMicros(Math.min(MAX_HOLD_MICROS, (long) (HOLD_ROUND_TRIPS * rtt.smoothedMicros())));
   }
 
   /** Sends one packet. Unless bulk has the turn, all the other classes fill it up. */
@@ -156,7 +173,8 @@ final class Sender {
   }
 
   long dueAtMicros() {
-    return Math.min(flight.dueAtMicros(), Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+    long sendAtMicros = isHolding() ? heldUntilMicros() : Long.MAX_VALUE;
+    return Math.min(Math.min(sendAtMicros, flight.dueAtMicros()), Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
   }
 
   /** Sends an acknowledgment by itself, if one is due and no other packet has carried it. */

@@ -55,7 +55,7 @@ final class Broadcaster {
     budget.setSavers(advice.savers());
   }
 
-  void send(int self, byte[] message, List<Neighbour> targets, long nowMicros) {
+  void send(int self, byte[] message, List<Neighbour> targets, int hurried, long nowMicros) {
     if (targets.isEmpty()) {
       return;
     }
@@ -74,8 +74,8 @@ final class Broadcaster {
       int to = (int) ((long) message.length * (index + 1) / count);
       ByteBuffer payload = ByteBuffer.wrap(message).slice(from, to - from);
       Chunk chunk = new Chunk(self, serial, index, count, List.of(), payload);
-      deal(chunk, far, farCopies, nowMicros);
-      deal(chunk, near, copies, nowMicros);
+      deal(chunk, far, farCopies, farCopies, nowMicros);
+      deal(chunk, near, copies, hurried, nowMicros);
     }
   }
 
@@ -102,14 +102,24 @@ final class Broadcaster {
     bottleneck.review(answering, nowMicros);
     for (Handovers.Handover failed : handovers.takeFailed(nowMicros)) {
       failed.relay.failed(nowMicros);
-      deal(failed.chunk, failed.waiting, 1, nowMicros);
+      deal(failed.chunk, failed.waiting, 1, 1, nowMicros);
     }
   }
 
-  static void sendPlain(Chunk chunk, List<Neighbour> targets, long nowMicros) {
-    if (!targets.isEmpty()) {
-      byte[] bytes = chunk.encode(List.of());
-      targets.forEach(target -> enqueue(chunk, bytes, target, false, nowMicros));
+  /** Copies after the first {@code hurried} may wait to share a packet. */
+  static void sendPlain(Chunk chunk, List<Neighbour> targets, List<Neighbour> except, int hurried, long nowMicros) {
+    if (targets.size() == except.size()) {
+      return;
+    }
+    byte[] bytes = chunk.encode(List.of());
+    for (int index = 0; index < targets.size(); index++) {
+      if (except.contains(targets.get(index))) {
+ continue;
+ }
+      Outgoing sent = enqueue(chunk, bytes, targets.get(index), false, nowMicros);
+      if (index >= hurried) {
+        sent.allowDelay();
+      }
     }
   }
 
@@ -123,25 +133,22 @@ final class Broadcaster {
     return sent;
   }
 
-  private void deal(Chunk chunk, List<Neighbour> targets, int copies, long nowMicros) {
+  private void deal(Chunk chunk, List<Neighbour> targets, int copies, int hurried, long nowMicros) {
     if (copies >= targets.size()) {
-      sendPlain(chunk, targets, nowMicros);
+      sendPlain(chunk, targets, List.of(), hurried, nowMicros);
       return;
     }
     if (budget.savesInOneHop(copies)) {
       List<Neighbour> rest = targets.subList(copies, targets.size());
       int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
       List<Neighbour> firstHand = targets.subList(0, copies);
-      share(chunk, firstHand, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
+      List<Neighbour> used = share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
+      sendPlain(chunk, firstHand, used, hurried, nowMicros);
     } else {
       List<Draw> draws = draw(targets, nowMicros);
       List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
-      share(
-          chunk,
-          drawn.subList(0, copies),
-          draws.subList(0, copies),
-          drawn.subList(copies, drawn.size()),
-          nowMicros);
+      List<Neighbour> used = share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), nowMicros);
+      sendPlain(chunk, drawn.subList(0, copies), used, copies, nowMicros);
     }
   }
 
@@ -157,20 +164,15 @@ final class Broadcaster {
   }
 
   /**
-   * Sends the first-hand copies. The relays are among those, and share the others by their room.
+   * Shares the other hubs among the relays by their room, and returns the relays that got any.
    */
-  private void share(
-      Chunk chunk,
-      List<Neighbour> firstHand,
-      List<Draw> relays,
-      List<Neighbour> others,
-      long nowMicros) {
+  private List<Neighbour> share(Chunk chunk, List<Draw> relays, List<Neighbour> others, long nowMicros) {
     List<Neighbour> rest = new ArrayList<>(others);
     Collections.shuffle(rest, random);
     double total = relays.stream().mapToDouble(Draw::weight).sum();
     double share = random.nextDouble() / rest.size();
     int dealt = 0;
-    List<Neighbour> leaves = new ArrayList<>(firstHand);
+    List<Neighbour> used = new ArrayList<>(relays.size());
     for (Draw draw : relays) {
       share += draw.weight() / total;
       int upTo =
@@ -178,12 +180,12 @@ final class Broadcaster {
               ? rest.size()
               : Math.min(rest.size(), (int) (share * rest.size()));
       if (upTo > dealt) {
-        leaves.remove(draw.relay());
+        used.add(draw.relay());
         handOver(chunk, draw.relay(), rest.subList(dealt, upTo), nowMicros);
       }
       dealt = upTo;
     }
-    sendPlain(chunk, leaves, nowMicros);
+    return used;
   }
 
   private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, long nowMicros) {

@@ -43,8 +43,7 @@ final class Confirmations {
   long send(Circuit circuit, long nowMicros) {
     if (dueAtMicros != Long.MAX_VALUE
         && (nowMicros >= dueAtMicros
-            || circuit.queuedBytes(TrafficClass.CONTROL) > 0
-            || circuit.queuedBytes(TrafficClass.LIVE) > 0)) {
+            || circuit.isAboutToSend())) {
       circuit.send(
           TrafficClass.CONTROL, Arrays.copyOf(ids.array(), ids.position()), false, nowMicros);
       ids.position(Character.BYTES);

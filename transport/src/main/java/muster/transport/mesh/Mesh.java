@@ -169,9 +169,16 @@ public final class Mesh {
     return circuit;
   }
 
-  /** Sends live records to those of these hubs that are linked. The first are the most urgent. */
-  public void broadcast(int self, List<Integer> hubs, byte[] message, long nowMicros) {
-    broadcaster.send(self, message, linked(hubs), nowMicros);
+  /**
+   * Sends live records to those of these hubs that are linked. The first are the most urgent.
+   *
+   * @param awaited how many of the first hubs a save may wait for
+   */
+  public void broadcast(int self, List<Integer> hubs, int awaited, byte[] message, long nowMicros) {
+    List<Neighbour> targets = linked(hubs.subList(0, awaited));
+    int hurried = targets.size();
+    targets.addAll(linked(hubs.subList(awaited, hubs.size())));
+    broadcaster.send(self, message, targets, hurried, nowMicros);
   }
 
   public void advise(Advice next) {
@@ -243,6 +250,8 @@ public final class Mesh {
           new Chunk(
               chunk.origin(), chunk.serial(), chunk.index(), chunk.count(), List.of(), payload),
           targets,
+          List.of(),
+          targets.size(),
           nowMicros);
     }
   }

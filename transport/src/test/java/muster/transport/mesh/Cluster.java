@@ -74,7 +74,7 @@ final class Cluster {
     }
 
     void broadcast(byte[] message) {
-      mesh.broadcast(id, List.copyOf(circuits.keySet()), message, now());
+      mesh.broadcast(id, List.copyOf(circuits.keySet()), circuits.size(), message, now());
     }
 
     @Override

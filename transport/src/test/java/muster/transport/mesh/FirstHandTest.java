@@ -71,7 +71,7 @@ class FirstHandTest {
         () -> {
           byte[] message = cluster.bytes(messageBytes);
           sentAtMicros.put(ByteBuffer.wrap(message), cluster.nowMicros);
-          origin.mesh.broadcast(origin.id, peers, message, origin.now());
+          origin.mesh.broadcast(origin.id, peers, peers.size(), message, origin.now());
         };
     cluster.run(4_000, 20, send);
     sentAtMicros.clear();
