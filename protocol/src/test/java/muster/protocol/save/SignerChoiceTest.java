@@ -201,7 +201,7 @@ class SignerChoiceTest {
           words++;
         }
       }
-      Set<Integer> signers = new HashSet<>(order);
+      Set<Integer> signers = new HashSet<>(sent.hubs());
       signers.removeAll(mute);
       signers.removeIf(hub ->
           !duties.get(hub).includes(bundle, LinkState.UNMEASURED, NEEDED + 1, turn.millis()));

@@ -142,12 +142,12 @@ final class Broadcaster {
       List<Neighbour> rest = targets.subList(copies, targets.size());
       int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
       List<Neighbour> firstHand = targets.subList(0, copies);
-      List<Neighbour> used = share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, false, nowMicros);
+      List<Neighbour> used = share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
       sendPlain(chunk, firstHand, used, hurried, nowMicros);
     } else {
       List<Draw> draws = draw(targets, nowMicros);
       List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
-      List<Neighbour> used = share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), true, nowMicros);
+      List<Neighbour> used = share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), nowMicros);
       sendPlain(chunk, drawn.subList(0, copies), used, copies, nowMicros);
     }
   }
@@ -166,7 +166,7 @@ final class Broadcaster {
   /**
    * Shares the other hubs among the relays by their room, and returns the relays that got any.
    */
-  private List<Neighbour> share(Chunk chunk, List<Draw> relays, List<Neighbour> others, boolean awaited, long nowMicros) {
+  private List<Neighbour> share(Chunk chunk, List<Draw> relays, List<Neighbour> others, long nowMicros) {
     List<Neighbour> rest = new ArrayList<>(others);
     Collections.shuffle(rest, random);
     double total = relays.stream().mapToDouble(Draw::weight).sum();
@@ -181,20 +181,15 @@ final class Broadcaster {
               : Math.min(rest.size(), (int) (share * rest.size()));
       if (upTo > dealt) {
         used.add(draw.relay());
-        handOver(chunk, draw.relay(), rest.subList(dealt, upTo), awaited, nowMicros);
+        handOver(chunk, draw.relay(), rest.subList(dealt, upTo), nowMicros);
       }
       dealt = upTo;
     }
     return used;
   }
 
-  private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, boolean awaited, long nowMicros) {
-    List<Integer> hubs = new ArrayList<>(onward.size() + 1);
-    onward.forEach(hub -> hubs.add(hub.hub));
-    if (!awaited) {
-      hubs.add(Chunk.UNHURRIED);
-    }
-    byte[] bytes = chunk.encode(hubs);
+  private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, long nowMicros) {
+    byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
     Outgoing sent = enqueue(chunk, bytes, relay, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }

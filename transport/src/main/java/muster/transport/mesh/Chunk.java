@@ -15,9 +15,6 @@ record Chunk(
     int origin, int serial, int index, int count, List<Integer> forwardTo, ByteBuffer payload) {
   static final int MAX_COUNT = 255;
 
-  /** Among {@code forwardTo}, says that no save waits for them. Release 0.3 finds no such hub. */
-  static final int UNHURRIED = 0xffff;
-
   private static final int HEADER_BYTES = 10;
   private static final int LARGE_BYTES = 280 << 10;
 

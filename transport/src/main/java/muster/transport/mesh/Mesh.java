@@ -251,7 +251,7 @@ public final class Mesh {
               chunk.origin(), chunk.serial(), chunk.index(), chunk.count(), List.of(), payload),
           targets,
           List.of(),
-          chunk.forwardTo().contains(Chunk.UNHURRIED) ? 0 : targets.size(),
+          targets.size(),
           nowMicros);
     }
   }

@@ -23,7 +23,7 @@ class SharedPacketsTest {
   @Test
   void awaitedCopiesLeaveAtOnce() {
     assertThat(packetsForAHundred(1)).isGreaterThanOrEqualTo(200);
-    assertThat(delaysMillis()).hasSize(100).allMatch(millis -> millis <= 42);
+    assertThat(delaysMillis()).hasSize(100).allMatch(millis -> millis <= 45);
   }
 
   @Test
@@ -45,8 +45,9 @@ class SharedPacketsTest {
     long packets = origin.tally.packetsSent();
     broadcast(200, 0);
     pair.run(5);
+    assertThat(origin.tally.packetsSent()).isEqualTo(packets);
     origin.send(1, TrafficClass.CONTROL, stamped(100), false);
-    pair.run(1_000);
+    pair.run(60);
 
     assertThat(delaysMillis()).hasSize(2).allMatch(millis -> millis <= 47);
     assertThat(origin.tally.packetsSent()).isEqualTo(packets + 1);
