@@ -12,6 +12,9 @@ final class Sender {
   /** By then the peer is pulling those records from elsewhere. */
   private static final long STALE_MICROS = 3_000_000;
 
+  /** On a very long path, a window that is growing as fast as it can holds messages for so many. */
+  private static final int STALE_ROUND_TRIPS = 5;
+
   /** For each class. It takes messages while it holds less, so the largest fits too. */
   private static final int MAX_QUEUED_BYTES = 8 << 20;
 
@@ -91,8 +94,9 @@ final class Sender {
 
   void dropStale(long nowMicros) {
     if (isWindowFull()) {
+      long emptyRoundTripMicros = rtt.smoothedMicros() - 1000L * bothWays.usualMillis();
       endpoint.tally.add(
-          Tally.DROPPED, queue(TrafficClass.LIVE).dropBefore(nowMicros - STALE_MICROS));
+          Tally.DROPPED, queue(TrafficClass.LIVE).dropBefore(nowMicros - Math.max(STALE_MICROS, STALE_ROUND_TRIPS * emptyRoundTripMicros)));
     }
   }
 
