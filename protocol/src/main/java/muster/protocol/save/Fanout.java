@@ -6,7 +6,6 @@ import java.util.function.IntSupplier;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
-import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.Feeding;
@@ -76,8 +75,7 @@ public final class Fanout {
       }
     }
     if (!pushedTo.isEmpty()) {
-      turn.emit(
-          signers.address(pushedTo, bundle, receipts.getAsInt() - 1));
+      turn.emit(signers.address(pushedTo, bundle, receipts.getAsInt() - 1));
     }
   }
 }

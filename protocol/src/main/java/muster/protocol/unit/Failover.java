@@ -84,7 +84,12 @@ final class Failover {
   /** On a thin link, dials that followed each other faster than they finish would fill it. */
   private long dialEveryMillis = DIAL_NEXT_MILLIS;
 
-  Failover(Function<HubInfo, HubSession> dialler, BiConsumer<HubSession, Moment> greeter, Consumer<UnitEffect> effects, WriteRate writing, long seed) {
+  Failover(
+      Function<HubInfo, HubSession> dialler,
+      BiConsumer<HubSession, Moment> greeter,
+      Consumer<UnitEffect> effects,
+      WriteRate writing,
+      long seed) {
     this.writing = writing;
     this.dialler = dialler;
     this.greeter = greeter;
@@ -422,7 +427,8 @@ final class Failover {
   }
 
   private boolean dial(HubInfo hub, Moment now) {
-    HubSession session = open().stream().filter(each -> each.hub.equals(hub)).findAny().orElse(null);
+    HubSession session =
+        open().stream().filter(each -> each.hub.equals(hub)).findAny().orElse(null);
     if (session != null && !isStandby(session)) {
       return false;
     }

@@ -259,7 +259,9 @@ public final class UnitNode {
         copies.have() > 0
             || (accepted > log.saved() && !session.hub.equals(acceptedBy))
             || (active != null && now.millis() < active.window.answerDueMillis());
-    session.greet(new Hello(roster().entry(), signer.entry(log.queued()), roaming, bytesPerSecond), now.millis());
+    session.greet(
+        new Hello(roster().entry(), signer.entry(log.queued()), roaming, bytesPerSecond),
+        now.millis());
   }
 
   private void emit(UnitEffect effect) {
@@ -285,7 +287,10 @@ public final class UnitNode {
         if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
           lackOrder.put(session.hub.id(), session.sharedRosterSize);
         }
-        refusal = failover.isStandby(session) ? refusal : session.hub.name() + " refused: " + refused.text();
+        refusal =
+            failover.isStandby(session)
+                ? refusal
+                : session.hub.name() + " refused: " + refused.text();
         failover.failed(session, now.millis());
       }
       default -> fail(session, "sent a message that is not for a unit", now);
@@ -294,7 +299,10 @@ public final class UnitNode {
 
   private void fail(@Nullable HubSession session, String reason, Moment now) {
     if (session != null) {
-      trouble = failover.isAtFormerAddress(session) || failover.isStandby(session) ? trouble : session.hub.name() + " " + reason;
+      trouble =
+          failover.isAtFormerAddress(session) || failover.isStandby(session)
+              ? trouble
+              : session.hub.name() + " " + reason;
       failover.failed(session, now.millis());
     }
   }

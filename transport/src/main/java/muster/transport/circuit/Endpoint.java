@@ -64,7 +64,9 @@ public final class Endpoint {
     this.isUnit = isUnit;
     this.tally = tally;
     this.random = random;
-    this.uplink = new UplinkRate(firstBytesPerSecond, this::lengthenOutward, this::downlinkQueueMillis, nowMicros);
+    this.uplink =
+        new UplinkRate(
+            firstBytesPerSecond, this::lengthenOutward, this::downlinkQueueMillis, nowMicros);
     this.downlink = new DownlinkQueue(this::lengthenInward, nowMicros);
     this.nowMicros = nowMicros;
     this.pacer = new Pacer(firstBytesPerSecond, nowMicros);

@@ -96,14 +96,19 @@ final class Sender {
     if (isWindowFull()) {
       long emptyRoundTripMicros = rtt.smoothedMicros() - 1000L * bothWays.usualMillis();
       endpoint.tally.add(
-          Tally.DROPPED, queue(TrafficClass.LIVE).dropBefore(nowMicros - Math.max(STALE_MICROS, STALE_ROUND_TRIPS * emptyRoundTripMicros)));
+          Tally.DROPPED,
+          queue(TrafficClass.LIVE)
+              .dropBefore(
+                  nowMicros - Math.max(STALE_MICROS, STALE_ROUND_TRIPS * emptyRoundTripMicros)));
     }
   }
 
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */
   boolean wants(TrafficClass turn) {
     if (turn != TrafficClass.CONTROL) {
-      return queue(turn).bytes() > 0 && !isWindowFull() && !(turn == TrafficClass.LIVE && isHolding());
+      return queue(turn).bytes() > 0
+          && !isWindowFull()
+          && !(turn == TrafficClass.LIVE && isHolding());
     }
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
@@ -121,7 +126,8 @@ final class Sender {
     SendQueue live = queue(TrafficClass.LIVE);
     return live.bytes() == 0 || live.bytes() >= path.packetBytes() - Packet.OVERHEAD_BYTES
         ? Long.MIN_VALUE
-        : live.dueAtMicros(Math.min(MAX_HOLD_MICROS, (long) (HOLD_ROUND_TRIPS * rtt.smoothedMicros())));
+        : live.dueAtMicros(
+            Math.min(MAX_HOLD_MICROS, (long) (HOLD_ROUND_TRIPS * rtt.smoothedMicros())));
   }
 
   /** Sends one packet. Unless bulk has the turn, all the other classes fill it up. */
@@ -178,7 +184,9 @@ final class Sender {
 
   long dueAtMicros() {
     long sendAtMicros = isHolding() ? heldUntilMicros() : Long.MAX_VALUE;
-    return Math.min(Math.min(sendAtMicros, flight.dueAtMicros()), Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+    return Math.min(
+        Math.min(sendAtMicros, flight.dueAtMicros()),
+        Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
   }
 
   /** Sends an acknowledgment by itself, if one is due and no other packet has carried it. */

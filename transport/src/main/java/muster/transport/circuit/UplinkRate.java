@@ -124,7 +124,8 @@ final class UplinkRate {
    * @param lengthened is told that the paths have grown longer
    * @param inwardMillis the queue that the paths towards this node share
    */
-  UplinkRate(double firstBytesPerSecond, Runnable lengthened, IntSupplier inwardMillis, long nowMicros) {
+  UplinkRate(
+      double firstBytesPerSecond, Runnable lengthened, IntSupplier inwardMillis, long nowMicros) {
     this.linkBytesPerSecond = firstBytesPerSecond;
     this.lengthened = lengthened;
     this.inwardMillis = inwardMillis;
@@ -289,7 +290,8 @@ final class UplinkRate {
 
   /** Two queues would hardly stand still at one length. */
   private boolean isLevelBothWays(int fallMillis) {
-    return Math.max(Math.abs(fallMillis), Math.abs(queueMillis - inwardMillis.getAsInt())) <= HINT_MILLIS;
+    return Math.max(Math.abs(fallMillis), Math.abs(queueMillis - inwardMillis.getAsInt()))
+        <= HINT_MILLIS;
   }
 
   /** A round's samples are from its start, so they show what the round before it did. */

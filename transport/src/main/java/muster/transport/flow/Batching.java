@@ -83,14 +83,16 @@ public record Batching(
 
   /**
    * After a bundle, until the next, if so much waits for that. A bundle costs the same however few
-   * records it hastens, so a large one leaves sooner, and a small one later. So does one that would leave its last packet mostly empty.
+   * records it hastens, so a large one leaves sooner, and a small one later. So does one that would
+   * leave its last packet mostly empty.
    */
   public long bundleMillis(long waitingBytes) {
     long usual = Math.max(Math.clamp(peers / 2, 2, 20), roundTripMillis / 5);
     double longest = 1 + LONGEST_EXTRA * Math.min(1, recordsPerSecond / BUSY_RECORDS_PER_SECOND);
     double share =
         Math.clamp(USUAL_BUNDLE_BYTES / (1.0 + waitingBytes), isBusy() ? SHORTEST : 1, longest);
-    double unfilled = Math.floorMod(-waitingBytes - BUNDLE_EXTRA_BYTES, PACKET_BYTES) / (double) PACKET_BYTES;
+    double unfilled =
+        Math.floorMod(-waitingBytes - BUNDLE_EXTRA_BYTES, PACKET_BYTES) / (double) PACKET_BYTES;
     double fit = isBusy() ? 1 + FIT_SHARE * (unfilled - 0.5) : 1;
     return (long) (usual * share * fit) + strainMillis();
   }

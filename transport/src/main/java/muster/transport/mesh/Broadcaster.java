@@ -107,15 +107,16 @@ final class Broadcaster {
   }
 
   /** Copies after the first {@code hurried} may wait to share a packet. */
-  static void sendPlain(Chunk chunk, List<Neighbour> targets, List<Neighbour> except, int hurried, long nowMicros) {
+  static void sendPlain(
+      Chunk chunk, List<Neighbour> targets, List<Neighbour> except, int hurried, long nowMicros) {
     if (targets.size() == except.size()) {
       return;
     }
     byte[] bytes = chunk.encode(List.of());
     for (int index = 0; index < targets.size(); index++) {
       if (except.contains(targets.get(index))) {
- continue;
- }
+        continue;
+      }
       Outgoing sent = enqueue(chunk, bytes, targets.get(index), false, nowMicros);
       if (index >= hurried) {
         sent.allowDelay();
@@ -142,12 +143,14 @@ final class Broadcaster {
       List<Neighbour> rest = targets.subList(copies, targets.size());
       int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
       List<Neighbour> firstHand = targets.subList(0, copies);
-      List<Neighbour> used = share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
+      List<Neighbour> used =
+          share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
       sendPlain(chunk, firstHand, used, hurried, nowMicros);
     } else {
       List<Draw> draws = draw(targets, nowMicros);
       List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
-      List<Neighbour> used = share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), nowMicros);
+      List<Neighbour> used =
+          share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), nowMicros);
       sendPlain(chunk, drawn.subList(0, copies), used, copies, nowMicros);
     }
   }
@@ -163,10 +166,9 @@ final class Broadcaster {
     return draws;
   }
 
-  /**
-   * Shares the other hubs among the relays by their room, and returns the relays that got any.
-   */
-  private List<Neighbour> share(Chunk chunk, List<Draw> relays, List<Neighbour> others, long nowMicros) {
+  /** Shares the other hubs among the relays by their room, and returns the relays that got any. */
+  private List<Neighbour> share(
+      Chunk chunk, List<Draw> relays, List<Neighbour> others, long nowMicros) {
     List<Neighbour> rest = new ArrayList<>(others);
     Collections.shuffle(rest, random);
     double total = relays.stream().mapToDouble(Draw::weight).sum();
@@ -194,12 +196,16 @@ final class Broadcaster {
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }
 
-  /** A relay's room. It counts for less if it is further off than most, or has less room: one chunk for many hubs would fill a thin uplink for long. */
+  /**
+   * A relay's room. It counts for less if it is further off than most, or has less room: one chunk
+   * for many hubs would fill a thin uplink for long.
+   */
   private double weightOf(Neighbour relay, long nowMicros) {
     boolean sound = relay.mayRelay(nowMicros) && !suspects.contains(relay.hub);
     long detourMillis = (relay.circuit.roundTripMicros() - roundTripMicros) / 2000;
     double room = relay.load().roomBytesPerSecond();
-    return room * Math.min(1, room / usualRoomBytesPerSecond)
+    return room
+        * Math.min(1, room / usualRoomBytesPerSecond)
         * Mesh.discount(detourMillis)
         * (sound ? 1 : LAST_RESORT);
   }

@@ -41,9 +41,7 @@ final class Confirmations {
 
   /** Sends them if they are due or have company, and returns when they will be due. */
   long send(Circuit circuit, long nowMicros) {
-    if (dueAtMicros != Long.MAX_VALUE
-        && (nowMicros >= dueAtMicros
-            || circuit.isAboutToSend())) {
+    if (dueAtMicros != Long.MAX_VALUE && (nowMicros >= dueAtMicros || circuit.isAboutToSend())) {
       circuit.send(
           TrafficClass.CONTROL, Arrays.copyOf(ids.array(), ids.position()), false, nowMicros);
       ids.position(Character.BYTES);

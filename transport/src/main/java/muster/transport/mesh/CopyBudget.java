@@ -103,7 +103,9 @@ final class CopyBudget {
     double affordable = bursts.balance(nowMillis) / messageBytes;
     long now = (long) affordable - otherCopies;
     long lasting = (long) (usualBytesPerSecond / own.perSecond(nowMillis)) - otherCopies;
-    long stretched = (long) ((oneHop ? SAVING_MARGIN : 1) * savingBytesPerSecond / own.perSecond(nowMillis)) - otherCopies;
+    long stretched =
+        (long) ((oneHop ? SAVING_MARGIN : 1) * savingBytesPerSecond / own.perSecond(nowMillis))
+            - otherCopies;
     int steady = Math.clamp(Math.min(now, Math.max(lasting, Math.min(stretched, savers))), 0, hubs);
     oneHop = savesInOneHop(steady);
     int copies = oneHop ? steady : now >= hubs ? hubs : Math.clamp(now, 1, MAX_RELAYS);

@@ -330,10 +330,10 @@ public final class Mesh {
     leastWaitMicros = Long.MAX_VALUE;
     int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
     strainMillis += (Math.min(lagMillis, MAX_STRAIN_MILLIS) - strainMillis) * STRAIN_GAIN;
-    usualStrainMillis += (Math.min(state.median(HubLoad::lagMillis), MAX_STRAIN_MILLIS) - usualStrainMillis) * STRAIN_GAIN;
-    double room =
-        spare
-            * discount(sendWaitMillis + downlinkMillis / 2 + strainWaitMillis());
+    usualStrainMillis +=
+        (Math.min(state.median(HubLoad::lagMillis), MAX_STRAIN_MILLIS) - usualStrainMillis)
+            * STRAIN_GAIN;
+    double room = spare * discount(sendWaitMillis + downlinkMillis / 2 + strainWaitMillis());
 
     return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
   }

@@ -17,8 +17,10 @@ class BatchingTest {
     Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
 
     assertThat(busy.bundleMillis(700)).isBetween(30L, 40L);
-    assertThat(LongStream.range(5_400, 6_820).map(busy::bundleMillis).average().orElseThrow()).isBetween(19.0, 21.0);
-    assertThat(LongStream.range(900_000, 1_000_000).map(busy::bundleMillis).average().orElseThrow()).isBetween(10.0, 15.0);
+    assertThat(LongStream.range(5_400, 6_820).map(busy::bundleMillis).average().orElseThrow())
+        .isBetween(19.0, 21.0);
+    assertThat(LongStream.range(900_000, 1_000_000).map(busy::bundleMillis).average().orElseThrow())
+        .isBetween(10.0, 15.0);
   }
 
   @Test

@@ -53,7 +53,8 @@ class BroadcastTest {
   void thinHubsBesideWideOnesHardlyRelay() {
     warmUp(WIDE_HUBS);
     List<Cluster.Hub> thin = cluster.hubs.subList(WIDE_HUBS, origin.id);
-    LongSupplier relayed = () -> thin.stream().mapToLong(hub -> hub.tally.bytesSent(TrafficClass.LIVE)).sum();
+    LongSupplier relayed =
+        () -> thin.stream().mapToLong(hub -> hub.tally.bytesSent(TrafficClass.LIVE)).sum();
     long before = relayed.getAsLong();
     write(10_000);
 
