@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.read.Hubs;
+import muster.client.read.Question;
 import muster.client.read.Words;
 import muster.proof.roster.Expiry;
 import muster.proof.roster.Roster;
@@ -67,6 +69,9 @@ public final class EraseCommand extends SigningCommand {
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     List<KeysToErase.Named> keys = keys();
+    Stream.concat(Stream.ofNullable(named.kind), keys.stream().map(KeysToErase.Named::kind))
+        .distinct()
+        .forEach(kind -> requireErasable(own, kind));
     List<Expiry> expiries =
         keep == null
             ? List.of()
@@ -88,6 +93,17 @@ public final class EraseCommand extends SigningCommand {
     RosterChange.Erase order =
         new RosterChange.Erase(keys.stream().map(KeysToErase.Named::hashed).toList(), expiries);
     return new Draft(own, List.of(own.erasures().beyond(order)), notes);
+  }
+
+  /** A decision is protected whenever it judges a hidden field. */
+  private static void requireErasable(Roster roster, String kind) {
+    if (roster.protection(kind) == null && !kind.equals(Question.DECISION_KIND)) {
+      throw CommandFailure.badInput(
+          "The kind "
+              + kind
+              + " is neither erasable nor sealed, so none of its records can be erased.",
+          "Nothing was signed. `muster roster kind` protects its later records.");
+    }
   }
 
   private List<KeysToErase.Named> keys() throws IOException {

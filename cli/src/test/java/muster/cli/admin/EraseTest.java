@@ -42,6 +42,8 @@ class EraseTest extends OnAFreshCluster {
   @BeforeEach
   void start() throws IOException {
     site.start("h0", "h1", "h2").total("h0");
+    site.sign("kind", "casualty", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
   }
 
   @Test
@@ -146,6 +148,8 @@ class EraseTest extends OnAFreshCluster {
     order("--kind=casualty").exitedWith(2);
     order("--key=C-1").exitedWith(2);
     order("--keep=30d").exitedWith(2);
+    assertThat(order("--kind=road", "--keep=30d").exitedWith(2).err())
+        .contains("neither erasable nor sealed");
     order("--kind=casualty", "--key=C-1", "--keep=30d").exitedWith(2);
     order("--request", Files.writeString(root.resolve("bad"), "C-1")).exitedWith(2);
     assertThat(NodeFolder.open(site.authority).roster().orders()).isEmpty();

@@ -19,11 +19,15 @@ import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Skew;
 import muster.lab.scenario.Timeline;
+import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SealingKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordKey;
+import muster.proof.log.RecordProtection;
 
 /**
  * Every record of a scenario, as a pure function of its unit and serial. A unit's preloaded records
@@ -32,6 +36,9 @@ import muster.proof.log.Op;
 public final class Workload implements RecordSource {
   /** Records are dated from here, so that their bytes do not depend on when the run starts. */
   private static final long FIRST_DAY_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+
+  /** A short value with its padding, and one tag each for that and the blob. */
+  private static final int SEALED_VALUE_AND_TAGS_BYTES = 64 + 2 * 16;
 
   private final Scenario scenario;
   private final Timeline timeline;
@@ -181,8 +188,24 @@ public final class Workload implements RecordSource {
             List.of(),
             value,
             payload);
+    if (kind.sealed()) {
+      return asIfSealed(record, random);
+    }
     Attachment file = kind.maxFileBytes() == 0 ? null : attachments(unit).get((int) serial);
     return file == null ? record : record.with(Details.NONE.withAttachments(List.of(file)));
+  }
+
+  /** What a hub sees of a sealed record. Real encryption would not give the same bytes twice. */
+  private static FieldRecord asIfSealed(FieldRecord plain, SplittableRandom random) {
+    RecordKey key = RecordKey.random(random);
+    byte[] added = new byte[SEALED_VALUE_AND_TAGS_BYTES];
+    random.nextBytes(added);
+    var sealing = new RecordProtection.Sealing(1, SealingKey.of(Hash.random(random).toArray()));
+    return plain
+        .with(
+            Details.NONE.withProtection(
+                new RecordProtection(key.hash(), sealing, null, Bytes.of(added))))
+        .withRecordKey(key);
   }
 
   /** By serial. Preloaded records have none. */

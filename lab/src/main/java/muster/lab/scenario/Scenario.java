@@ -46,11 +46,12 @@ public record Scenario(
       int keys,
       double keySkew,
       int minFileBytes,
-      int maxFileBytes) {
+      int maxFileBytes,
+      boolean sealed) {
     /** With no attachments. */
     public Kind(
         String name, Op op, double share, int minBytes, int maxBytes, int keys, double keySkew) {
-      this(name, op, share, minBytes, maxBytes, keys, keySkew, 0, 0);
+      this(name, op, share, minBytes, maxBytes, keys, keySkew, 0, 0, false);
     }
 
     double meanBytes() {

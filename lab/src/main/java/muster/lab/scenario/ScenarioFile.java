@@ -203,11 +203,15 @@ public final class ScenarioFile {
   }
 
   private static Kind kind(Field kind) {
-    kind.only("name", "op", "share", "bytes", "keys", "skew", "attach");
+    kind.only("name", "op", "share", "bytes", "keys", "skew", "attach", "sealed");
     List<Field> file = kind.get("attach").present() ? kind.get("attach").items(2, 2) : List.of();
     int minFileBytes = file.isEmpty() ? 0 : file.get(0).count(1, Attachment.MAX_BYTES);
     List<Field> bytes = kind.get("bytes").items(2, 2);
     int minBytes = bytes.get(0).count(1, MAX_PAYLOAD_BYTES);
+    boolean sealed = kind.get("sealed").flag();
+    if (sealed && !file.isEmpty()) {
+      throw kind.error("a kind cannot have both attach and sealed");
+    }
     return new Kind(
         kind.get("name").text(),
         kind.get("op").choice(Scenario.Op.values()),
@@ -217,7 +221,8 @@ public final class ScenarioFile {
         kind.get("keys").count(1, MAX_KEYS),
         kind.get("skew").number(0, MAX_SKEW, 0),
         minFileBytes,
-        file.isEmpty() ? 0 : file.get(1).count(minFileBytes, Attachment.MAX_BYTES));
+        file.isEmpty() ? 0 : file.get(1).count(minFileBytes, Attachment.MAX_BYTES),
+        sealed);
   }
 
   private static Read read(Field read, NodeSets sets, List<Kind> kinds) {
