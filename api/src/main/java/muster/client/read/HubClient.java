@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -158,10 +157,7 @@ public final class HubClient implements HubReads {
     Reading page =
         connection.read(options, question.cursor(), (hub, asked) -> query(hub, question, asked));
     ProtectedJson.open(page.results(), opener);
-    if (question.subject() instanceof Question.ContestedKeys) {
-      // Such a list has only two reports of each value, and a third may differ.
-      page.results().forEach(value -> ((ObjectNode) value).put("contested", true));
-    }
+    ProtectedJson.compareAgain(page.results(), question);
     return question.subject() instanceof Question.Keyed keyed && keyed.history()
         ? page
         : SharedNames.settle(page, this);

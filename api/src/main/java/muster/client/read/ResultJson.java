@@ -161,6 +161,7 @@ public final class ResultJson {
 
   private void putWinner(JsonGenerator json, Result.Latest latest) throws IOException {
     putCandidate(json, latest.winner());
+    putProtection(json, latest.winner().content(), false);
     json.writeBooleanField("contested", latest.contested());
   }
 
@@ -177,6 +178,7 @@ public final class ResultJson {
           Candidate candidate = shown.get(mention.id());
           if (candidate != null) {
             putCandidate(to, candidate);
+            putProtection(to, candidate.content(), true);
           } else {
             putOmitted(to, mention);
           }
@@ -195,6 +197,7 @@ public final class ResultJson {
 
   private void putReport(JsonGenerator json, Report report) throws IOException {
     putRecord(json, report.id(), report.timeMillis(), report.content());
+    putProtection(json, report.content(), true);
     if (!report.requestId().isEmpty()) {
       json.writeStringField("request_id", report.requestId());
     }
@@ -236,9 +239,7 @@ public final class ResultJson {
     json.writePOJOField("value", ApiJson.valueOf(content.valueText()));
     putAuthor(json, id.unit(), id.position(), timeMillis);
     json.writeStringField("record_id", id.text());
-    if (content.protection() != null) {
-      ProtectedJson.put(json, content.protection());
-    }
+
     if (!content.attachments().isEmpty()) {
       json.writePOJOField(
           "attachments", content.attachments().stream().map(ResultJson::fieldsOf).toList());
@@ -249,6 +250,13 @@ public final class ResultJson {
       if (withBlobs && content.blob() != null) {
         json.writeBinaryField("blob", content.blob().toArray());
       }
+    }
+  }
+
+  private static void putProtection(JsonGenerator json, Content content, boolean withCiphertext)
+      throws IOException {
+    if (content.protection() != null) {
+      ProtectedJson.put(json, content.protection(), withCiphertext);
     }
   }
 

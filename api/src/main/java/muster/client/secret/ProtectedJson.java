@@ -9,11 +9,12 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
+import muster.client.read.Question;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -35,38 +36,61 @@ public final class ProtectedJson {
   private ProtectedJson() {}
 
   /** The fields of a record that has yet to be opened. */
-  public static void put(JsonGenerator json, RecordProtection protection) throws IOException {
-    Encoder bytes = new Encoder();
-    protection.write(bytes);
+  public static void put(JsonGenerator json, RecordProtection protection, boolean withCiphertext)
+      throws IOException {
+
     json.writeStringField(PROTECTION, protection.sealing() == null ? "erasable" : "sealed");
     json.writeStringField(UNOPENED, Opening.Unopened.of(protection).text());
-    json.writeBinaryField(CIPHERTEXT, bytes.toByteArray());
+    if (withCiphertext) {
+      Encoder bytes = new Encoder();
+      protection.write(bytes);
+      json.writeBinaryField(CIPHERTEXT, bytes.toByteArray());
+    }
   }
 
-  /**
-   * Opens in place what it can of these results. A value whose reports then agree is no longer
-   * contested.
-   */
+  /** Opens in place what it can of these results. */
   public static void open(List<JsonNode> results, RecordOpener opener) throws IOException {
     List<ObjectNode> reports = new ArrayList<>();
     List<LockedRecord> locked = new ArrayList<>();
-    List<ObjectNode> contested = new ArrayList<>();
+    IdentityHashMap<JsonNode, ObjectNode> wonBy = new IdentityHashMap<>();
     for (JsonNode result : results) {
-      int before = reports.size();
       for (JsonNode report : reportsIn(result)) {
         if (report.has(CIPHERTEXT)) {
           reports.add((ObjectNode) report);
           locked.add(locked(result, report));
+          if (result.has("candidates")
+              && report.path("record_id").equals(result.path("record_id"))) {
+            wonBy.put(report, (ObjectNode) result);
+          }
         }
-      }
-      if (reports.size() > before && result.path("contested").asBoolean()) {
-        contested.add((ObjectNode) result);
       }
     }
     Iterator<Opening> openings = opener.open(locked).iterator();
     reports.forEach(report -> show(report, openings.next()));
-    contested.forEach(
-        value -> value.put("contested", !agree(value.path("candidates").valueStream().toList())));
+    wonBy.forEach((winner, value) ->
+        value
+            .<ObjectNode>without(UNOPENED)
+            .<ObjectNode>setAll((ObjectNode) winner)
+            .remove(CIPHERTEXT));
+  }
+
+  /**
+   * Ends the contest of each value whose opened reports agree. Never give it a list of contested
+   * keys, which has only two reports of each.
+   */
+  public static void compareAgain(List<JsonNode> results) {
+    for (JsonNode result : results) {
+      if (result.path("contested").asBoolean() && isProtected(result) && agree(reportsIn(result))) {
+        ((ObjectNode) result).put("contested", false);
+      }
+    }
+  }
+
+  /** The same for the answer to any question. */
+  public static void compareAgain(List<JsonNode> results, Question asked) {
+    if (!(asked.subject() instanceof Question.ContestedKeys)) {
+      compareAgain(results);
+    }
   }
 
   /** Whether these reports are all readable, and say the same. */
@@ -110,9 +134,8 @@ public final class ProtectedJson {
   /** It never looks inside a value, where a writer could imitate these fields. */
   private static List<JsonNode> reportsIn(JsonNode result) {
     boolean isLog = result.path("op").asText().equals(Op.LOG.text()) && !result.has("record_id");
-    return Stream.concat(
-            Stream.of(result), result.path(isLog ? "value" : "candidates").valueStream())
-        .toList();
+    JsonNode listed = result.path(isLog ? "value" : "candidates");
+    return listed.isArray() ? listed.valueStream().toList() : List.of(result);
   }
 
   private static LockedRecord locked(JsonNode series, JsonNode report) throws IOException {

@@ -1,13 +1,13 @@
 package muster.client.secret;
 
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import muster.client.read.KeyState;
 import muster.client.read.WantedKey;
 import muster.proof.codec.MalformedException;
@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public record RecordOpener(@Nullable KeySource keys, Rings rings) {
   /** With no source of keys, nothing opens. */
   public static final RecordOpener NONE = new RecordOpener(null, _ -> Keyring.EMPTY);
+
+  private static final int MAX_AGREEMENTS_IN_TURN = 16;
 
   /** Gives a state for each, and throws if a key is withheld. */
   public interface KeySource {
@@ -43,21 +45,32 @@ public record RecordOpener(@Nullable KeySource keys, Rings rings) {
             .collect(Collectors.toSet());
     Keyring ring = keyIds.isEmpty() ? Keyring.EMPTY : rings.with(keyIds);
     List<LockedRecord> fitting =
-        records.stream().filter(record -> ring.fits(record.protection())).distinct().toList();
-    Map<LockedRecord, Opening> opened = new HashMap<>();
-    if (keys != null && !fitting.isEmpty()) {
-      Iterator<KeyState> states =
-          keys.of(fitting.stream().map(LockedRecord::wanted).toList()).iterator();
-      fitting.forEach(record -> opened.put(record, open(record, states.next(), ring)));
+        records.stream().filter(record -> ring.fits(record.protection())).toList();
+    List<KeyState> states =
+        keys == null || fitting.isEmpty()
+            ? List.of()
+            : keys.of(fitting.stream().map(LockedRecord::wanted).toList());
+    IntStream each = IntStream.range(0, states.size());
+    // Each encapsulation costs a key agreement, which is many times all the rest.
+    boolean heavy =
+        fitting.stream()
+            .map(record -> record.protection().sealing())
+            .distinct()
+            .skip(MAX_AGREEMENTS_IN_TURN)
+            .anyMatch(_ -> true);
+    Iterator<Opening> opened =
+        (heavy ? each.parallel() : each)
+            .mapToObj(i -> open(fitting.get(i), states.get(i), ring))
+            .toList()
+            .iterator();
+    List<Opening> openings = new ArrayList<>();
+    for (LockedRecord record : records) {
+      openings.add(
+          !ring.fits(record.protection())
+              ? Opening.Unopened.SEALED
+              : keys == null ? Opening.Unopened.ENCRYPTED : opened.next());
     }
-    return records.stream()
-        .map(record ->
-            opened.getOrDefault(
-                record,
-                ring.fits(record.protection())
-                    ? Opening.Unopened.ENCRYPTED
-                    : Opening.Unopened.SEALED))
-        .toList();
+    return openings;
   }
 
   private static Opening open(LockedRecord record, KeyState state, Keyring ring) {

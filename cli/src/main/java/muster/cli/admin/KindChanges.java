@@ -1,5 +1,7 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,10 +9,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.cli.CommandFailure;
+import muster.client.decision.Cancellation;
+import muster.client.decision.Decision;
 import muster.client.secret.Keyring;
 import muster.client.secret.OpeningKey;
 import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Spelling;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -24,6 +31,19 @@ public final class KindChanges {
 
   public KindChanges(SigningKey authority) {
     this.authority = authority;
+  }
+
+  public static void requireProtectable(String kind) {
+    CommandFailure.requireWithin(
+        "The length of a kind",
+        kind.isBlank() ? 0 : kind.getBytes(UTF_8).length,
+        1,
+        FieldRecord.MAX_KIND_BYTES);
+    if (List.of(Decision.KIND, Cancellation.KIND).contains(Spelling.fold(kind))) {
+      throw CommandFailure.badInput(
+          "Muster's own kind " + kind + " cannot be protected.",
+          "A decision is protected as the kinds that it judges are.");
+    }
   }
 
   /** Seals a kind to exactly these readers. It gets a new key if it loses one, or on request. */

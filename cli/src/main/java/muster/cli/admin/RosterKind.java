@@ -3,16 +3,15 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import muster.cli.CommandFailure;
-import muster.client.decision.Cancellation;
-import muster.client.decision.Decision;
 import muster.io.folder.NodeFolder;
-import muster.proof.merge.Spelling;
+import muster.proof.roster.Expiry;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ProtectKind;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +63,12 @@ final class RosterKind extends SigningCommand {
           "All the fields of new records that stay in the clear, so that hubs can filter and count by them. \"\" for none.")
   private @Nullable List<String> clear;
 
+  @Option(
+      names = "--keep",
+      paramLabel = "D",
+      description = "Also erase for good, once, its records that are older than this, such as 30d.")
+  private @Nullable Duration keep;
+
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     ProtectKind now = own.protection(kind);
@@ -80,13 +85,7 @@ final class RosterKind extends SigningCommand {
           "The protection of " + now.kind() + " covers that spelling too.",
           "Name it as " + now.kind() + ".");
     }
-    if (Stream.of(Decision.KIND, Cancellation.KIND)
-        .map(Spelling::fold)
-        .anyMatch(Spelling.fold(kind)::equals)) {
-      throw CommandFailure.badInput(
-          "Muster's own kind " + kind + " cannot be protected.",
-          "A decision is protected as the kinds that it judges are.");
-    }
+    KindChanges.requireProtectable(kind);
     List<String> fields =
         clear == null
             ? (now == null ? List.of() : now.clear())
@@ -101,7 +100,22 @@ final class RosterKind extends SigningCommand {
             ? new KindChanges(NodeFolder.readKey(dir))
                 .sealed(own, kind, fields, readers(own, now), rotate)
             : ProtectKind.erasable(kind, fields);
-    return new Draft(own, List.of(change), notes(now, change));
+    List<RosterChange> changes = new ArrayList<>();
+    List<String> notes = new ArrayList<>();
+    if (keep == null || change.alters(now)) {
+      changes.add(change);
+      notes.addAll(notes(now, change));
+    }
+    if (keep != null) {
+      changes.add(
+          own.erasures()
+              .beyond(
+                  new RosterChange.Erase(
+                      List.of(),
+                      List.of(new Expiry(kind, System.currentTimeMillis() - keep.toMillis())))));
+      notes.add("An expiry cannot be undone. It happens once, so sign one each day or week.");
+    }
+    return new Draft(own, changes, notes);
   }
 
   private static List<String> notes(@Nullable ProtectKind before, ProtectKind after) {

@@ -1,7 +1,6 @@
 package muster.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,11 +12,12 @@ import java.util.stream.IntStream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.admin.KindChanges;
+import muster.client.read.Words;
 import muster.io.disk.BoundedFile;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
 import muster.io.folder.TrustFile;
-import muster.proof.log.FieldRecord;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -90,12 +90,7 @@ public final class InitCommand implements Callable<Integer> {
     CommandFailure.requireWithin("--hubs", hubs, 1, Roster.MAX_HUBS);
     CommandFailure.requireWithin("--units", units, 0, Roster.MAX_UNITS);
     CommandFailure.requireWithin("--base-port", basePort, 1, MAX_PORT - hubs + 1);
-    sealed.forEach(kind ->
-        CommandFailure.requireWithin(
-            "The length of a kind",
-            kind.isBlank() ? 0 : kind.getBytes(UTF_8).length,
-            1,
-            FieldRecord.MAX_KIND_BYTES));
+    sealed.forEach(KindChanges::requireProtectable);
     String tooMany = Roster.objectionToSize(hubs, units);
     if (tooMany != null) {
       throw CommandFailure.badInput(tooMany + ".", "Use fewer hubs or fewer units.");
@@ -117,6 +112,14 @@ public final class InitCommand implements Callable<Integer> {
             quorum.witnesses(),
             hubs - quorum.receipts(),
             hubs - quorum.witnesses()));
+    if (!sealed.isEmpty()) {
+      output.progress(
+          "Read "
+              + Words.some(sealed)
+              + " with --reader "
+              + cluster.reader()
+              + ". Keep that folder off hubs and tablets.");
+    }
     return Exit.DONE;
   }
 

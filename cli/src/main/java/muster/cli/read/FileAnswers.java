@@ -115,6 +115,10 @@ final class FileAnswers {
     return questions.stream().map(question -> describe(question, names)).toList();
   }
 
+  boolean asksForContested() {
+    return questions.stream().anyMatch(Query.Contested.class::isInstance);
+  }
+
   /** Whether it asks about the kind {@code decision}. */
   boolean asksForDecisions() {
     return questions.stream()

@@ -363,7 +363,7 @@ public final class QueryCommand implements Callable<Integer> {
           }
           JsonNode result = answer.filledIn(listed, page);
           // A hub lists as contested the protected reports that turn out to agree.
-          if (!(question.subject() instanceof Question.ContestedKeys)
+          if (!subject.onlyContested()
               || result.path("contested").asBoolean()
               || !ProtectedJson.isProtected(result)) {
             printer.print(result);

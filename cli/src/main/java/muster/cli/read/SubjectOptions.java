@@ -158,4 +158,8 @@ final class SubjectOptions {
         "These options do not make one query.",
         "Use --kind K [--key KEY | --prefix P] [--history], or --unit NAME [--from SEQ].");
   }
+
+  boolean onlyContested() {
+    return contested;
+  }
 }

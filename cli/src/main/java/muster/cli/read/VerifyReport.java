@@ -337,6 +337,9 @@ final class VerifyReport {
     List<Result> shown = answers.results().stream().limit(MAX_RESULTS).toList();
     shown.forEach(result -> results.add(render.of(result)));
     open(results.valueStream().toList());
+    if (!answers.asksForContested()) {
+      ProtectedJson.compareAgain(results.valueStream().toList());
+    }
     results.addAll(answers.groups());
     if (!answers.asksForDecisions()) {
       values(results);

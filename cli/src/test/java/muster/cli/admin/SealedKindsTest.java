@@ -20,11 +20,14 @@ import muster.cli.cluster.ByteSearch;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.input.RecordJson;
 import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
+import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +159,21 @@ class SealedKindsTest extends OnAFreshCluster {
   }
 
   @Test
+  void keepExpiresAKindsOldRecordsInOneStep() throws IOException {
+    protect("--seal", "u1");
+    site.append(
+            "u0",
+            "60s",
+            "{'kind':'casualty','key':'C-1','op':'log','value':'old','time':'2020-01-01'}")
+        .exitedWith(0);
+    log("new");
+
+    protect("--keep=30d");
+
+    assertThat(entries("u1")).containsExactly("", "new");
+  }
+
+  @Test
   void aNewReaderOpensHistoryAndADroppedOrRevokedOneNothingNew() throws IOException {
     protect("--seal", site.keygen("first"), "u1");
     Path before = root.resolve("before");
@@ -216,6 +234,37 @@ class SealedKindsTest extends OnAFreshCluster {
         .doesNotContain("C-1");
     decide("u1", "T-1", "casualty:C-1:state=stable").exitedWith(0);
     decide("u1", "T-2", "casualty:C-2:state=u1").exitedWith(1);
+  }
+
+  @Test
+  void twoReportsThatAgreeDoNotHideAThirdInAListOfContestedKeys() throws IOException {
+    protect("--erasable");
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      for (int phone = 1; phone <= 3; phone++) {
+        unit.append(
+            FieldRecord.of(
+                "casualty",
+                "C-1",
+                Op.SET,
+                phone,
+                "",
+                List.of(),
+                (phone == 1 ? "1" : "2").getBytes(UTF_8),
+                new byte[0],
+                Details.NONE.withDevice(new Device(phone, phone, null))));
+      }
+      unit.flush(Duration.ofSeconds(60));
+    }
+    Path proof = root.resolve("proof");
+
+    assertThat(query("--contested", "-o", proof).out()).contains("CONTESTED");
+    assertThat(verify(proof, "--keys", site.dir("h1")).out()).contains("CONTESTED");
+    assertThat(
+            HubClient.open(site.dir("h1"))
+                .query(Question.of(new Question.ContestedKeys("casualty", "")), ReadOptions.RECENT)
+                .results())
+        .singleElement()
+        .matches(value -> value.path("contested").asBoolean() && value.path("value").asInt() == 2);
   }
 
   @Test

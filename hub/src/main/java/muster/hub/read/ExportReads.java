@@ -97,6 +97,7 @@ public final class ExportReads implements AutoCloseable {
       var at = new SharedProof.Name(point.frontier().root(), true);
       List<JsonNode> results = page.results().stream().map(WrittenJson::readable).toList();
       ProtectedJson.open(results, opener);
+      ProtectedJson.compareAgain(results, question);
       return label(page.summary())
           .withDoubts(page.doubts())
           .withPage(results, Cursor.after(at, page));

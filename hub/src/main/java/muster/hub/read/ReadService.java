@@ -15,6 +15,7 @@ import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.secret.ProtectedJson;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.store.DiskTrouble;
@@ -291,6 +292,7 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException {
     Answered page = answerer.answer(question, cursor, basis.proof());
     List<JsonNode> results = ErasableResults.opened(page.results(), state().view().holdings());
+    ProtectedJson.compareAgain(results, question);
     Reading reading = finish(basis, page, page.authors(), options.includeProof());
     return reading.results().isEmpty() ? reading : reading.withPage(results, reading.cursor());
   }

@@ -121,9 +121,7 @@ final class Membership {
     MalformedException.require(
         change.key() != null || before == null || before.key() == null,
         "a sealed kind is never unsealed");
-    MalformedException.require(
-        before == null || !before.clear().equals(change.clear()) || !change.wrapped().isEmpty(),
-        "the kind has that protection already");
+    MalformedException.require(change.alters(before), "the kind has that protection already");
     Set<String> names = new HashSet<>();
     for (KindReader reader : change.readers()) {
       requireName(reader.name(), names.add(reader.name()));

@@ -119,6 +119,11 @@ public sealed interface RosterChange {
       return new ProtectKind(kind, clear, null, List.of(), List.of());
     }
 
+    /** A new key or reader comes with a wrapped key. */
+    public boolean alters(@Nullable ProtectKind before) {
+      return before == null || !before.clear.equals(clear) || !wrapped.isEmpty();
+    }
+
     public boolean hasReader(VerifyingKey reader) {
       return readers.stream().anyMatch(one -> one.key().equals(reader));
     }
