@@ -50,15 +50,16 @@ const count = (r) => ({
 
 function attachment(r) {
   r.hash();
-  r.upTo(100 * MIB);
+  const size = r.upTo(100 * MIB);
   demand(/^[a-z0-9][a-z0-9.+_-]{0,126}\/[a-z0-9][a-z0-9.+_-]{0,126}$/.test(r.text(255)), "an attachment's type is not a media type");
+  return size;
 }
 
-/** Only their bytes matter to the merge. */
+/** Only their bytes, and the files' sizes, matter to the merge. */
 function attachments(r) {
-  const { encoded, length } = r.keeping(() => ({ length: r.list(64, attachment).length }));
-  demand(length > 0, 'a list of attachments is empty');
-  return encoded;
+  const { encoded, sizes } = r.keeping(() => ({ sizes: r.list(64, attachment) }));
+  demand(sizes.length > 0, 'a list of attachments is empty');
+  return { encoded, size: sizes.reduce((sum, size) => sum + size) };
 }
 
 function device(r) {
@@ -122,7 +123,8 @@ function whole(r) {
   demand(!['add', 'count'].includes(fields.op) || isWhole, 'an amount is not a whole number');
   const allowance = fields.version === 1 ? 0 : fields.origin ? 64 : 3;
   demand(headerBytes.length + bodyBytes.length <= MIB + allowance, 'a record is too large');
-  return { ...fields, value, blob, leaf: leaf(headerBytes, sha256(bodyBytes)) };
+  const quotaBytes = headerBytes.length + bodyBytes.length + (fields.attachments?.size ?? 0);
+  return { ...fields, value, blob, quotaBytes, leaf: leaf(headerBytes, sha256(bodyBytes)) };
 }
 
 /** A record inside another structure. Its optional fields are absent, or are properties of its own. */

@@ -15,6 +15,9 @@ const hub = (r) => ({ name: text(r), region: text(r), key: key(r), ...address(r)
 const unit = (r) => ({ name: text(r), region: text(r), key: key(r), homes: ids(r) });
 const budget = (r) => ({ crashes: r.upTo(MAX_HUBS), liars: r.upTo(MAX_HUBS) });
 const maxAge = (r) => r.upTo(MAX_AGE_MILLIS);
+const areas = (r) => r.list(256, () => ({ kind: r.text(128), prefix: r.text(1024) }));
+const grant = (r) => ({ writes: areas(r), supersedes: areas(r), counts: areas(r), quota: r.varint() });
+const endedGrant = (r) => ({ grant: grant(r), cutOff: entry(r) });
 const distinct = (items) => new Set(items).size === items.length;
 
 /** Each type's fields, and the name of the method that applies them. */
@@ -29,6 +32,10 @@ const CHANGES = [
   ['resolveFork', (r) => r.list(256, entry)],
   null,
   ['setRelease', (r) => r.u8()],
+  null,
+  null,
+  null,
+  ['setGrants', (r) => ({ units: r.list(MAX_UNITS, () => r.unit()), present: grant(r), ended: r.list(256, endedGrant), used: r.raw(16) })],
 ];
 
 /** Each change makes all its checks before it alters anything, so an invalid one has no effect. */
@@ -164,6 +171,13 @@ export class Roster {
   setRelease(level) {
     demand(level === 4, 'the release level is unknown, or no higher');
     this.release = '0.4';
+  }
+
+  setGrants({ units, present, ended }) {
+    demand(this.release === '0.4', 'grants need release 0.4');
+    demand(units.every((id) => this.units.has(id)), 'the unit is not enrolled');
+    demand(units.every((id) => ended.every(({ cutOff }) => cutOff.unit === id && cutOff.size > 0n)), 'a cut-off has no record of its unit');
+    units.forEach((id) => (this.units.get(id).grants = { present, ended }));
   }
 
   resolveFork(tips) {

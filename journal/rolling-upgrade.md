@@ -50,7 +50,14 @@ The bit also tells `status` what a hub runs that is reached only through others.
 
 **For whoever adds a roster type that bears on answers.** The fence holds once `W` hubs hold the level, each with that bit in its inventories, and `max_age` has passed since. An old hub then finds at most
 `N - W + b = R - 1` fresh witnesses. The tools must refuse to sign such a type before that, and must not count an old hub's receipt for the level. Raising `max_age` afterwards makes old evidence good
-again, so it starts the wait afresh. No such type exists yet, so that check is not built.
+again, so it starts the wait afresh. Name the type in `RosterChange.needsFence`, and `OldHubFence` does that for every command that signs.
+
+It keeps no state. A signed roster that has such a type shows that the wait was made, for the longest `max_age` that it has had since. So only the first such change needs a hub, and a revocation that rotates
+a reader's key still works offline. The hub must show `W` hubs that both hold the level and run 0.4, asked in that order, since a hub can go back until it holds the level. If all hubs do, none has old evidence, and nothing
+is waited for. Otherwise the command sleeps for `max_age` and a tenth. A time noted in the authority's folder would spare that sleep, but would trust its wall clock. `resolve-fork` lowers a kept branch's `max_age` to what
+was waited for, since a forked cluster can show nothing.
+
+Not fenced: a later change of hubs that brings `R` down to the number of old hubs and liars. It may be forced, and so signed with no hub in reach. And the tool takes one hub's word for what the others run.
 
 ## The other ways in
 

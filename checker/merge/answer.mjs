@@ -6,7 +6,7 @@ import { rowsOf } from './rows.mjs';
 import { groupsOf, select } from './select.mjs';
 
 const MIB = 2 ** 20;
-const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void'];
+const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void', 'denied'];
 export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts', 'select'];
 
 function selectionOf(r) {
@@ -41,7 +41,7 @@ const mentionBytes = ({ id, time }) => join(idBytes(id), i64(time));
 
 function contentBytes({ value, blob, attachments, device, protection }, blobs) {
   const flags = [(blobs ? 1 : 0) + (attachments ? 2 : 0) + (device ? 4 : 0) + (protection ? 8 : 0)];
-  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], flags, blobs ? blob : [], attachments ?? [], protection?.encoded ?? []);
+  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], flags, blobs ? blob : [], attachments?.encoded ?? [], protection?.encoded ?? []);
 }
 
 function reportBytes(record, blobs) {

@@ -27,7 +27,7 @@ const either = (...finders) => (at) => finders.flatMap((find) => find(at));
 /** What a record shares with its retries. A protected one may state that of a plain one. */
 function digest({ series, supersedes, value, blob, oldSample, op, name, attachments, protection }) {
   const named = op === 'count' || name ? join([OPS.indexOf(op)], bytes(name ?? '')) : [];
-  const body = join(bytes(value), bytes(oldSample ? '' : blob), named, attachments?.subarray(1) ?? []);
+  const body = join(bytes(value), bytes(oldSample ? '' : blob), named, attachments?.encoded.subarray(1) ?? []);
   return protection?.retryDigest ?? hex(sha256(seriesBytes(series), list(supersedes.map(idBytes)), body).subarray(0, 8));
 }
 

@@ -8,7 +8,7 @@ export const highest = (records) => records.toSorted(byRank).at(-1);
 export const agree = (a, b) =>
   a.value.equals(b.value) && a.blob.equals(b.blob) && a.protection?.encoded.toString('hex') === b.protection?.encoded.toString('hex');
 export const sameContent = (a, b) =>
-  agree(a, b) && !a.device === !b.device && a.attachments?.toString('hex') === b.attachments?.toString('hex');
+  agree(a, b) && !a.device === !b.device && a.attachments?.encoded.toString('hex') === b.attachments?.encoded.toString('hex');
 export const total = (records) => records.reduce((sum, { amount }) => sum + amount, 0n);
 
 /** Groups keep the order of the items. An item with no key is in none. */

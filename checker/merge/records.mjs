@@ -2,6 +2,7 @@
 import { idText } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';
+import { allows, canSupersede } from './grants.mjs';
 import { byId, groupBy } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
@@ -37,6 +38,7 @@ export class Records {
       this.series.set(name, series);
       records.forEach((record) => (record.series = series));
     }
+    this.#entries.forEach((some, unit) => this.#findGrants(unit, some));
     this.#findStanding();
     this.#findSuperseders();
     this.sheets = new Sheets(this, () => true);
@@ -57,6 +59,7 @@ export class Records {
         supersedes: parsed.listed.filter((id) => !isMark(id)),
         status: 'excluded',
         branches: new Set(),
+        cutOffs: 0,
       });
     }
     return this.#byId.get(text);
@@ -95,13 +98,30 @@ export class Records {
     return this.roster.hasSecondCutOffRule ? logs.map((log) => log.slice(0, size - 1)) : logs.filter((log) => log.length < size);
   }
 
+  /** Gives each record of a limited unit the grants that cover it and have room for it. */
+  #findGrants(unit, logs) {
+    const { grants } = this.roster.units.get(unit);
+    for (const log of grants ? logs : []) {
+      let used = 0;
+      for (const record of log) {
+        const isBelowEnd = (cutOff) => !this.lacks(cutOff) || record.id.position < cutOff.size - 1n;
+        const ended = grants.ended.filter(({ cutOff }) => this.liesIn(record.id, cutOff) && isBelowEnd(cutOff));
+        used += record.quotaBytes;
+        record.cutOffs = ended.length;
+        record.grants = [grants.present, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
+        if (!record.grants.some((grant) => allows(grant, record))) record.status = 'denied';
+      }
+    }
+  }
+
   #findStanding() {
     this.branches = [...this.#entries].flatMap(([unit, logs]) => this.#branchesOf(unit, logs));
     this.branches.forEach((branch) => branch.forEach((record) => record.branches.add(branch)));
     const left = this.all.filter(({ branches }) => branches.size > 0);
-    const uses = groupBy(left, ({ id, requestId }) => requestId && `${id.unit}/${requestId}`);
+    const uses = groupBy(left.toSorted((a, b) => b.cutOffs - a.cutOffs), ({ id, requestId }) => requestId && `${id.unit}/${requestId}`);
     for (const record of left) {
       record.uses = uses.get(`${record.id.unit}/${record.requestId}`) ?? [record];
+      if (record.status === 'denied') continue;
       record.stands = record.uses[0] === record;
       record.status = record.stands ? 'counted' : 'repeat';
     }
@@ -134,7 +154,7 @@ export class Records {
     for (let step = record; step?.restates; step = this.#byId.get(step.restates)) {
       found.push(...(this.#listing.get(step.restates) ?? []).map(({ by, id }) => ({ by, author: id.unit, restated: true })));
     }
-    return found;
+    return found.filter((each) => canSupersede(each.by, record, each.author));
   }
 
   #judge(series) {

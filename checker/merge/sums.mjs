@@ -20,11 +20,11 @@ export function sumBy(records, series, winner) {
   const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
-  const copied = new Set(series.records.filter((each) => each.origin && isCovered(each)).map(({ identity }) => identity));
+  const copied = new Set(series.records.filter((each) => each.origin && each.status !== 'denied' && isCovered(each)).map(({ identity }) => identity));
   const isTakenIn = (add) =>
     wasThere(add) ||
     (copied.has(add.identity) && !sheetsThen.leavesOut(add)) ||
-    add.uses.some((use) => use !== add && use.series === series && isCovered(use)) ||
+    add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use)) ||
     ids.has(add.text) ||
     ids.has(add.identity) ||
     names.has(add.name ?? add.requestId);
@@ -78,7 +78,7 @@ export function sumOf(records, series) {
 }
 
 export function newestReport(series, until, anyChange) {
-  const undos = groupBy(series.records, ({ isOldUndo, status, oldImport }) => isOldUndo && status !== 'excluded' && oldImport);
+  const undos = groupBy(series.records, ({ isOldUndo, status, oldImport }) => isOldUndo && !['excluded', 'denied'].includes(status) && oldImport);
   const isUndone = ({ isOldRow, oldImport, id }) => isOldRow && undos.get(oldImport)?.[0].id.position >= id.position;
   const isReport = (record) => !record.isTake && record.role !== 'cancel' && !record.isOldUndo && !isUndone(record);
   return series.standing

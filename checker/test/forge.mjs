@@ -41,6 +41,7 @@ export const changeHubs = ({ add = [], retire = [], crashes = 1, liars = 0, forc
 export const rename = (id, name) => change(3, i64(id), bytes(name), bytes('r'), list([]));
 export const setMaxAge = (millis) => change(5, varint(millis));
 export const setRelease = (level) => change(9, [level]);
+export const setGrants = (unit, { present, ended }) => change(13, list([i64(unit)]), present, list(ended), i64(0), i64(0));
 export const revoke = (cutOff, value = 'null') => changeWithValue(value, 6, [entryBytes(cutOff)]);
 export const resolveFork = (records, value = 'null') =>
   changeWithValue(value, 7, [list([entryBytes(entryOf('authority', leavesOf(records)))])]);

@@ -84,6 +84,12 @@ function history(seed) {
   const cutOff = below(3) === 0 && label();
   if (cutOff) revokeIn(story, cutOff, below(3) === 0, below(2) === 0 && story.logs.get(log()).unit, play);
   if (below(3) === 0) play(`lack ${any([cutOff || label(), label()])}`);
+  const areas = () => any(['', '*', 'k', 'k', `k:${KEYS[0]}`, 'k:s,k:W', 'decision']);
+  for (let left = seed % 3 === 2 ? 1 + below(5) : 0; left > 0; left--) {
+    const [limited, { records: own }] = any([...story.logs]);
+    const keep = own.length > 0 && below(4) > 0 ? any(own).label : '';
+    play(`grant ${limited} writes=${areas()} supersedes=${areas()} counts=${areas()} keep=${keep} ${maybe(4, () => `quota=${below(400)}`)}`);
+  }
   return { story, lines, below, selections: seed >= SEEDS ? 12 : 2 };
 }
 

@@ -1,10 +1,10 @@
 // Turns the lines of a transcript into logs. proof/src/test/resources/transcripts/README.md has the language.
-import { bytes, i64, join, list, parse, sha256, varint } from '../codec.mjs';
+import { MAX_VARINT, bytes, i64, join, list, parse, sha256, varint } from '../codec.mjs';
 import { Records } from '../merge/records.mjs';
 import { idBytes, OPS, ROLES, record } from '../record.mjs';
 import { Roster } from '../roster.mjs';
 import { logRoot } from '../trees.mjs';
-import { GENESIS, enrol, revoke, unitId } from './forge.mjs';
+import { GENESIS, enrol, revoke, setGrants, setRelease, unitId } from './forge.mjs';
 
 const UNITS = { A: 'u0', B: 'u1', C: 'u2', D: 'u3' };
 
@@ -12,18 +12,24 @@ const items = (text) => (text ? text.split(',') : []);
 const entryEndingAt = ({ unit, position, root }) => ({ unit, size: position + 1n, root });
 const hashes = (words) => list(items(words).map((word) => sha256(word)));
 const mark = (number) => i64(number).subarray(4);
+const fieldsOf = (words) => Object.fromEntries(words.map((word) => /^([^=]*)=?(.*)$/.exec(word).slice(1)));
+const areas = (text) => list(items(text).map((area) => join(...`${area}:`.split(':', 2).map(bytes))));
+const grantBytes = ({ writes, supersedes, counts, quota = MAX_VARINT }) => join(...[writes, supersedes, counts].map(areas), varint(quota));
+const UNLIMITED = { present: grantBytes({ writes: '*', supersedes: '*', counts: '*' }), ended: [] };
 export const parseRecord = (encoded) => parse(bytes(encoded), record);
 
 export class Story {
   logs = new Map(Object.entries(UNITS).map(([name, unit]) => [name, { unit: unitId(unit), records: [], held: Infinity }]));
   labels = new Map();
-  changes = [GENESIS, ...Object.values(UNITS).map((unit) => enrol(unit))];
+  grants = new Map();
+  changes = [GENESIS, ...Object.values(UNITS).map((unit) => enrol(unit)), setRelease(4)];
 
   /** Says whether the line was an action, and not something that is expected. */
   play([first, ...words]) {
     if (first.endsWith(':')) this.#append(first.slice(0, -1), ...words);
     else if (first === 'fork') this.#fork(...words);
     else if (first === 'revoke') this.changes.push(revoke(entryEndingAt(this.labels.get(words[0]).id), '2'));
+    else if (first === 'grant') this.#grant(...words);
     else if (first === 'lack') this.#lack(this.labels.get(words[0]));
     else return false;
     return true;
@@ -45,13 +51,22 @@ export class Story {
     this.logs.set(name, { unit: id.unit, records: log.records.slice(0, Number(id.position)), held: Infinity });
   }
 
+  #grant(name, ...words) {
+    const [{ unit }, given] = [this.logs.get(name), fieldsOf(words)];
+    const before = this.grants.get(unit) ?? UNLIMITED;
+    const cutOffs = items(given.keep).map((label) => this.labels.get(label).id).map((id) => idBytes({ ...id, position: id.position + 1n }));
+    const after = { present: grantBytes(given), ended: [...before.ended, ...cutOffs.map((cutOff) => join(before.present, cutOff))] };
+    this.grants.set(unit, after);
+    this.changes.push(setGrants(unit, after));
+  }
+
   #lack({ log, id }) {
     log.held = Math.min(log.held, Number(id.position));
   }
 
   #append(label, name, op, key, value, ...words) {
     const log = this.logs.get(name);
-    const given = Object.fromEntries(words.map((word) => /^([^=]*)=?(.*)$/.exec(word).slice(1)));
+    const given = fieldsOf(words);
     const time = 10 * (this.labels.size + 1);
     const fields = op === 'copy' ? this.#copyOf(this.labels.get(key)) : { time, kind: 'k', ...given, op, key, value };
     const encoded = this.#encode(fields);

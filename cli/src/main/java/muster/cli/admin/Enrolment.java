@@ -7,10 +7,13 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.cluster.InitCommand;
 import muster.client.table.CsvLines;
@@ -18,27 +21,49 @@ import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Grants;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.RosterChange.NewUnit;
+import muster.proof.roster.UnitInfo;
+import muster.proof.roster.WriteGrant;
+import org.jspecify.annotations.Nullable;
 
 /** Hubs and units to enrol, from a CSV file or from options. */
 final class Enrolment {
   static final String CSV =
       "A CSV file with the columns role (hub or unit), name, request (a file, relative to the CSV)"
-          + " or key, and optionally region, address (a hub's HOST:PORT) and homes (hub names).";
+          + " or key, and optionally region, address (a hub's HOST:PORT) and homes (hub names)."
+          + " The columns writes, supersedes, counts and quota limit a unit as `roster set` does.";
 
   private static final List<String> COLUMNS =
-      List.of("role", "name", "request", "key", "region", "address", "homes");
+      List.of(
+          "role",
+          "name",
+          "request",
+          "key",
+          "region",
+          "address",
+          "homes",
+          "writes",
+          "supersedes",
+          "counts",
+          "quota");
 
   /** So that a record stays under its limit even with the longest names and homes. */
   private static final int UNITS_IN_A_RECORD = 1_024;
 
   private static final int MAX_HOMES = 16;
 
-  private record Unit(String name, String region, VerifyingKey key, List<String> homes) {}
+  private record Unit(
+      String name,
+      String region,
+      VerifyingKey key,
+      List<String> homes,
+      @Nullable WriteGrant grant) {}
 
   private final List<NewHub> hubs = new ArrayList<>();
   private final List<Unit> units = new ArrayList<>();
@@ -71,14 +96,24 @@ final class Enrolment {
     hubs.add(new NewHub(checkedName(name), region, key, at.host(), at.port()));
   }
 
-  void addUnit(String name, String region, VerifyingKey key, List<String> homes) {
+  void addUnit(String name, String region, VerifyingKey key, List<String> homes, GrantWords grant) {
     CommandFailure.requireWithin("The number of units", units.size() + 1, 1, Roster.MAX_UNITS);
-    units.add(new Unit(checkedName(name), region, key, homes));
+    units.add(
+        new Unit(
+            checkedName(name),
+            region,
+            key,
+            homes,
+            grant.equals(GrantWords.NONE) ? null : grant.appliedTo(WriteGrant.UNLIMITED)));
   }
 
-  /** The records that enrol the units. The roster must already have the new hubs. */
+  /**
+   * The records that enrol the units. The roster must already have the new hubs. One that takes a
+   * revoked unit's name, and is given no grant, is limited as that was.
+   */
   List<RosterChange> unitChanges(Roster roster) {
     List<NewUnit> all = new ArrayList<>();
+    Map<WriteGrant, List<Long>> limited = new LinkedHashMap<>();
     for (Unit unit : units) {
       requireNoHubNamed(unit.name(), roster);
       List<Integer> homes =
@@ -86,10 +121,24 @@ final class Enrolment {
               ? dealtHomes(roster, unit.region(), roster.units().size() + all.size())
               : homes(roster, unit.homes());
       all.add(new NewUnit(unit.name(), unit.region(), unit.key(), homes));
+      UnitInfo former = roster.unitNamed(unit.name());
+      WriteGrant grant =
+          Objects.requireNonNullElse(
+              unit.grant(),
+              former == null ? WriteGrant.UNLIMITED : roster.presentGrant(former.id()));
+      if (!grant.equals(WriteGrant.UNLIMITED)) {
+        limited
+            .computeIfAbsent(grant, _ -> new ArrayList<>())
+            .add(UnitId.of(roster.units().size() + all.size(), unit.key()));
+      }
     }
-    return all.stream()
-        .gather(Gatherers.windowFixed(UNITS_IN_A_RECORD))
-        .<RosterChange>map(RosterChange.EnrolUnits::new)
+    return Stream.concat(
+            all.stream()
+                .gather(Gatherers.windowFixed(UNITS_IN_A_RECORD))
+                .<RosterChange>map(RosterChange.EnrolUnits::new),
+            limited.entrySet().stream()
+                .map(some ->
+                    new RosterChange.SetGrants(some.getValue(), Grants.only(some.getKey()))))
         .toList();
   }
 
@@ -168,6 +217,8 @@ final class Enrolment {
               ? VerifyingKey.fromHex(cell.apply("key"))
               : KeyRequest.read(csv.resolveSibling(request));
       String homes = cell.apply("homes");
+      Function<String, @Nullable String> given =
+          name -> cell.apply(name).isBlank() ? null : cell.apply(name);
       switch (cell.apply("role")) {
         case "hub" -> addHub(cell.apply("name"), cell.apply("region"), key, cell.apply("address"));
         case "unit" ->
@@ -175,7 +226,12 @@ final class Enrolment {
                 cell.apply("name"),
                 cell.apply("region"),
                 key,
-                homes.isEmpty() ? List.of() : List.of(homes.split("[ ,]+", -1)));
+                homes.isEmpty() ? List.of() : List.of(homes.split("[ ,]+", -1)),
+                new GrantWords(
+                    given.apply("writes"),
+                    given.apply("supersedes"),
+                    given.apply("counts"),
+                    given.apply("quota")));
         default -> throw new MalformedException("Its role must be hub or unit");
       }
     } catch (CommandFailure | MalformedException e) {

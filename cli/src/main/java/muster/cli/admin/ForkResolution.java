@@ -1,11 +1,14 @@
 package muster.cli.admin;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Grants;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
@@ -31,6 +34,11 @@ public final class ForkResolution {
     this.carrying = kept;
     // Hubs may have stored records of a level that only another branch has turned on.
     carry(new RosterChange.SetRelease(ReleaseLevel.highestOf(tips)));
+    // Hubs of 0.3 have been waited for only so long, and a forked cluster can show no more.
+    long fencedMillis = OldHubFence.reliedOnMillis(tips);
+    if (fencedMillis > 0 && fencedMillis < kept.maxAgeMillis()) {
+      carry(new RosterChange.SetMaxAge(fencedMillis));
+    }
     for (Roster tip : tips) {
       carry(tip.revokedTokens().beyond(carrying.revokedTokens()));
       tip.orders().forEach(order -> carry(carrying.erasures().beyond(order)));
@@ -43,12 +51,15 @@ public final class ForkResolution {
           carryCutOffs(tip);
         }
       }
+      if (!tip.isAbandonedByAny(tips)) {
+        carryGrants(tip);
+      }
     }
   }
 
   /**
-   * The other branches' level, orders and revocations, and enrolments that give each unit the same
-   * id.
+   * The other branches' level, orders, grants and revocations, and enrolments that give each unit
+   * the same id.
    */
   public List<RosterChange> carried() {
     return List.copyOf(carried);
@@ -117,6 +128,28 @@ public final class ForkResolution {
     List<RosterChange.NewUnit> units = enrolment.units();
     return !units.isEmpty()
         && tip.unit(UnitId.of(carrying.units().size() + 1, units.getFirst().key())) != null;
+  }
+
+  /**
+   * If both branches changed a unit's grants, it keeps the past of each, and may do what both
+   * allow.
+   */
+  private void carryGrants(Roster tip) {
+    Roster fork = kept.at(kept.sharedSize(tip));
+    Map<Grants, List<Long>> changed = new LinkedHashMap<>();
+    for (UnitInfo unit : carrying.units()) {
+      Grants theirs = tip.grants(unit.id());
+      Grants ours = carrying.grants(unit.id());
+      Grants before = fork.grants(unit.id());
+      if (theirs == null || theirs.equals(before)) {
+        continue;
+      }
+      Grants both = ours == null || ours.equals(before) ? theirs : ours.and(theirs);
+      if (!both.equals(ours)) {
+        changed.computeIfAbsent(both, _ -> new ArrayList<>()).add(unit.id());
+      }
+    }
+    changed.forEach((grants, units) -> carry(new RosterChange.SetGrants(units, grants)));
   }
 
   /** Only a branch's last word on each unit counts, since it corrects those before. */

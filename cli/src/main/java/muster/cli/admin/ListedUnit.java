@@ -2,8 +2,10 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
@@ -37,6 +39,46 @@ interface ListedUnit {
 
   /** Passes on those of the records {@code [from, to)} that are listed, in order. */
   void forEach(long from, long to, Consumer<Report> action) throws IOException;
+
+  UnitInfo unit();
+
+  /** Its first records, on the branch whose root there starts so. */
+  default Entry cutOff(long size, String root) throws IOException {
+    if (size == 0) {
+      return Entry.empty(unit().id());
+    }
+    List<Report> last = new ArrayList<>();
+    forEach(
+        size - 1,
+        size,
+        report -> {
+          if (report.id().root().hex().startsWith(root)) {
+            last.add(report);
+          }
+        });
+    if (last.isEmpty()) {
+      throw CommandFailure.badInput(
+          "%s has no record at position %d%s."
+              .formatted(unit().name(), size - 1, root.isEmpty() ? "" : " with that root"),
+          "Give a smaller --keep, or use a hub or a listing that has more.");
+    }
+    if (last.size() > 1) {
+      throw CommandFailure.badInput(
+          "The log of "
+              + unit().name()
+              + " has forked. Choose the last record to keep with --root:",
+          last.stream()
+              .map(r ->
+                  "  %s  %s %s %.80s"
+                      .formatted(
+                          RosterText.brief(r.id().root()),
+                          r.series().kind(),
+                          r.series().key(),
+                          r.content().valueText()))
+              .collect(Collectors.joining("\n")));
+    }
+    return new Entry(unit().id(), size, last.getFirst().id().root());
+  }
 
   /** A hub lists all that it holds, and is asked only for the pages that are wanted. */
   record AtHub(Path hub, UnitInfo unit, List<Entry> branches) implements ListedUnit {

@@ -62,7 +62,7 @@ final class RosterAdd extends SigningCommand {
     Enrolment enrolment() throws IOException {
       Enrolment node = new Enrolment();
       if (address == null) {
-        node.addUnit(name, region, KeyRequest.read(request), homes);
+        node.addUnit(name, region, KeyRequest.read(request), homes, GrantWords.NONE);
       } else {
         node.addHub(name, region, KeyRequest.read(request), address);
       }

@@ -3,11 +3,9 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
 import muster.client.read.Names;
 import muster.proof.log.Entry;
-import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
@@ -78,7 +76,7 @@ final class RosterRevoke extends SigningCommand {
                   Math.max(0, keep - LISTED_AROUND),
                   Math.min(keep, Long.MAX_VALUE - LISTED_AROUND) + LISTED_AROUND));
     }
-    Entry cutOff = cutOff(records, unit, keep);
+    Entry cutOff = records.cutOff(keep, root);
     List<String> notes = new ArrayList<>(new RevocationPreview(records, unit, cutOff).lines());
     if (keep > 0) {
       notes.addAll(warnUnlessSaved(CutOffCopies.of(cutOff, sources, own)));
@@ -98,40 +96,5 @@ final class RosterRevoke extends SigningCommand {
         : List.of(
             copies.text()
                 + " Should the hubs lack it, `decide` refuses this unit's values until you revoke it again.");
-  }
-
-  private Entry cutOff(ListedUnit records, UnitInfo unit, long size) throws IOException {
-    if (size == 0) {
-      return Entry.empty(unit.id());
-    }
-    List<Report> last = new ArrayList<>();
-    records.forEach(
-        size - 1,
-        size,
-        report -> {
-          if (report.id().root().hex().startsWith(root)) {
-            last.add(report);
-          }
-        });
-    if (last.isEmpty()) {
-      throw CommandFailure.badInput(
-          "%s has no record at position %d%s."
-              .formatted(name, size - 1, root.isEmpty() ? "" : " with that root"),
-          "Give a smaller --keep, or use a hub or a listing that has more.");
-    }
-    if (last.size() > 1) {
-      throw CommandFailure.badInput(
-          "The log of " + name + " has forked. Choose the last record to keep with --root:",
-          last.stream()
-              .map(r ->
-                  "  %s  %s %s %.80s"
-                      .formatted(
-                          RosterText.brief(r.id().root()),
-                          r.series().kind(),
-                          r.series().key(),
-                          r.content().valueText()))
-              .collect(Collectors.joining("\n")));
-    }
-    return new Entry(unit.id(), size, last.getFirst().id().root());
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import muster.cli.CommandFailure;
 import muster.cli.cluster.InitCommand;
+import muster.client.read.Names;
 import muster.io.folder.ClusterPlan.Address;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
@@ -22,7 +23,8 @@ import picocli.CommandLine.Parameters;
 /** {@code muster roster set}. */
 @Command(
     name = "set",
-    description = "Change a node's details, the fault budget, max_age or the release.")
+    description =
+        "Change a node's details, a unit's grant, the fault budget, max_age or the release.")
 final class RosterSet extends SigningCommand {
   @Parameters(index = "1", arity = "0..1", paramLabel = "NAME", description = "A hub or a unit.")
   private @Nullable String name;
@@ -55,20 +57,21 @@ final class RosterSet extends SigningCommand {
       description = "Turn on that release's formats, once every hub runs it. There is no way back.")
   private @Nullable String release;
 
+  @Mixin private GrantChange grant;
   @Mixin private HubChangeOptions epoch;
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     boolean details = newName != null || region != null || address != null || homes != null;
-    if (details != (name != null)
-        || !(details || maxAge != null || release != null || epoch.given())) {
+    if ((details || grant.given()) != (name != null)
+        || !(name != null || maxAge != null || release != null || epoch.given())) {
       throw CommandFailure.badInput(
           "It is not clear what to set.",
-          "Give a NAME with --name, --region, --address or --homes; or --max-age, --crashes,"
+          "Give a NAME with --name, --region, --address, --homes, --writes or --quota; or --max-age, --crashes,"
               + " --liars or --release.");
     }
     List<RosterChange> changes = new ArrayList<>();
-    if (name != null) {
+    if (name != null && details) {
       UnitInfo unit = own.unitNamed(name);
       changes.add(unit != null ? setUnit(own, unit) : setHub(own, Enrolment.serving(own, name)));
     }
@@ -81,7 +84,17 @@ final class RosterSet extends SigningCommand {
     if (epoch.given()) {
       changes.addAll(epoch.changes(own, List.of(), List.of(), sources));
     }
-    return new Draft(own, changes, List.of());
+    if (name == null || !grant.given()) {
+      return new Draft(own, changes, List.of());
+    }
+    UnitInfo unit = new Names(own).find(name);
+    if (unit == null) {
+      throw CommandFailure.badInput(
+          "No unit is named " + name + ".", "`muster roster show` lists them.");
+    }
+    Draft granted = grant.draft(own, unit, sources);
+    changes.addAll(granted.changes());
+    return new Draft(own, changes, granted.notes());
   }
 
   private static ReleaseLevel level(String text) {

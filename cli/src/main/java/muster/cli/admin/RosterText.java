@@ -24,7 +24,13 @@ final class RosterText {
   record Hub(String name, String region, String address, String key, boolean retired) {}
 
   /** {@code cutOff} is how many records stand, if the unit is revoked. */
-  record Unit(String name, String region, List<String> homes, String key, @Nullable Long cutOff) {}
+  record Unit(
+      String name,
+      String region,
+      List<String> homes,
+      String key,
+      @Nullable Long cutOff,
+      @Nullable String grant) {}
 
   /** {@code key} is the id of what it is sealed to, if it is. */
   record Kind(String name, @Nullable String key, List<String> readers, List<String> clear) {
@@ -84,7 +90,14 @@ final class RosterText {
     for (UnitInfo unit : roster.units()) {
       List<String> homes = unit.homes().stream().map(names::hub).toList();
       Long cutOff = unit.cutOff() == null ? null : unit.cutOff().size();
-      units.add(new Unit(names.unit(unit.id()), unit.region(), homes, unit.key().hex(), cutOff));
+      units.add(
+          new Unit(
+              names.unit(unit.id()),
+              unit.region(),
+              homes,
+              unit.key().hex(),
+              cutOff,
+              roster.grants(unit.id()) == null ? null : roster.presentGrant(unit.id()).text()));
     }
     return new Listing(
         roster.cluster().hex(),
@@ -123,7 +136,9 @@ final class RosterText {
     for (Unit unit : all.units()) {
       String state =
           unit.cutOff() == null
-              ? "homes " + String.join(" ", unit.homes())
+              ? "homes "
+                  + String.join(" ", unit.homes())
+                  + (unit.grant() == null ? "" : "; " + unit.grant())
               : "revoked after " + Words.count(unit.cutOff(), "record");
       lines.add(row("unit", unit.name(), unit.region(), unit.key(), state));
     }
@@ -230,6 +245,17 @@ final class RosterText {
               .strip();
       case RosterChange.ProtectKind c ->
           "Make the kind %s %s.".formatted(c.kind(), Kind.of(c).text());
+      case RosterChange.SetGrants c ->
+          ("Grant %s: %s. "
+                      .formatted(
+                          Words.some(c.units().stream().map(names::unit).toList()),
+                          c.grants().present().text())
+                  + clause(
+                      "Former grants cover the first",
+                      c.grants().ended().stream()
+                          .map(one -> Words.count(one.cutOff().size(), "record"))
+                          .toList()))
+              .strip();
       case RosterChange.ResolveFork _ -> "Resolve a fork in favour of this branch.";
       case RosterChange.Expect c when c.entries().isEmpty() && c.afresh() ->
           "Give up the records that were expected before.";

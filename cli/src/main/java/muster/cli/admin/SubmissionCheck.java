@@ -18,6 +18,7 @@ import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /** A change that would stop all saving never leaves this machine. */
@@ -79,6 +80,33 @@ final class SubmissionCheck {
    */
   static void requireBeforeSigning(HubClient client, Roster change) throws IOException {
     requireEnoughHubs(client, heldAt(client), change, SIGNING_PATIENCE, "signed");
+  }
+
+  /** The hubs that run 0.4 and hold its level, which must be enough to save a record. */
+  static List<String> requireLevelSaved(HubClient client, Roster change) throws IOException {
+    int size = 1;
+    while (!(RosterChange.from(change.records().get(size - 1))
+        instanceof RosterChange.SetRelease)) {
+      size++;
+    }
+    int needed = presentQuorum(heldAt(client), change).receipts();
+    long startNanos = System.nanoTime();
+    while (true) {
+      // In this order, since a hub can go back to 0.3 until it holds the level.
+      List<String> lacking = client.rosterCopies(change.at(size).entry()).waitingFor();
+      List<String> hubs = upgradedHubs(client.status(), ReleaseLevel.V0_4);
+      hubs.removeAll(lacking);
+      if (hubs.size() >= needed) {
+        return hubs;
+      }
+      if (System.nanoTime() - startNanos >= SIGNING_PATIENCE.toNanos()) {
+        throw CommandFailure.failed(
+            "A hub of 0.3 would ignore this change, and can prove until %d hubs run 0.4 and have it turned on. Only %d are in reach, so it was not signed."
+                .formatted(needed, hubs.size()),
+            "Submit `muster roster set --release 0.4` first, and upgrade or start more hubs.");
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
   }
 
   /** What the operator should know before the change is submitted at that hub. */

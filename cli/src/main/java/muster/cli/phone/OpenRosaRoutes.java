@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import muster.cli.Output;
 import muster.cli.http.LocalConnection;
 import muster.cli.http.UnitServer;
+import muster.client.input.RefusedException;
 import muster.client.outbox.IdInUseException;
 import muster.client.unit.UnitRevokedException;
 import muster.proof.codec.MalformedException;
@@ -85,6 +86,7 @@ record OpenRosaRoutes(
           new Submissions.Outcome(400, "Refused: " + cause + ". Nothing was written.");
       case IdInUseException _ ->
           new Submissions.Outcome(409, "Another submission has this id. Nothing was written.");
+      case RefusedException _ -> new Submissions.Outcome(403, cause);
       case UnitRevokedException _ ->
           new Submissions.Outcome(403, "This unit has been revoked. Send the form to another.");
       default ->

@@ -106,6 +106,7 @@ final class DecisionReport {
               case COUNTED -> "";
               case REPEAT, DUPLICATE -> " [REPEAT]";
               case VOID -> " [VOID]";
+              case DENIED -> " [DENIED: outside its unit's grant]";
               case EXCLUDED -> " [EXCLUDED: past its revoked unit's cut-off]";
             };
     if (!marks.isEmpty()) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.roster.Grants;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +74,27 @@ class ForkResolutionTest {
         .containsExactly(new RosterChange.RevokeTokens(List.of(3L), 1));
     assertThat(new ForkResolution(other, List.of(keep, other)).carried())
         .containsExactly(new RosterChange.RevokeTokens(List.of(1L), 0));
+  }
+
+  @Test
+  void aUnitMayDoOnlyWhatBothBranchesAllow() {
+    Roster fork = first();
+    List<Long> unit = List.of(fork.units().getFirst().id());
+    Function<String, RosterChange> writing =
+        list ->
+            new RosterChange.SetGrants(
+                unit,
+                Grants.only(
+                    new GrantWords(list, null, null, null).appliedTo(WriteGrant.UNLIMITED)));
+    Roster open = after(fork, "edit");
+    Roster one = sign(fork, writing.apply("road,stock"));
+    Roster other = sign(fork, writing.apply("note,stock:d7/"));
+
+    assertThat(new ForkResolution(open, List.of(open, one)).carried())
+        .containsExactly(writing.apply("road,stock"));
+    assertThat(new ForkResolution(one, List.of(open, one)).carried()).isEmpty();
+    assertThat(new ForkResolution(one, List.of(one, other)).carried())
+        .containsExactly(writing.apply("stock:d7/"));
   }
 
   @Test

@@ -168,7 +168,7 @@ record SumHistory(CheckedRead read, Series sum) {
     read.visit(
         Question.historyOf(sum.kind(), sum.key()),
         row -> {
-          if (row instanceof Report record && record.series().equals(sum)) {
+          if (row instanceof Report record && record.series().equals(sum) && !record.isDenied()) {
             visitor.accept(record);
           }
         });

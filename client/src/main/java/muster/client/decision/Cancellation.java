@@ -244,6 +244,7 @@ public final class Cancellation {
           if (row instanceof Report one
               && one.op() == Op.LOG
               && one.status() != Report.Status.EXCLUDED
+              && !one.isDenied()
               && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock)) {
             taking.add(one);
           }

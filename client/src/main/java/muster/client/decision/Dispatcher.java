@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.secret.Encrypter;
+import muster.client.unit.GrantCheck;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.io.folder.NodeFolder;
@@ -162,6 +164,14 @@ public final class Dispatcher {
     }
     if (ruling.decision().tookStock()) {
       terms.takes().forEach(take -> records.add(take.record(ruling)));
+    }
+    // The proof may show a grant that the unit has yet to hear of.
+    long unit = folder.self().id();
+    records.forEach(record -> GrantCheck.require(roster, unit, record));
+    if (roster.presentGrant(unit).quotaBytes() < folder.roster().presentGrant(unit).quotaBytes()) {
+      throw new RefusedException(
+          "This unit has yet to hear of its new quota.",
+          "Nothing was written. Run `muster flush` with a hub in reach, and decide again.");
     }
     return records;
   }

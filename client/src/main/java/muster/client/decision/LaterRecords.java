@@ -28,6 +28,7 @@ import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,7 @@ record LaterRecords(List<Later> records) {
       boolean fits =
           signed.verdict().frontier().entriesOf(later.id().unit()).size() == 1
               && isPlain(record)
+              && isSurelyGranted(later, signed)
               && values.next() == null
               && values.results().stream()
                   .allMatch(row -> row.series().op() == record.op() && !row.abridged())
@@ -104,6 +106,11 @@ record LaterRecords(List<Later> records) {
       values = withValue(values, later);
     }
     return !changesSum(item.keys()) || areNew(own, item, signed);
+  }
+
+  private static boolean isSurelyGranted(Later later, Grounds signed) {
+    WriteGrant grant = signed.verdict().roster().presentGrant(later.id().unit());
+    return !grant.hasQuota() && grant.allows(later.id().unit(), later.record());
   }
 
   private static boolean isPlain(FieldRecord record) {
@@ -147,7 +154,7 @@ record LaterRecords(List<Later> records) {
 
   private static boolean haveUnusedNames(List<Later> own, Answer history) {
     Set<String> names = new HashSet<>();
-    for (Report report : reportsIn(history).toList()) {
+    for (Report report : reportsIn(history).filter(one -> !one.isDenied()).toList()) {
       names.addAll(List.of(report.requestId(), report.details().name()));
       Count count = report.details().count();
       names.addAll(count == null ? List.of() : count.names());

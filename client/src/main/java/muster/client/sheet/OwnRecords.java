@@ -35,7 +35,7 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
       hub.visitLog(
           holder,
           report -> {
-            if (report.status() != Report.Status.EXCLUDED) {
+            if (report.status() != Report.Status.EXCLUDED && !report.isDenied()) {
               visitor.accept(report);
             }
           });

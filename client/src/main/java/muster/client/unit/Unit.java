@@ -183,7 +183,8 @@ public final class Unit implements Closeable {
    *
    * @param ids told each record's id in turn, which is void if this throws
    * @throws IdInUseException if a different record has the request id of one of these
-   * @throws RefusedException if a record needs a release that the roster has not turned on
+   * @throws RefusedException if a record needs a release that the roster has not turned on, or is
+   *     outside the unit's grant
    * @throws UnitRevokedException if the unit knows that it has been revoked
    * @throws AppendInDoubtException if the sync failed; after any other failure, none is queued
    */
@@ -424,18 +425,23 @@ public final class Unit implements Closeable {
   private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
       throws IOException {
     Protector protector = new Protector(folder.key(), outbox, attachments.staged());
+    GrantCheck grants = new GrantCheck(folder, outbox);
     NotedRecords noted =
         new NotedRecords(
             mapped(
                 fitting(records),
-                record -> unlessErased(protector.protect(record, roster()), copies)),
+                record ->
+                    grants.admit(
+                        unlessErased(protector.protect(record, roster()), copies), roster())),
             attachments,
             this::entry,
             copies);
     // The notes of a failed append must go before another takes their positions.
     writing.lock();
     try {
-      return write.of(noted);
+      Span span = write.of(noted);
+      grants.commit(span.to());
+      return span;
     } catch (IOException | RuntimeException e) {
       if (outbox.failure() == null) {
         noted.undo();

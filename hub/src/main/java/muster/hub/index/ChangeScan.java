@@ -22,6 +22,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Page;
+import muster.proof.roster.Grants;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -151,6 +152,8 @@ public final class ChangeScan {
         readAgain |= newBranch || cutOffMayTell || markedAhead;
       }
     }
+    readAgain |=
+        !atStart && growths.stream().anyMatch(grown -> meetsGrantsEnd(grown, frontier, roster));
     // A follower keeps a log record as it is marked, and may have passed what supersedes it.
     readAgain |=
         records.stream().anyMatch(listed -> listed.record().op() == Op.LOG)
@@ -176,6 +179,16 @@ public final class ChangeScan {
         more,
         readAgain,
         heldBack);
+  }
+
+  /** Which branches an ended grant covers depends on whether its cut-off has come. */
+  private static boolean meetsGrantsEnd(Growth grown, Frontier frontier, Roster roster) {
+    Grants grants = roster.grants(grown.unit());
+    return grants != null
+        && frontier.entriesOf(grown.unit()).size() > 1
+        && grants.ended().stream()
+            .mapToLong(one -> one.cutOff().size())
+            .anyMatch(size -> grown.from() < size && size <= grown.to());
   }
 
   /** Such records may never come, and the follower has counted them. Each log is asked about. */

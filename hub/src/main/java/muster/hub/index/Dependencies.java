@@ -3,6 +3,7 @@ package muster.hub.index;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What some verdicts at one frontier rest on: the positions of the judged records, a range of each
@@ -32,14 +33,25 @@ final class Dependencies {
   }
 
   /** What a frontier has of a unit's range. */
-  private record Seen(Part part, Range range, List<Span> all, List<Span> standing, boolean forked) {
+  private record Seen(
+      Part part,
+      Range range,
+      List<Span> all,
+      List<Span> standing,
+      boolean forked,
+      @Nullable GrantScope grants) {
     static Seen at(Scope scope, Part part, Range range) {
       long unit = part.unit();
       UnitScope held = scope.unit(unit);
       return held == null
-          ? new Seen(part, range, List.of(), List.of(), false)
+          ? new Seen(part, range, List.of(), List.of(), false, null)
           : new Seen(
-              part, range, range.cut(held.all()), range.cut(held.standing()), scope.isForked(unit));
+              part,
+              range,
+              range.cut(held.all()),
+              range.cut(held.standing()),
+              scope.isForked(unit),
+              scope.grantsOf(unit));
     }
   }
 

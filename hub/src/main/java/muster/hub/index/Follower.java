@@ -275,7 +275,9 @@ final class Follower {
     try {
       Entries entries =
           new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
-      Strand strand = gap.strand().grownTo(gap.strand().end() + run.items().size(), run.root());
+      Strand strand =
+          gap.strand()
+              .grownTo(gap.strand().end() + run.items().size(), run.root(), run.quotaBytes());
       ExposedRecords nowExposed = exposed.after(run, holdings.roster());
       if (nowExposed.count() > exposed.count()) {
         entries.put(IndexKeys.exposed(), nowExposed.encode());

@@ -133,7 +133,7 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
         start = shared;
       }
     }
-    return new Strand(unit, Strand.NONE, parent, start, start, branch.rootAt(start));
+    return new Strand(unit, Strand.NONE, parent, start, start, branch.rootAt(start), 0);
   }
 
   private static <T> List<T> replaced(List<T> items, int index, T item) {

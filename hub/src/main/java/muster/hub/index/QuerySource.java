@@ -207,7 +207,7 @@ final class QuerySource implements AutoCloseable {
         batch == null
             ? Group.NO_BATCH
             : new Decoder(store.required(IndexKeys.numberOf(spot.strand(), batch))).varint();
-    int traits = Trait.of(record, false) | (repeat ? Trait.REPEAT.bit() : 0);
+    int traits = Trait.of(unit, record, false) | (repeat ? Trait.REPEAT.bit() : 0);
     return new Posting(
         IndexKeys.series(Series.of(record)),
         Group.of(spot.strand(), traits, number, record),

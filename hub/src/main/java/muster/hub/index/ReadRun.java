@@ -9,6 +9,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Content;
 import muster.proof.merge.OldTakes;
+import muster.proof.roster.WriteGrant;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +59,22 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
               record,
               IndexKeys.series(record, out),
               body(record, branch, position++, out),
-              Trait.of(record, oldTakeId != null),
+              Trait.of(branch.unit(), record, oldTakeId != null),
               ImportBatch.of(branch.unit(), record),
               oldTakeId));
       bytes += record.encodedSize();
     }
     Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);
     return new ReadRun(gap, items, root, bytes);
+  }
+
+  /** What a quota counts of them. */
+  long quotaBytes() {
+    long sum = 0;
+    for (Item item : items) {
+      sum += WriteGrant.bytesOf(item.record);
+    }
+    return sum;
   }
 
   private static byte[] body(FieldRecord record, Branch branch, long position, Encoder out) {

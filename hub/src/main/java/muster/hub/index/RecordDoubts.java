@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import muster.proof.log.OldImport;
@@ -59,10 +60,13 @@ final class RecordDoubts {
       List<Spot> uses =
           RequestIds.firstUses(source.store(), unit, source.read(repeat.spot()).requestId());
       uses.forEach(use -> verdicts.tracer().note(new Slot(unit, use.position())));
+      GrantScope grants = source.scope().grantsOf(unit);
+      Comparator<Spot> byCutOffs =
+          Comparator.comparingLong(use -> grants == null ? 0 : -grants.cutOffsOver(use));
       return source.postingAt(
           uses.stream()
               .filter(use -> use.position() < source.scope().standingEnd(use.strand()))
-              .min(source.idOrder())
+              .min(byCutOffs.thenComparing(source.idOrder()))
               .orElseThrow());
     }
   }

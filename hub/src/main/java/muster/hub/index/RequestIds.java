@@ -21,7 +21,7 @@ import muster.protocol.replica.Branch;
  * are <i>rivals</i>: the one with the higher id counts only at frontiers where the other does not
  * stand. That is left for {@link Tracer} to decide.
  *
- * <p>The loser is marked, with a link to the winner that says whether the two differ.
+ * <p>A grant's cut-off can turn that order round, so each is marked, with a link to the other.
  */
 final class RequestIds {
   private record Use(int strand, long position, long digest) {
@@ -104,6 +104,11 @@ final class RequestIds {
     return new Decoder(rival.detail()).bool();
   }
 
+  /** Whether that rival has the lower id. */
+  static boolean isLower(RecordLink rival) {
+    return rival.detail()[1] != 0;
+  }
+
   private static List<Use> usesIn(BufferedStore store, byte[] key) {
     byte[] stored = store.uses(key);
     return stored == null
@@ -114,11 +119,9 @@ final class RequestIds {
   private void noteRivals(Held mine, Use use) {
     Branch carrier = log.carrier(use.strand());
 
-    if (idOf(use, carrier).compareTo(idOf(mine.use(), gap.branch())) < 0) {
-      noteLoser(mine, use);
-    } else {
-      noteLoser(held(use, carrier), mine.use());
-    }
+    boolean isLower = idOf(use, carrier).compareTo(idOf(mine.use(), gap.branch())) < 0;
+    noteRival(mine, use, isLower);
+    noteRival(held(use, carrier), mine.use(), !isLower);
   }
 
   private static Held held(Use use, Branch branch) {
@@ -129,11 +132,12 @@ final class RequestIds {
     return new RecordId(log.unit(), use.position(), branch.rootAt(use.position() + 1));
   }
 
-  private void noteLoser(Held loser, Use winner) {
-    byte[] differs = new Encoder(1).bool(loser.use().digest() != winner.digest()).toByteArray();
-    RecordLink link = new RecordLink(log.unit(), winner.spot(), differs);
-    entries.pairs().add(link.under(IndexKeys.rivals(loser.use().spot())));
+  private void noteRival(Held own, Use rival, boolean isLower) {
+    byte[] detail =
+        new Encoder(2).bool(own.use().digest() != rival.digest()).bool(isLower).toByteArray();
+    RecordLink link = new RecordLink(log.unit(), rival.spot(), detail);
+    entries.pairs().add(link.under(IndexKeys.rivals(own.use().spot())));
     entries.markAgain(
-        IndexKeys.series(Series.of(loser.record())), new Slot(log.unit(), loser.use().position()));
+        IndexKeys.series(Series.of(own.record())), new Slot(log.unit(), own.use().position()));
   }
 }

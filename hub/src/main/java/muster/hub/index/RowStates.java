@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
@@ -38,6 +39,10 @@ final class RowStates {
   // By origin.
   private final long[] ends;
   private final long[] standingEnds;
+
+  /** Below these, no row is denied, whatever its key. */
+  private final long[] allowedEnds;
+
   private final State[] ifStanding;
   private final State[] ifExcluded;
 
@@ -66,6 +71,8 @@ final class RowStates {
     origins = table.origins();
     ends = new long[origins.size()];
     standingEnds = new long[ends.length];
+    allowedEnds = new long[ends.length];
+    byte[] anyKey = IndexKeys.series(new Series(kind, "", Op.SET));
     ifStanding = new State[ends.length];
     ifExcluded = new State[ends.length];
     oneVoice = new boolean[ends.length];
@@ -76,6 +83,7 @@ final class RowStates {
       int strand = origin.group().strand();
       ends[i] = source.scope().end(strand);
       standingEnds[i] = source.scope().standingEnd(strand);
+      allowedEnds[i] = source.scope().allowedEnd(anyKey, origin.group());
       ifStanding[i] = ends[i] == 0 ? State.ABSENT : ifStanding(origin);
       ifExcluded[i] = origin.batch() == null ? State.UNCOUNTED : State.UNSURE;
       oneVoice[i] =
@@ -118,6 +126,13 @@ final class RowStates {
     long position = table.position(row);
     if (position >= ends[origin]) {
       return State.ABSENT;
+    }
+    if (position >= allowedEnds[origin]
+        && position
+            >= source
+                .scope()
+                .allowedEnd(table.name(table.seriesOf(row)), origins.get(origin).group())) {
+      return State.UNCOUNTED;
     }
     return table.isMarked(row)
         ? State.UNSURE

@@ -23,6 +23,7 @@ final class Scope {
   private final Map<Long, UnitScope> withSeveralStrands = new HashMap<>();
 
   private final Set<Long> lackingCutOff = new HashSet<>();
+  private final Map<Long, GrantScope> grants = new HashMap<>();
 
   // By strand id.
   private long[] units = {};
@@ -131,6 +132,30 @@ final class Scope {
   /** The strand's records below this position are in the frontier, and not excluded. */
   long standingEnd(int strand) {
     return strand < standingEnds.length ? standingEnds[strand] : 0;
+  }
+
+  /** Null if the unit was never limited, or has no record in the frontier. */
+  @Nullable GrantScope grantsOf(long unit) {
+    return grants.isEmpty() ? null : grants.get(unit);
+  }
+
+  /** The same for the unit of a strand. */
+  @Nullable GrantScope grantsOn(int strand) {
+    return grants.isEmpty() || end(strand) == 0 ? null : grants.get(units[strand]);
+  }
+
+  /** The group's records in the series are denied from this position on. */
+  long allowedEnd(byte[] series, Group group) {
+    GrantScope limits = grantsOn(group.strand());
+    return limits == null ? Long.MAX_VALUE : limits.allowedEnd(IndexKeys.parse(series), group);
+  }
+
+  boolean denies(Posting record) {
+    return record.position() >= allowedEnd(record.series(), record.group());
+  }
+
+  void limit(long unit, GrantScope limits) {
+    grants.put(unit, limits);
   }
 
   /** Takes the next unit, which has just this entry, on one strand, and is not revoked. */

@@ -9,6 +9,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Revocation;
+import muster.proof.roster.Grants;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,11 @@ final class Scopes {
    * @param strands by place, the only strand of a log that is not revoked, or {@link Strand#NONE}
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Matched(List<Entry> entries, int[] strands, Entry roster) {}
+  private record Matched(List<Entry> entries, int[] strands, Scope scope) {}
 
   private final Map<Long, IndexedLog> logs;
   private final BoundedCache<Name, Matching> recent = new BoundedCache<>(MAX_SCOPES);
+  private final QuotaEnds quotas = new QuotaEnds();
   private volatile @Nullable Matched last;
 
   Scopes(Map<Long, IndexedLog> logs) {
@@ -64,7 +66,8 @@ final class Scopes {
       Entry roster = scope.roster().entry();
       Matched known = last;
       if (known != null
-          && !(known.roster.equals(roster) && known.strands.length == strands.length)) {
+          && !(known.scope.roster().entry().equals(roster)
+              && known.strands.length == strands.length)) {
         known = null;
       }
       while (next < strands.length) {
@@ -78,6 +81,10 @@ final class Scopes {
             && known.strands[next] != Strand.NONE
             && known.entries.get(next).equals(entry)) {
           takeWhole(entry, known.strands[next]);
+          GrantScope same = known.scope.grantsOf(entry.unit());
+          if (same != null) {
+            scope.limit(entry.unit(), same);
+          }
         } else if (entry.unit() != UnitId.ROSTER
             && entries.get(past - 1).size() > 0
             && !lookUp(entries.subList(next, past))) {
@@ -85,7 +92,7 @@ final class Scopes {
         }
         next = past;
       }
-      last = new Matched(entries, strands, roster);
+      last = new Matched(entries, strands, scope);
       return scope;
     }
 
@@ -95,6 +102,13 @@ final class Scopes {
       IndexedLog log = logs.get(first.unit());
       if (log == null) {
         return false;
+      }
+      Grants grants = scope.roster().grants(first.unit());
+      if (grants != null) {
+        if (branches.stream().anyMatch(entry -> log.strandWith(entry) == null)) {
+          return false;
+        }
+        scope.limit(first.unit(), GrantScope.of(grants, log, branches, quotas));
       }
       Revocation revocation = Revocation.of(scope.roster(), first.unit());
       if (revocation != null || branches.size() > 1 || log.strands().size() != 1) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sums up and searches a {@link Selection} of one series. It looks into a stretch only if that has
  * records to judge and no kept judgement, lies across an end of the range, or may hold what is
- * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width.
+ * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width. It never
+ * meets a denied record.
  */
 final class Selector {
   /** Judging a record costs about as much as passing this many by their postings. */
@@ -27,15 +28,15 @@ final class Selector {
 
   /** The positions from {@code from} up to but not including {@code to}, by strand. */
   record Range(IntToLongFunction from, IntToLongFunction to) {
-    private boolean overlaps(Subtotal some) {
+    private boolean overlaps(Subtotal some, long limit) {
       long start = from.applyAsLong(some.strand());
-      long end = to.applyAsLong(some.strand());
+      long end = Math.min(limit, to.applyAsLong(some.strand()));
       return start < end && some.last() >= start && some.first() < end;
     }
 
-    private boolean includes(Subtotal some) {
+    private boolean includes(Subtotal some, long limit) {
       return some.first() >= from.applyAsLong(some.strand())
-          && some.last() < to.applyAsLong(some.strand());
+          && some.last() < Math.min(limit, to.applyAsLong(some.strand()));
     }
   }
 
@@ -92,7 +93,7 @@ final class Selector {
   Map<Group, Long> groups() {
     return stretches().stream()
         .flatMap(stretch -> stretch.subtotals().stream())
-        .filter(standing()::overlaps)
+        .filter(some -> standing().overlaps(some, scope.allowedEnd(series, some.group())))
         .collect(Collectors.toMap(Subtotal::group, Subtotal::first, Math::min));
   }
 
@@ -232,10 +233,11 @@ final class Selector {
       Map<Group, Draft> whole = new HashMap<>();
       Set<Group> opened = new HashSet<>();
       for (Subtotal all : stretch.subtotals()) {
-        if (!groups.test(all.group()) || !range.overlaps(all)) {
+        long allowedEnd = scope.allowedEnd(series, all.group());
+        if (!groups.test(all.group()) || !range.overlaps(all, allowedEnd)) {
           continue;
         }
-        if (range.includes(all)) {
+        if (range.includes(all, allowedEnd)) {
           whole.put(all.group(), new Draft(null));
         } else if (ruleFor(all, source.verdicts()) != Rule.NEVER) {
           opened.add(all.group());

@@ -13,20 +13,21 @@ import muster.proof.crypto.Hash;
  *
  * @param parent a strand whose branch has the same records below {@code start}, or {@link #NONE}
  * @param root the branch's root at {@code end}
+ * @param bytes what a quota counts of its records
  */
-record Strand(long unit, int id, int parent, long start, long end, Hash root) {
+record Strand(long unit, int id, int parent, long start, long end, Hash root, long bytes) {
   static final int NONE = -1;
 
   Strand withId(int newId) {
-    return new Strand(unit, newId, parent, start, end, root);
+    return new Strand(unit, newId, parent, start, end, root, bytes);
   }
 
-  Strand grownTo(long newEnd, Hash newRoot) {
-    return new Strand(unit, id, parent, start, newEnd, newRoot);
+  Strand grownTo(long newEnd, Hash newRoot, long moreBytes) {
+    return new Strand(unit, id, parent, start, newEnd, newRoot, bytes + moreBytes);
   }
 
   void write(Encoder out) {
-    out.i64(unit).varint(id).varint(parent + 1L).varint(start).varint(end).hash(root);
+    out.i64(unit).varint(id).varint(parent + 1L).varint(start).varint(end).hash(root).varint(bytes);
   }
 
   static Strand read(Decoder in) {
@@ -36,6 +37,7 @@ record Strand(long unit, int id, int parent, long start, long end, Hash root) {
         in.count(Integer.MAX_VALUE) - 1,
         in.varint(),
         in.varint(),
-        Hash.read(in));
+        Hash.read(in),
+        in.varint());
   }
 }

@@ -46,11 +46,12 @@ final class SumReader {
 
   /** It has no parts if no record stands. */
   Result.Sum value() {
-    boolean plain = !sum.hasAny(Trait.COUNT) && !sum.hasBatches() && !sum.hasMarks();
+    boolean mayDeny = mayHaveDenied();
+    boolean plain = !mayDeny && !sum.hasAny(Trait.COUNT) && !sum.hasBatches() && !sum.hasMarks();
     Map<Integer, BigInteger> amounts = plain ? null : amounts(onTop());
     List<Part> ofStrands = new ArrayList<>(sum.fold().tallies().size());
     Map<Integer, Subtotal> standing =
-        mayHaveRivals() ? sum.selector().totals(ByStatus.STANDING) : null;
+        mayDeny || mayHaveRivals() ? sum.selector().totals(ByStatus.STANDING) : null;
     for (Fold.Tally tally : sum.fold().inUnitOrder(source.scope())) {
       int strand = tally.strand();
       long unit = source.scope().unitOf(strand);
@@ -75,6 +76,19 @@ final class SumReader {
   private static void add(Part part, List<Part> parts) {
     boolean sameUnit = !parts.isEmpty() && parts.getLast().unit() == part.unit();
     parts.add(sameUnit ? parts.removeLast().plus(part) : part);
+  }
+
+  /** A tally has the traits of all its records, and its adds need another right than its counts. */
+  private boolean mayHaveDenied() {
+    Scope scope = source.scope();
+    for (Fold.Tally tally : sum.fold().tallies()) {
+      if (scope.grantsOn(tally.strand()) != null
+          && (tally.group().has(Trait.COUNT)
+              || tally.position() >= scope.allowedEnd(sum.key(), tally.group()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mayHaveRivals() {

@@ -194,7 +194,13 @@ final class SumRecordDoubts {
     private boolean corrects(Posting record, Verdicts verdicts) {
       byte[] series = record.series();
       Predicate<Posting> takenIn =
-          add -> add.isAdd() && (isLate(add, verdicts) || new OnTop(count).takesIn(add, verdicts));
+          add ->
+              add.isAdd()
+                  && record.position()
+                      < verdicts
+                          .tracer()
+                          .endOfRightOver(verdicts.tracer().targetOf(add), record.strand())
+                  && (isLate(add, verdicts) || new OnTop(count).takesIn(add, verdicts));
       for (RecordId id : verdicts.source().read(record.spot()).supersedes()) {
         Posting listed = verdicts.tracer().find(series, id);
         RecordId origin =

@@ -8,8 +8,11 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import muster.proof.codec.Bytes;
 import muster.proof.log.Entry;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Tracer {
   /** What was found for a key earlier in the read, and what that rests on. */
   record Finding(Optional<Spot> found, Dependencies.Frozen dependencies) {}
+
+  /** What grants ask of a record that may be superseded. */
+  record Target(Bytes series, Op op, long writer) {}
 
   private record RosterIs(Entry roster) implements Dependencies.Condition {
     @Override
@@ -79,13 +85,48 @@ final class Tracer {
 
   /** For a record of the frontier that is its branch's first with its request id, or has none. */
   boolean stands(Spot spot) {
+    return isUsable(spot)
+        && (scope.grantsOn(spot.strand()) == null || !scope.denies(source.postingAt(spot)));
+  }
+
+  boolean stands(Posting record) {
+    return isUsable(record.spot()) && !scope.denies(record);
+  }
+
+  private boolean isUsable(Spot spot) {
     note(source.slotOf(spot));
     return spot.position() < scope.standingEnd(spot.strand()) && !isOutranked(spot, _ -> true);
   }
 
   /** Whether a record of another branch takes its request id, and its link passes a test. */
   boolean isOutranked(Spot spot, Predicate<RecordLink> test) {
-    return scope.forked(spot.strand()) && any(IndexKeys.rivals(spot), test);
+    return scope.forked(spot.strand())
+        && any(IndexKeys.rivals(spot), rival -> outranks(rival, spot) && test.test(rival));
+  }
+
+  private boolean outranks(RecordLink rival, Spot spot) {
+    GrantScope grants = scope.grantsOn(spot.strand());
+    long lead = grants == null ? 0 : grants.cutOffsOver(rival.spot()) - grants.cutOffsOver(spot);
+    return lead == 0 ? RequestIds.isLower(rival) : lead > 0;
+  }
+
+  Target targetOf(Posting record) {
+    Op op = record.has(Trait.COUNT) ? Op.COUNT : IndexKeys.opOf(record.series());
+    return new Target(Bytes.of(record.series()), op, scope.unitOf(record.strand()));
+  }
+
+  /** A strand's records from this position on cannot supersede the target. */
+  long endOfRightOver(Target target, int strand) {
+    GrantScope grants = scope.grantsOn(strand);
+    if (grants == null) {
+      return scope.standingEnd(strand);
+    }
+    Series series = IndexKeys.parse(target.series.toArray());
+    boolean own = scope.unitOf(strand) == target.writer;
+    return Math.min(
+        scope.standingEnd(strand),
+        grants.end(
+            strand, grant -> grant.allowsEnding(target.op, series.kind(), series.key(), own)));
   }
 
   /** Null if the frontier lacks that record. */
@@ -101,17 +142,24 @@ final class Tracer {
     return found != null && Arrays.equals(found.series(), series) ? found : null;
   }
 
-  /** Whether a standing record that passes a test lists the id of this one. */
-  boolean anySuperseding(Spot spot, Predicate<Superseder> test) {
+  /**
+   * Whether a standing record that passes a test lists the id of this one, and may supersede the
+   * target by that.
+   */
+  boolean anySuperseding(Spot spot, Posting target, Predicate<Superseder> test) {
     note(source.slotOf(spot));
     return source.relations().hasKeys(IndexKeys.superseded(source.slotOf(spot)))
-        && anySuperseding(source.idAt(spot), test);
+        && anySuperseding(source.idAt(spot), targetOf(target), test);
   }
 
-  boolean anySuperseding(RecordId id, Predicate<Superseder> test) {
+  boolean anySuperseding(RecordId id, Target target, Predicate<Superseder> test) {
     note(Slot.of(id));
-    return any(
-        IndexKeys.superseded(id), link -> test.test(Superseder.of(link)) && stands(link.spot()));
+    return !firstOnEachStrand(
+            IndexKeys.superseded(id),
+            strand -> endOfRightOver(target, strand),
+            link -> test.test(Superseder.of(link)) && stands(link.spot()),
+            1)
+        .isEmpty();
   }
 
   /**
@@ -124,15 +172,14 @@ final class Tracer {
     note(Slot.of(origin));
     return any(
         IndexKeys.labelled(FactLabel.ofOrigin(series, origin), includers),
-        link -> test.test(Posting.of(series, link)));
+        unlessDenied(series, test));
   }
 
-  /** Whether a copy of that record in the frontier passes a test, whatever its status. */
+  /** Whether a copy of that record in the frontier passes a test, and is not denied. */
   boolean anyCopyAtAll(byte[] series, RecordId origin, Predicate<Posting> test) {
     note(Slot.of(origin));
     byte[] prefix = IndexKeys.labelled(FactLabel.ofOrigin(series, origin), false);
-    return !firstOnEachStrand(prefix, scope::end, link -> test.test(Posting.of(series, link)), 1)
-        .isEmpty();
+    return !firstOnEachStrand(prefix, scope::end, unlessDenied(series, test), 1).isEmpty();
   }
 
   /** As {@link #anyWithOrigin}, for any other label. */
@@ -155,7 +202,7 @@ final class Tracer {
       byte[] series, FactLabel label, boolean includers, Predicate<Posting> test, int limit) {
     LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
     holders.first().forEach(holder -> note(holder.link().slot()));
-    Predicate<RecordLink> wanted = link -> test.test(Posting.of(series, link));
+    Predicate<RecordLink> wanted = unlessDenied(series, test);
     List<Spot> found =
         holders.first().stream()
             .filter(holder -> holder.includer() == includers)
@@ -192,6 +239,13 @@ final class Tracer {
               : source.relations().next(prefix, spot.strand() + 1, 0);
     }
     return found;
+  }
+
+  private Predicate<RecordLink> unlessDenied(byte[] series, Predicate<Posting> test) {
+    return link -> {
+      Posting record = Posting.of(series, link);
+      return !scope.denies(record) && test.test(record);
+    };
   }
 
   private boolean isWithin(RecordLink link) {

@@ -9,6 +9,7 @@ import muster.proof.log.RecordRole;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.Query;
 import muster.proof.merge.Restatement;
+import muster.proof.roster.WriteGrant;
 
 /** What is true of a record at every frontier. A posting has its traits as bits. */
 enum Trait {
@@ -38,7 +39,9 @@ enum Trait {
   /** A phone's report. */
   OF_DEVICE,
   /** One that the phone has edited. */
-  EDIT;
+  EDIT,
+  /** See {@link WriteGrant#overrules}. */
+  OVERRULES;
 
   @SuppressWarnings("EnumOrdinal") // A new order takes a new version of the index.
   int bit() {
@@ -50,13 +53,14 @@ enum Trait {
   }
 
   /** All but those of a repeat. */
-  static int of(FieldRecord record, boolean oldTake) {
+  static int of(long unit, FieldRecord record, boolean oldTake) {
     Details details = record.details();
     int traits = details.name().isEmpty() ? 0 : NAMED.bit();
     traits |= record.requestId().isEmpty() ? 0 : HAS_ID.bit();
     traits |= details.name().isEmpty() || record.blobLength() == 0 ? 0 : NAME_AND_BLOB.bit();
     traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
+    traits |= WriteGrant.overrules(unit, record) ? OVERRULES.bit() : 0;
     Device device = details.device();
     if (device != null) {
       traits |= OF_DEVICE.bit() | (device.editedMillis() == null ? 0 : EDIT.bit());

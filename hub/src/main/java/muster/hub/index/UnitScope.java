@@ -45,7 +45,7 @@ record UnitScope(long unit, List<Span> all, List<Span> standing, List<List<Span>
     return new UnitScope(log.unit(), union(whole), union(standing), standing);
   }
 
-  private static List<Span> union(List<List<Span>> paths) {
+  static List<Span> union(List<List<Span>> paths) {
     if (paths.size() == 1) {
       return paths.getFirst();
     }

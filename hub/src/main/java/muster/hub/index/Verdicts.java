@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import muster.proof.codec.Bytes;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report.Status;
@@ -31,7 +32,7 @@ final class Verdicts {
     }
   }
 
-  private record Original(RecordId id, Heed heed) {}
+  private record Original(RecordId id, Bytes series, Heed heed) {}
 
   private final QuerySource source;
   private final Scope scope;
@@ -63,13 +64,16 @@ final class Verdicts {
     return statusOf(record) == Status.COUNTED;
   }
 
-  /** Whether it is neither excluded nor a repeat. */
+  /** Whether it is not denied, excluded or a repeat. */
   boolean stands(Posting record) {
-    return !record.has(Trait.REPEAT) && tracer.stands(record.spot());
+    return !record.has(Trait.REPEAT) && tracer.stands(record);
   }
 
   /** Its status but for its name. */
   Status statusByItself(Posting record) {
+    if (scope.denies(record)) {
+      return Status.DENIED;
+    }
     if (record.position() >= scope.standingEnd(record.strand())) {
       return Status.EXCLUDED;
     }
@@ -153,23 +157,29 @@ final class Verdicts {
       return true;
     }
     RecordId original = record.has(Trait.RESTATES) ? originalAt(record.spot()) : null;
-    return original != null
-        && tracer
-            .remembering(
-                new Original(original, heed),
-                own -> Optional.of(record.spot()).filter(_ -> own.isSupersededFrom(original, heed)))
-            .isPresent();
+    if (original == null) {
+      return false;
+    }
+    Bytes series = Bytes.of(record.series());
+    return tracer
+        .remembering(
+            new Original(original, series, heed),
+            own ->
+                Optional.of(record.spot())
+                    .filter(_ -> own.isSupersededFrom(original, series, heed)))
+        .isPresent();
   }
 
   /** A unit chooses the length of a chain of restatements, so it stops at one that is known. */
-  private boolean isSupersededFrom(RecordId first, Heed heed) {
+  private boolean isSupersededFrom(RecordId first, Bytes series, Heed heed) {
     for (RecordId id = first; id != null; id = originalAt(tracer.find(id))) {
-      Tracer.Finding known = tracer.recall(new Original(id, heed));
+      Tracer.Finding known = tracer.recall(new Original(id, series, heed));
       if (known != null) {
         return known.found().isPresent();
       }
       long writer = id.unit();
-      if (tracer.anySuperseding(id, by -> heed.heeds(by, writer, this))) {
+      if (tracer.anySuperseding(
+          id, new Tracer.Target(series, Op.SET, writer), by -> heed.heeds(by, writer, this))) {
         return true;
       }
     }
@@ -178,19 +188,19 @@ final class Verdicts {
 
   /** Whether a standing record that passes a test supersedes it, its origin or a copy. */
   boolean anySuperseding(Posting record, Predicate<Superseder> test) {
-    if (tracer.anySuperseding(record.spot(), test)) {
+    if (tracer.anySuperseding(record.spot(), record, test)) {
       return true;
     }
     if (!isMarked(record)) {
       return false;
     }
     RecordId origin = originOf(record);
-    return (origin != null && tracer.anySuperseding(origin, test))
+    return (origin != null && tracer.anySuperseding(origin, tracer.targetOf(record), test))
         || (source.relations().hasOrigins(record.series())
             && anyCopyOf(
                 record.series(),
                 identityOf(record),
-                copy -> tracer.anySuperseding(copy.spot(), test)));
+                copy -> tracer.anySuperseding(copy.spot(), record, test)));
   }
 
   /** Whether others may bear on it. One that is not marked is alone with its name and identity. */

@@ -25,7 +25,7 @@ import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A follower that does what docs/dashboards.md says ends where a query ends, under random forks,
@@ -170,14 +170,16 @@ class FollowerModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void wheneverAPageIsCompleteTheFollowerShowsWhatAQueryDoes(boolean withDetails) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void wheneverAPageIsCompleteTheFollowerShowsWhatAQueryDoes(
+      boolean withDetails, boolean withGrants) {
     int compared = 0;
     int readsAgain = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomLogs logs = withDetails ? RandomLogs.withDetails(seed) : new RandomLogs(seed);
       String kind = withDetails ? RandomDetails.KIND : "road";
-      List<Roster> rosters = logs.revocations(seed % 3);
+      List<Roster> rosters =
+          withGrants ? logs.revocationsAndGrants(seed % 3) : logs.revocations(seed % 3);
       List<Cut> history = new ArrayList<>(List.of(logs.upTo(0)));
       Cut cutOff = history.getFirst();
       var dashboard =

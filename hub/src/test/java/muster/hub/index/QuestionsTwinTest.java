@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Holds the index to the merge, and the merge to a naive script, on filters and counts. The logs
- * have forks, revocations, sheets, names, counts and copies.
+ * have forks, revocations, grants, sheets, names, counts and copies.
  */
 class QuestionsTwinTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
@@ -27,7 +28,9 @@ class QuestionsTwinTest {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       RandomLogs logs = RandomLogs.withFields(seed);
       RandomQuestions questions = new RandomQuestions(logs.random);
+      RandomQuestions more = new RandomQuestions(new Random(seed));
       Roster roster = logs.revocations(Math.max(0, seed % 4 - 1)).getLast();
+      Roster limited = logs.withGrants(roster);
       try (Index index = logs.index(new MemoryHome())) {
         for (RandomLogs.Cut held : logs.deliveries(8)) {
           IndexTest.catchUp(index, logs.holdings(held));
@@ -39,6 +42,12 @@ class QuestionsTwinTest {
                 new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST),
                 at,
                 "seed " + seed);
+          }
+          RandomLogs.Cut granted = new RandomLogs.Cut(held.logs(), limited);
+          for (Query query :
+              List.of(
+                  more.question(), new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST))) {
+            IndexTest.assertPagesMatch(index, query, granted, "seed " + seed);
           }
         }
       }

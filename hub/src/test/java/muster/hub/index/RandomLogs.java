@@ -39,6 +39,7 @@ import muster.proof.merge.Part;
 import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Merkle;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
@@ -114,6 +115,10 @@ public final class RandomLogs {
   private final List<RecordId> ids = new ArrayList<>();
   private final List<FieldRecord> written = new ArrayList<>();
   private final int keyCount;
+
+  /** Grants have dice of their own, so a seed draws the same logs with them as without. */
+  private final Random grantDice;
+
   private final RandomDetails details;
 
   private int leastBlobBytes;
@@ -134,6 +139,7 @@ public final class RandomLogs {
 
   private RandomLogs(long seed, boolean withDetails, boolean withFields) {
     random = new Random(new Random(seed).nextLong());
+    grantDice = new Random(new Random(~seed).nextLong());
     details = withDetails ? new RandomDetails(random, ids, written, withFields) : null;
     int longest = withDetails ? pick(List.of(6, 25, 120)) : 120;
     int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
@@ -259,6 +265,29 @@ public final class RandomLogs {
       rosters.add(withRevocation(rosters.getLast()));
     }
     return rosters;
+  }
+
+  /** The same, and then one with grants. */
+  public List<Roster> revocationsAndGrants(int count) {
+    List<Roster> rosters = revocations(count);
+    rosters.add(withGrants(rosters.getLast()));
+    return rosters;
+  }
+
+  /** The cut with grants for some units. */
+  Cut limited(Cut cut) {
+    return new Cut(cut.logs(), withGrants(cut.roster()));
+  }
+
+  Roster withGrants(Roster roster) {
+    Roster limited = roster;
+    for (UnitInfo unit : roster.units()) {
+      if (grantDice.nextBoolean()) {
+        List<Log> own = branches.stream().filter(log -> log.unit() == unit.id()).toList();
+        limited = limited.apply(RandomGrants.over(own, grantDice).toRecord(0));
+      }
+    }
+    return limited;
   }
 
   private Roster withRevocation(Roster roster) {

@@ -26,7 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Holds the index to the merge on names, sheets, counts and copies, with forks and revocations. */
+/**
+ * Holds the index to the merge on names, sheets, counts and copies, with forks, revocations and
+ * grants.
+ */
 class SecondVersionTwinTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("muster.seeds", 120);
@@ -44,26 +47,38 @@ class SecondVersionTwinTest {
       RandomLogs logs = RandomLogs.withDetails(seed);
       Index index = logs.index(new MemoryHome());
       Roster roster = logs.revocations(seed % 3).getLast();
+      Roster limited = logs.withGrants(roster);
       for (Cut held : logs.deliveries(10)) {
         IndexTest.catchUp(index, logs.holdings(held));
         Cut at = new Cut(held.logs(), roster);
         compare(index, new Query.Values(KIND, Page.FIRST), at, seed);
         compare(index, new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD), at, seed);
         compare(index, query(logs), new Cut(logs.below(held).logs(), roster), seed);
-        compare(index, query(logs), logs.below(held), seed);
+        Query query = query(logs);
+        Cut below = logs.below(held);
+        compare(index, query, below, seed);
+        compare(index, query, logs.limited(below), seed);
+        compare(index, new Query.Values(KIND, Page.FIRST), new Cut(held.logs(), limited), seed);
+        compare(
+            index,
+            new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD),
+            new Cut(held.logs(), limited),
+            seed);
       }
     }
     assertThat(causes).containsExactlyInAnyOrder(Cause.values());
   }
 
   /** Each step changes one record's worth, which is where a kept verdict is most easily wrong. */
-  @Test
-  void andWhenTheyArriveOneAtATime() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWhenTheyArriveOneAtATime(boolean withGrants) {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
       RandomLogs logs = RandomLogs.withDetails(seed);
       Index index = logs.index(new MemoryHome());
       boolean ahead = seed % 2 == 0;
       Cut at = logs.below(logs.all());
+      at = withGrants ? logs.limited(at) : at;
       for (int step = 0; step < 25; step++) {
         at = logs.grown(at);
         IndexTest.catchUp(index, logs.holdings(ahead ? logs.all() : at));

@@ -19,7 +19,8 @@ import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.protocol.view.Holdings;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A stream that reads only the logs with news for it gets the page that a scan of all would give.
@@ -35,13 +36,15 @@ class NewsModelTest {
           new ChangeFilter("road", "a", null, null, 0, false),
           new ChangeFilter("road", null, "b", null, 0, false));
 
-  @Test
-  void underForksRevocationsAndRecordsOfBothVersions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void underForksRevocationsAndRecordsOfBothVersions(boolean withGrants) {
     int unconcerned = 0;
     int listed = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomLogs logs = seed % 2 == 0 ? new RandomLogs(seed) : RandomLogs.withDetails(seed);
-      List<Roster> rosters = logs.revocations(seed % 3);
+      List<Roster> rosters =
+          withGrants ? logs.revocationsAndGrants(seed % 3) : logs.revocations(seed % 3);
       Outlines outlines = new Outlines();
       NewsSources sources = new NewsSources();
       Cut before = new Cut(logs.upTo(0).logs(), rosters.getFirst());

@@ -21,6 +21,7 @@ import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -286,6 +287,11 @@ final class Judge {
       Answer answer = hub.answer(query, frontier, roster);
       if (answer != null && !answer.equals(world.truth.answer(query, frontier, roster))) {
         throw new BrokenPromise(hub + " gave a wrong answer to " + query);
+      }
+      if (answer != null
+          && answer.results().stream()
+              .anyMatch(row -> row instanceof Report one && one.isDenied())) {
+        world.marks.reach("a record was shown as denied");
       }
       world.marks.reach(answer == null ? "an answer was refused" : "an answer was checked");
       return answer != null;

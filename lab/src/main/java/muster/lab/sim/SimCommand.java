@@ -54,6 +54,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--erasing", description = "Protects half of the records, and erases some.")
   private boolean erasing;
 
+  @Option(names = "--granting", description = "Limits units, which write on regardless.")
+  private boolean granting;
+
   @Mixin private Output output;
 
   @Override
@@ -81,7 +84,8 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private Optional<Failure> run(long seed, Marks marks) {
-    Simulation.Outcome outcome = Simulation.run(seed, erasing, trace ? output::progress : _ -> {});
+    Simulation.Outcome outcome =
+        Simulation.run(seed, erasing, granting, trace ? output::progress : _ -> {});
     marks.addAll(outcome.marks());
     String cause = outcome.failure();
     if (cause == null) {
@@ -105,6 +109,7 @@ public final class SimCommand implements Callable<Integer> {
           " Replay one with: muster sim --seeds "
               + seed
               + (erasing ? " --erasing" : "")
+              + (granting ? " --granting" : "")
               + " --trace");
     }
     return text.toString();

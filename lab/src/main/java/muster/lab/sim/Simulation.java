@@ -24,25 +24,31 @@ public final class Simulation {
 
   private final SimWorld world;
   private final RandomGenerator random;
+  private final boolean granting;
 
-  private Simulation(long seed, Consumer<String> trace) {
+  private Simulation(long seed, boolean granting, Consumer<String> trace) {
     SplittableRandom seeded = new SplittableRandom(seed);
     this.world = new SimWorld(plan(seed, seeded), seeded, trace);
     this.random = seeded;
+    this.granting = granting;
   }
 
   /** Runs a seed. Seeds that end in 999 have 60 hubs, and others that end in 99 have 20. */
   public static Outcome run(long seed, Consumer<String> trace) {
-    return run(seed, false, trace);
+    return run(seed, false, false, trace);
   }
 
-  /** With {@code erasing}, half of the records are protected, and the authority erases some. */
-  public static Outcome run(long seed, boolean erasing, Consumer<String> trace) {
-    return SignatureMemo.during(() -> outcome(seed, erasing, trace));
+  /**
+   * With {@code erasing}, half of the records are protected, and the authority erases some. With
+   * {@code granting}, it limits what units may write.
+   */
+  public static Outcome run(long seed, boolean erasing, boolean granting, Consumer<String> trace) {
+    return SignatureMemo.during(() -> outcome(seed, erasing, granting, trace));
   }
 
-  private static Outcome outcome(long seed, boolean erasing, Consumer<String> trace) {
-    Simulation simulation = new Simulation(seed, trace);
+  private static Outcome outcome(
+      long seed, boolean erasing, boolean granting, Consumer<String> trace) {
+    Simulation simulation = new Simulation(seed, granting, trace);
     if (erasing) {
       simulation.world.erasures.turnOn();
     }
@@ -96,6 +102,9 @@ public final class Simulation {
     repeat(150, endMillis, () -> read(world.anyHub()));
     repeat(random.nextInt(200, 1_500), endMillis, faults::strike);
     repeat(1_000, endMillis, () -> world.anyHub().callFormerHubs());
+    if (granting) {
+      repeat(2_000, endMillis, () -> SimGrants.changeAny(world));
+    }
     if (world.erasures.isOn()) {
       repeat(2_500, endMillis, world.erasures::orderAny);
     }

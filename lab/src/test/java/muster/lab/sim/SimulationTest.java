@@ -57,8 +57,14 @@ class SimulationTest {
 
   @Test
   void theyHoldWhileRecordsAreErased() {
-    assertThat(String.join("\n", run(LongStream.rangeClosed(1, 60), true).counts().keySet()))
+    assertThat(String.join("\n", run(LongStream.rangeClosed(1, 60), true, false).counts().keySet()))
         .contains("a hub took an erased record", "ResolveFork", "since its disk is empty");
+  }
+
+  @Test
+  void theyHoldWhileGrantsChange() {
+    assertThat(String.join("\n", run(LongStream.rangeClosed(1, 40), false, true).counts().keySet()))
+        .contains("a record was shown as denied", "ResolveFork", "has forked");
   }
 
   @Test
@@ -101,12 +107,15 @@ class SimulationTest {
   }
 
   private static Marks run(LongStream seeds) {
-    return run(seeds, false);
+    return run(seeds, false, false);
   }
 
-  private static Marks run(LongStream seeds, boolean erasing) {
+  private static Marks run(LongStream seeds, boolean erasing, boolean granting) {
     List<Simulation.Outcome> outcomes =
-        seeds.parallel().mapToObj(seed -> Simulation.run(seed, erasing, _ -> {})).toList();
+        seeds
+            .parallel()
+            .mapToObj(seed -> Simulation.run(seed, erasing, granting, _ -> {}))
+            .toList();
     assertThat(outcomes)
         .filteredOn(outcome -> outcome.failure() != null)
         .extracting(outcome -> "seed " + outcome.seed() + ": " + outcome.failure())

@@ -81,6 +81,7 @@ public final class OldDoubts {
   private void add(Series series) {
     records
         .of(series)
+        .filter(record -> !records.unit(record.unit()).isDenied(record))
         .sorted(Comparator.comparing(PlacedRecord::id))
         .forEach(record -> {
           Selected selected = selected(record);

@@ -35,7 +35,7 @@ public final class FrontierRecords {
   private final Map<Long, UnitBranches> units = new HashMap<>();
 
   /**
-   * @param roster the frontier's own: only its cut-offs and names are used
+   * @param roster the frontier's own: only its cut-offs, grants and names are used
    * @throws IllegalArgumentException if the records of an entry are not held
    */
   public FrontierRecords(HeldRecords held, Frontier frontier, Roster roster) {
@@ -56,7 +56,7 @@ public final class FrontierRecords {
         unit,
         _ -> {
           List<Entry> entries = unit == UnitId.ROSTER ? List.of() : frontier.entriesOf(unit);
-          return new UnitBranches(held, unit, entries, Revocation.of(roster, unit));
+          return new UnitBranches(held, unit, entries, roster);
         });
   }
 
@@ -104,10 +104,10 @@ public final class FrontierRecords {
     return listed(held.countsOf(sum));
   }
 
-  /** The copies in its series that have its identity, whatever their status. */
+  /** The copies in its series that have its identity, but for denied ones. */
   Stream<PlacedRecord> allCopiesOf(PlacedRecord record) {
     return listed(held.copiesOf(record.identity()))
-        .filter(copy -> copy.series().equals(record.series()));
+        .filter(copy -> copy.series().equals(record.series()) && !unit(copy.unit()).isDenied(copy));
   }
 
   ScratchLists newLists() {
@@ -126,7 +126,7 @@ public final class FrontierRecords {
     return unit(id.unit()).find(id);
   }
 
-  /** Whether it is neither excluded nor a repeat. */
+  /** Whether it is not denied, excluded or a repeat. */
   boolean stands(PlacedRecord record) {
     return unit(record.unit()).statusOf(record).stands();
   }
@@ -158,20 +158,24 @@ public final class FrontierRecords {
   Stream<PlacedRecord> superseding(PlacedRecord record) {
     List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
     allCopiesOf(record).filter(this::stands).forEach(copy -> ids.add(copy.id()));
-    return ids.stream().distinct().flatMap(this::superseding);
+    return ids.stream()
+        .distinct()
+        .flatMap(this::superseding)
+        .filter(by -> mayEnd(by, record.series(), record.record().op(), record.unit()));
   }
 
   /**
-   * A test of whether a record is superseded, or the report that it restates.
+   * A test of whether a record of the series is superseded, or the report that it restates.
    *
    * @param such whether to heed a record that supersedes the one with that id
    */
-  Predicate<PlacedRecord> supersededBy(BiPredicate<PlacedRecord, RecordId> such) {
+  Predicate<PlacedRecord> supersededBy(Series series, BiPredicate<PlacedRecord, RecordId> such) {
     Originals originals =
         new Originals(id -> {
           PlacedRecord original = find(id);
           return new Originals.Link(
-              superseding(id).anyMatch(by -> such.test(by, id)),
+              superseding(id)
+                  .anyMatch(by -> mayEnd(by, series, Op.SET, id.unit()) && such.test(by, id)),
               original == null ? null : Restatement.originalOf(original.record()));
         });
     return record -> {
@@ -209,6 +213,12 @@ public final class FrontierRecords {
 
   private Stream<PlacedRecord> superseding(RecordId id) {
     return listed(held.superseding(id)).filter(this::stands);
+  }
+
+  private boolean mayEnd(PlacedRecord by, Series series, Op op, long writer) {
+    return unit(by.unit())
+        .isGranted(
+            by, grant -> grant.allowsEnding(op, series.kind(), series.key(), by.unit() == writer));
   }
 
   private Stream<PlacedRecord> listed(Stream<PlacedRecord> records) {

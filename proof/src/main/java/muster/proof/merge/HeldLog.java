@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.WriteGrant;
 import muster.proof.scratch.ScratchSpace;
 import muster.proof.tree.Merkle;
 import muster.proof.tree.Peaks;
@@ -14,8 +16,10 @@ import muster.proof.tree.Peaks;
 public final class HeldLog {
   private static final int PAGE_RECORDS = 256;
 
-  /** The last peak after the record, and the address at which the record is kept, or 0. */
-  private static final int SLOT_BYTES = Hash.BYTES + Long.BYTES;
+  /** The last peak after the record, the address at which it is kept or 0, and the bytes so far. */
+  private static final int SLOT_BYTES = Hash.BYTES + 2 * Long.BYTES;
+
+  private static final int BYTES_OFFSET = Hash.BYTES + Long.BYTES;
 
   private final int number;
   private final long unit;
@@ -24,6 +28,7 @@ public final class HeldLog {
   private final Map<HeldLog, Long> shared = new HashMap<>();
   private final OldTakes oldTakes = new OldTakes();
   private Peaks peaks = Peaks.EMPTY;
+  private long bytes;
 
   HeldLog(int number, long unit, ScratchSpace space) {
     this.number = number;
@@ -54,16 +59,23 @@ public final class HeldLog {
     return oldTakes;
   }
 
-  void append(Hash leaf) {
+  void append(FieldRecord record) {
     if (size() % PAGE_RECORDS == 0) {
       pages.add(space.reserve(PAGE_RECORDS * SLOT_BYTES));
     }
-    peaks = peaks.append(leaf);
+    peaks = peaks.append(record.leafHash());
+    bytes += WriteGrant.bytesOf(record);
+    space.setLong(slot(size() - 1) + BYTES_OFFSET, bytes);
     space.setHash(slot(size() - 1), peaks.hashes().getLast());
   }
 
   void keepLastAt(long address) {
     space.setLong(slot(size() - 1) + Hash.BYTES, address);
+  }
+
+  /** What a quota counts, up to and with that record. */
+  long bytesThrough(long position) {
+    return space.longAt(slot(position) + BYTES_OFFSET);
   }
 
   long addressOf(long position) {

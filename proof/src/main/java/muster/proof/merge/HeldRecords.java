@@ -69,7 +69,7 @@ public final class HeldRecords {
   /** Takes a branch's next record. */
   public void add(HeldLog log, FieldRecord record) {
     long position = log.size();
-    log.append(record.leafHash());
+    log.append(record);
     noteFirstUse(log, position, record);
     String oldTakeId = log.oldTakes().next(record);
     Series series = Series.of(record);

@@ -24,7 +24,7 @@ public final class Merge {
   private final HeldRecords held;
   private final Map<Entry, HeldLog> logs = new HashMap<>();
 
-  /** The roster is the frontier's own: only its cut-offs and names are used. */
+  /** The roster is the frontier's own: only its cut-offs, grants and names are used. */
   public Merge(Query query, Frontier frontier, Roster roster) {
     this.query = query;
     this.frontier = frontier;

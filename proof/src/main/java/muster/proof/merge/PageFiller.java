@@ -100,7 +100,7 @@ final class PageFiller implements RowSource {
 
   /** Whether another unit supersedes it, or the report that it restates. */
   private boolean isOverruled(PlacedRecord last) {
-    return records.supersededBy((by, id) -> by.unit() != id.unit()).test(last);
+    return records.supersededBy(last.series(), (by, id) -> by.unit() != id.unit()).test(last);
   }
 
   private static boolean isOf(Query.Requested asked, PlacedRecord record) {
@@ -116,7 +116,7 @@ final class PageFiller implements RowSource {
         .forEach(one -> {
           Status status = records.unit(one.unit()).statusOf(one);
           BatchName batch = one.batch();
-          if (batch != null && status != Status.EXCLUDED) {
+          if (batch != null && status != Status.EXCLUDED && status != Status.DENIED) {
             newest.noteBatch(one.unit(), one.id().position(), batch);
           }
           if (status.stands() && one.record().timeMillis() <= asked.untilMillis()) {

@@ -44,11 +44,13 @@ public record Report(
     /** Another copy of it counts, or another record with its name. */
     DUPLICATE,
     /** It is no row of its sheet's current version, or was cancelled or corrected. */
-    VOID;
+    VOID,
+    /** No grant of its unit allows it. */
+    DENIED;
 
-    /** Whether it is neither excluded nor a repeat. */
+    /** Whether it is not denied, excluded or a repeat. */
     public boolean stands() {
-      return this != EXCLUDED && this != REPEAT;
+      return this != DENIED && this != EXCLUDED && this != REPEAT;
     }
   }
 
@@ -102,6 +104,10 @@ public record Report(
     return version == 1 || details.role() == RecordRole.FIRST_VERSION;
   }
 
+  public boolean isDenied() {
+    return status == Status.DENIED;
+  }
+
   /** What it shares with its copies. */
   public RecordId identity() {
     return Objects.requireNonNullElse(details.origin(), id);
@@ -121,6 +127,15 @@ public record Report(
     if (blob == null) {
       throw new IllegalStateException("the query did not ask for blobs");
     }
+    return withBlob(blob.toArray());
+  }
+
+  /** The record with zeros for its blob, which is all the same to a grant. */
+  public FieldRecord toBlankRecord() {
+    return withBlob(new byte[content.blobLength()]);
+  }
+
+  private FieldRecord withBlob(byte[] blob) {
     return FieldRecord.of(
         series.kind(),
         series.key(),
@@ -129,7 +144,7 @@ public record Report(
         requestId,
         listedIds,
         content.value().toArray(),
-        blob.toArray(),
+        blob,
         version == 1 ? null : details);
   }
 
@@ -164,6 +179,7 @@ public record Report(
           case EXCLUDED -> 2;
           case DUPLICATE -> 3;
           case VOID -> 4;
+          case DENIED -> 5;
         };
     if (version == 1) {
       out.u8(code).bool(superseded);
@@ -193,6 +209,7 @@ public record Report(
           case 2 -> Status.EXCLUDED;
           case 3 -> Status.DUPLICATE;
           case 4 -> Status.VOID;
+          case 5 -> Status.DENIED;
           default -> throw new MalformedException("unknown status of a record");
         },
         in.bool(),

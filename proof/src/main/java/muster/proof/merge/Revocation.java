@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
@@ -28,17 +29,33 @@ public record Revocation(Entry cutOff, Roster roster) {
    */
   public static long[] standingSizes(
       List<Entry> entries, @Nullable Revocation revocation, Predicate<Entry> includesCutOff) {
+    return revocation == null
+        ? entries.stream().mapToLong(Entry::size).toArray()
+        : sizesWithin(entries, revocation.cutOff, includesCutOff, revocation::followsFirstRule);
+  }
+
+  /** The same for the records that an ended grant covers. */
+  public static long[] sizesWithin(
+      List<Entry> entries, Entry cutOff, Predicate<Entry> includesCutOff) {
+    return sizesWithin(entries, cutOff, includesCutOff, () -> false);
+  }
+
+  private static long[] sizesWithin(
+      List<Entry> entries,
+      Entry cutOff,
+      Predicate<Entry> includesCutOff,
+      BooleanSupplier firstRule) {
     long[] sizes = new long[entries.size()];
     for (int i = 0; i < sizes.length; i++) {
       Entry entry = entries.get(i);
-      if (revocation == null || entry.size() < revocation.cutOff.size()) {
+      if (entry.size() < cutOff.size()) {
         sizes[i] = entry.size();
       } else if (includesCutOff.test(entry)) {
         long[] onlyCutOff = new long[sizes.length];
-        onlyCutOff[i] = revocation.cutOff.size();
+        onlyCutOff[i] = cutOff.size();
         return onlyCutOff;
-      } else if (!revocation.followsFirstRule()) {
-        sizes[i] = Math.max(0, revocation.cutOff.size() - 1);
+      } else if (!firstRule.getAsBoolean()) {
+        sizes[i] = Math.max(0, cutOff.size() - 1);
       }
     }
     return sizes;

@@ -33,7 +33,7 @@ final class SeriesRecords {
     this.records = records;
     this.sheets = sheets;
     this.series = series;
-    superseded = records.supersededBy((_, _) -> true);
+    superseded = records.supersededBy(series, (_, _) -> true);
     byName = records.newTable();
     byStatus = records.newLists();
     all().forEach(this::sort);
@@ -122,11 +122,14 @@ final class SeriesRecords {
   /** A test of whether a record is superseded so that its writer's earlier ones end too. */
   Predicate<PlacedRecord> settled() {
     Keys key = Keys.one(series.kind(), series.key());
-    return records.supersededBy((by, id) -> {
-      boolean edit = by.isOfDevice() && by.unit() == id.unit();
-      boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
-      return !edit && Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
-    });
+    return records.supersededBy(
+        series,
+        (by, id) -> {
+          boolean edit = by.isOfDevice() && by.unit() == id.unit();
+          boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
+          return !edit
+              && Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
+        });
   }
 
   /** Those of a {@code set} value, in id order. */

@@ -1,28 +1,46 @@
 package muster.proof.merge;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import muster.proof.merge.HeldRecords.FirstUse;
 import muster.proof.merge.Report.Status;
+import muster.proof.roster.Grants;
+import muster.proof.roster.Roster;
+import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
-/** One unit's entries in a frontier, which decide whether its records are excluded or repeats. */
+/**
+ * One unit's entries in a frontier, which decide whether its records are denied, excluded or
+ * repeats.
+ */
 public final class UnitBranches {
   /** A branch's first record with a request id. */
-  private record Use(RecordId id, long digest) {}
+  private record Use(RecordId id, long cutOffs, long digest) {
+    static final Comparator<Use> ORDER =
+        Comparator.comparingLong(Use::cutOffs).reversed().thenComparing(Use::id);
+  }
+
+  /** An ended grant, and how many records of each entry it covers. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Covering(WriteGrant grant, long[] sizes) {}
 
   private final HeldRecords held;
   private final List<Entry> entries;
   private final List<HeldLog> logs = new ArrayList<>();
   private final long[] standing;
   private final boolean suspect;
+  private final @Nullable Grants grants;
+  private final List<Covering> ended;
 
-  UnitBranches(HeldRecords held, long unit, List<Entry> entries, @Nullable Revocation revocation) {
+  UnitBranches(HeldRecords held, long unit, List<Entry> entries, Roster roster) {
+    Revocation revocation = Revocation.of(roster, unit);
     this.held = held;
     this.entries = entries;
     for (Entry entry : entries) {
@@ -43,6 +61,38 @@ public final class UnitBranches {
         Revocation.standingSizes(
             entries, revocation, entry -> withCutOff.contains(entries.indexOf(entry)));
     suspect = revocation != null && withCutOff.isEmpty();
+    grants = roster.grants(unit);
+    ended = grants == null ? List.of() : grants.ended().stream().map(this::covering).toList();
+  }
+
+  private Covering covering(Grants.Ended grant) {
+    List<Integer> with = startingWith(grant.cutOff());
+    return new Covering(
+        grant.grant(),
+        Revocation.sizesWithin(
+            entries, grant.cutOff(), entry -> with.contains(entries.indexOf(entry))));
+  }
+
+  public boolean isDenied(PlacedRecord record) {
+    return !isGranted(record, grant -> grant.allows(record.unit(), record.record()));
+  }
+
+  /** Whether a grant that covers the record, and has room for it, passes a test. */
+  boolean isGranted(PlacedRecord record, Predicate<WriteGrant> test) {
+    if (grants == null) {
+      return true;
+    }
+    long position = record.id().position();
+    Predicate<WriteGrant> passes =
+        test.and(grant -> record.log().bytesThrough(position) <= grant.quotaBytes());
+    return passes.test(grants.present()) || endedOver(record.log(), position).anyMatch(passes);
+  }
+
+  private Stream<WriteGrant> endedOver(HeldLog log, long position) {
+    return ended.stream()
+        .filter(one ->
+            indexes().anyMatch(i -> position < Math.min(one.sizes[i], logs.get(i).sharedWith(log))))
+        .map(Covering::grant);
   }
 
   /** Whether the unit is revoked at a cut-off that the frontier lacks. */
@@ -73,8 +123,11 @@ public final class UnitBranches {
     return position < entries.get(branch).size() ? held.at(logs.get(branch), position) : null;
   }
 
-  /** Excluded, repeat, or else counted. */
+  /** Denied, excluded, repeat, or else counted. */
   public Status statusOf(PlacedRecord record) {
+    if (isDenied(record)) {
+      return Status.DENIED;
+    }
     if (indexes().noneMatch(i -> has(i, standing[i], record))) {
       return Status.EXCLUDED;
     }
@@ -99,7 +152,7 @@ public final class UnitBranches {
 
   /** The record that has a repeat's request id, and is no repeat. */
   RecordId firstUseOf(PlacedRecord repeat) {
-    return lowerUses(repeat).map(Use::id).min(RecordId::compareTo).orElseThrow();
+    return lowerUses(repeat).min(Use.ORDER).orElseThrow().id();
   }
 
   /** Whether it is in the frontier, as read from the first entry that has it. */
@@ -144,7 +197,10 @@ public final class UnitBranches {
     return Objects.requireNonNull(held.firstUse(record.log(), record.record().requestId()));
   }
 
-  /** Each branch's first use of the record's request id, if it stands and has a lower id. */
+  /**
+   * Each branch's first use of the record's request id, if it is not excluded and comes first.
+   * Those within grants' cut-offs do, so that no fork can turn the past into repeats.
+   */
   private Stream<Use> lowerUses(PlacedRecord record) {
     String requestId = record.record().requestId();
     List<Use> lower = new ArrayList<>(0);
@@ -157,8 +213,10 @@ public final class UnitBranches {
               && has(i, standing[i], record);
       if (first != null && first.position() < standing[i] && !itself) {
         RecordId id = new RecordId(log.unit(), first.position(), log.rootAt(first.position() + 1));
-        if (id.compareTo(record.id()) < 0) {
-          lower.add(new Use(id, first.digest()));
+        Use use = new Use(id, endedOver(log, id.position()).count(), first.digest());
+        Use own = new Use(record.id(), endedOver(record.log(), record.id().position()).count(), 0);
+        if (Use.ORDER.compare(use, own) < 0) {
+          lower.add(use);
         }
       }
     }

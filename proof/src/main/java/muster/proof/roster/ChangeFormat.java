@@ -25,7 +25,7 @@ import muster.proof.roster.RosterChange.SetUnit;
 
 /**
  * The bytes of a {@link RosterChange}. A hub of 0.3 passes over a type that it does not know, so
- * one that bears on answers must wait for the level, as journal/rolling-upgrade.md sets out.
+ * one that bears on answers must be named in {@link RosterChange#needsFence}.
  */
 final class ChangeFormat {
   private static final int VERSION = 1;
@@ -62,6 +62,8 @@ final class ChangeFormat {
               .optional(c.key(), SealingKey::write)
               .list(c.readers(), KindReader::write)
               .list(c.wrapped(), WrappedKey::write);
+      case RosterChange.SetGrants c ->
+          c.grants().write(out.u8(13).list(c.units(), (unit, to) -> to.i64(unit)));
       case SetRelease c -> c.level().write(out.u8(9));
       case RosterChange.Erase c ->
           out.u8(12).list(c.keys(), ErasedKey::write).list(c.expiries(), Expiry::write);
@@ -102,6 +104,8 @@ final class ChangeFormat {
           new RosterChange.Erase(
               in.list(RosterChange.Erase.MAX_KEYS, ErasedKey::read),
               in.list(RosterChange.Erase.MAX_EXPIRIES, Expiry::read));
+      case 13 ->
+          new RosterChange.SetGrants(in.list(Roster.MAX_UNITS, Decoder::i64), Grants.read(in));
       default -> throw new MalformedException("unknown type of roster change");
     };
   }

@@ -50,6 +50,7 @@ final class Membership {
   final List<RosterChange.Erase> orders = new ArrayList<>();
   final List<RosterChange.ProtectKind> protectionChanges = new ArrayList<>();
   final Map<String, RosterChange.ProtectKind> protections = new LinkedHashMap<>();
+  final Map<Long, Grants> grants = new HashMap<>();
   long maxAgeMillis;
   ReleaseLevel release;
   RevokedTokens revokedTokens = RevokedTokens.NONE;
@@ -76,6 +77,7 @@ final class Membership {
     abandoned.addAll(other.abandoned);
     expected.addAll(other.expected);
     orders.addAll(other.orders);
+    grants.putAll(other.grants);
     protectionChanges.addAll(other.protectionChanges);
     protections.putAll(other.protections);
     maxAgeMillis = other.maxAgeMillis;
@@ -97,6 +99,7 @@ final class Membership {
       case Expect c -> expect(c);
       case RosterChange.Erase c -> erase(c);
       case RosterChange.ProtectKind c -> protect(c);
+      case RosterChange.SetGrants c -> setGrants(c);
       case SetRelease c -> setRelease(c.level());
       case RevokeTokens c -> revokeTokens(c);
     }
@@ -129,6 +132,20 @@ final class Membership {
     }
     protectionChanges.add(change);
     protections.put(withoutSlips(change.kind()), change);
+  }
+
+  private void setGrants(RosterChange.SetGrants change) {
+    MalformedException.require(
+        release.includes(ReleaseLevel.V0_4), "grants need a cluster at release 0.4");
+    for (long unit : change.units()) {
+      enrolled(unit);
+      MalformedException.require(
+          change.grants().ended().stream()
+              .map(Grants.Ended::cutOff)
+              .allMatch(cutOff -> cutOff.unit() == unit && cutOff.size() > 0),
+          "a grant's cut-off must have records of its unit");
+    }
+    change.units().forEach(unit -> grants.put(unit, change.grants()));
   }
 
   private void revokeTokens(RevokeTokens change) {

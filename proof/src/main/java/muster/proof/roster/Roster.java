@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -243,6 +244,16 @@ public final class Roster {
 
   public RevokedTokens revokedTokens() {
     return members.revokedTokens;
+  }
+
+  /** Null if the unit was never limited. */
+  public @Nullable Grants grants(long unit) {
+    return members.grants.isEmpty() ? null : members.grants.get(unit);
+  }
+
+  /** What the unit may do now. */
+  public WriteGrant presentGrant(long unit) {
+    return Objects.requireNonNullElse(grants(unit), Grants.UNLIMITED).present();
   }
 
   /** How each protected kind is protected now. */

@@ -149,6 +149,14 @@ public sealed interface RosterChange {
     }
   }
 
+  /** Replaces all the grants of some units. Only one unit at a time can have ended ones. */
+  record SetGrants(List<Long> units, Grants grants) implements RosterChange {}
+
+  /** Whether a hub of 0.3, which passes over it, must be unable to prove before it is signed. */
+  default boolean needsFence() {
+    return this instanceof SetGrants || this instanceof ProtectKind || this instanceof Erase;
+  }
+
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {
     MalformedException.require(record.kind().equals(KIND), "the record is no roster change");

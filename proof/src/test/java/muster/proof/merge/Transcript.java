@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.proof.TestCluster;
@@ -24,8 +25,11 @@ import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.roster.Grants;
+import muster.proof.roster.KeyArea;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one case of the transcripts, whose README explains the lines. */
@@ -59,6 +63,7 @@ final class Transcript {
     switch (words.getFirst()) {
       case "fork" -> logs.put(first, written(words.get(2)).before());
       case "revoke" -> roster = roster.plus(new RosterChange.Revoke(written(first).log.entry()));
+      case "grant" -> grant(requireNonNull(logs.get(first)).unit(), fields(words, 2));
       case "lack" -> logs.put(written(first).logName, written(first).before());
       case "sum", "set", "log", "status", "doubts", "counts", "newest" -> {
         return ask(words.getFirst(), first).toList();
@@ -114,12 +119,39 @@ final class Transcript {
     labels.put(words.getFirst().replace(":", ""), new Written(words.get(1), log));
   }
 
-  private FieldRecord record(List<String> words) {
+  private void grant(long unit, Map<String, String> fields) {
+    Function<String, List<KeyArea>> areas =
+        right ->
+            each(
+                fields.get(right),
+                text -> {
+                  String[] parts = (text + ":").split(":", -1);
+                  return new KeyArea(parts[0], parts[1]);
+                });
+    WriteGrant next =
+        new WriteGrant(
+            areas.apply("writes"),
+            areas.apply("supersedes"),
+            areas.apply("counts"),
+            Long.parseLong(fields.getOrDefault("quota", "" + WriteGrant.NO_QUOTA)));
+    Grants before =
+        Objects.requireNonNullElse(Roster.of(roster.records()).grants(unit), Grants.UNLIMITED);
+    List<Entry> cutOffs = each(fields.get("keep"), label -> written(label).log.entry());
+    roster =
+        roster.plus(new RosterChange.SetGrants(List.of(unit), before.replacedBy(next, cutOffs)));
+  }
+
+  private static Map<String, String> fields(List<String> words, int from) {
     Map<String, String> fields = new HashMap<>();
-    for (String field : words.subList(5, words.size())) {
+    for (String field : words.subList(from, words.size())) {
       String[] sides = field.split("=", 2);
       fields.put(sides[0], sides[sides.length - 1]);
     }
+    return fields;
+  }
+
+  private FieldRecord record(List<String> words) {
+    Map<String, String> fields = fields(words, 5);
     Op op = Op.valueOf(words.get(2).toUpperCase(Locale.ROOT));
     return FieldRecord.of(
         fields.getOrDefault("kind", "k"),

@@ -7,7 +7,11 @@ import { ago, byId, bytes, count, element, setText, userText } from "./text.js";
 import { foldAfter, valueView } from "./value.js";
 
 const UNFOLDED_REPORTS = 20;
-const MARKS = { repeat: "a repeat, not counted", excluded: "not counted: its unit was revoked" };
+const MARKS = {
+  repeat: "a repeat, not counted",
+  excluded: "not counted: its unit was revoked",
+  denied: "not counted: outside its unit's grant",
+};
 const UNOPENED = {
   sealed: "Sealed. Only a reader can open the rest, with muster query --reader.",
   erased: "Erased on the authority's order.",

@@ -1,0 +1,22 @@
+// "Grants" in docs/queries.md.
+
+const has = (areas, kind, key) => areas.some((area) => ['*', kind].includes(area.kind) && key.startsWith(area.prefix));
+
+function allowsPlainly({ writes, supersedes, counts }, { op, kind, key }) {
+  return has({ count: counts, sheet: supersedes }[op] ?? writes, kind, key);
+}
+
+/** But for the quota. */
+export function allows(grant, record) {
+  const { op, kind, key, sheet, origin, supersedes, id } = record;
+  if (!allowsPlainly(grant, record)) return false;
+  if (op === 'sheet') return sheet.replaces.length === 0 || has(grant.supersedes, kind, '');
+  const keepsToItself = [origin ?? id, ...supersedes].every(({ unit }) => unit === id.unit);
+  return op === 'count' || keepsToItself || has(grant.supersedes, kind, key);
+}
+
+/** Whether one record can supersede another, which is the word of the unit `author`. */
+export function canSupersede(by, record, author) {
+  const needsNoMore = by.id.unit === author || record.op === 'count';
+  return by.grants?.some((grant) => has(grant.supersedes, record.kind, record.key) || (needsNoMore && allowsPlainly(grant, record))) ?? true;
+}

@@ -1,0 +1,152 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster.Ran;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Grants on real hubs, through the commands. */
+class GrantCommandsTest extends OnAFreshCluster {
+  private static final String ROAD =
+      "{'kind':'road','key':'R1','op':'set','value':{'state':'%s'}%s}";
+
+  @BeforeEach
+  void start() throws IOException {
+    site.start("h0", "h1", "h2").total("h0");
+  }
+
+  @Test
+  void narrowingKeepsThePastAndWideningListsWhatComesToLife() throws IOException {
+    site.add("u0", "60s", 5).exitedWith(0);
+    assertThat(site.sign("set", "u0", "--writes=road").exitedWith(2).err()).contains("--hub");
+    site.sign("set", "u0", "--writes=road,stock:depot-7/", "--hub", site.dir("h0")).exitedWith(0);
+    site.add("u0", "60s", 20, 1_000_000).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    for (String hub : List.of("h0", "h1", "h2")) {
+      assertThat(site.total(hub)).isEqualTo(5);
+      assertThat(query(hub, "--unit=u0").findValuesAsText("state"))
+          .containsExactly("counted", "denied", "denied");
+    }
+    muster(
+            "verify",
+            root.resolve("proof"),
+            "--trust",
+            site.trust,
+            "--audit",
+            site.dir("h1"),
+            "--full")
+        .exitedWith(0);
+    assertThat(site.add("u0", "60s", 1).exitedWith(2).err()).contains("write supply:water");
+
+    assertThat(
+            site.sign("set", "u0", "--writes=*", "--seen", root.resolve("proof"), "--dry-run")
+                .exitedWith(0)
+                .out())
+        .contains("2 records would be denied no longer", "#2 add supply:water 1000000");
+    assertThat(grant("u0", "--keep=2").out()).contains("1 record would be denied no longer");
+    assertThat(site.total("h1")).isEqualTo(25);
+  }
+
+  @Test
+  void overrulingCountingAndDecidingEachNeedTheirGrant() throws IOException {
+    site.append("u1", "60s", ROAD.formatted("mined", "")).exitedWith(0);
+    String mined = query("h0", "--unit=u1").at("/results/0/record_id").asText();
+    String overruling = ROAD.formatted("open", ",'supersedes':['" + mined + "']");
+    grant("u0", "--writes=road,supply");
+
+    assertThat(site.append("u0", "60s", overruling).exitedWith(2).err()).contains("(--supersedes)");
+    assertThat(count().exitedWith(2).err()).contains("(--counts)");
+    assertThat(decide().exitedWith(2).err()).contains("write decision:T-1");
+
+    grant("u0", "--writes=road,supply,decision", "--supersedes=road", "--counts=supply");
+    site.append("u0", "60s", overruling).exitedWith(0);
+    count().exitedWith(0);
+    decide().exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(196);
+  }
+
+  @Test
+  void aUnitStopsAtTheByteAtWhichHubsWouldDeny() throws IOException {
+    site.add("u0", "60s", 1, 1).exitedWith(0);
+    long each =
+        Long.parseLong(grant("u0", "--quota=1MB").out().replaceAll("(?s).*has used (\\d+).*", "$1"))
+            / 2;
+    grant("u0", "--quota=" + 4 * each);
+
+    assertThat(site.add("u0", "60s", 1, 1, 1).exitedWith(2).err()).contains("quota");
+    site.add("u0", "60s", 1).exitedWith(0);
+    Files.delete(site.dir("u0").resolve("quota-used"));
+    site.add("u0", "60s", 1).exitedWith(0);
+    site.add("u0", "60s", 1).exitedWith(2);
+    assertThat(site.total("h1")).isEqualTo(4);
+  }
+
+  @Test
+  void aColumnLimitsANewUnitAndItsSuccessor() throws IOException {
+    Path csv =
+        Files.writeString(
+            root.resolve("more.csv"),
+            "role,name,request,writes,quota\nunit,u2,%s,\"road,stock:d7/\",2KB\n"
+                .formatted(site.keygen("u2")));
+    String grant = "writes road,stock:d7/; supersedes nothing; counts nothing; quota 2000 bytes";
+
+    assertThat(site.sign("add", csv).exitedWith(0).out()).contains(grant);
+    site.submit("h0").exitedWith(0);
+    site.join("u2", 0).exitedWith(0);
+    site.add("u2", "60s", 1).exitedWith(2);
+    site.append("u2", "60s", ROAD.formatted("open", "")).exitedWith(0);
+    site.sign("revoke", "u2", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    assertThat(site.sign("add", "--name=u2", "--request", site.keygen("next")).exitedWith(0).out())
+        .contains(grant);
+  }
+
+  private Ran grant(String unit, String... options) {
+    Ran ran =
+        site.sign(
+                "set",
+                Stream.concat(Stream.of(unit, "--hub=" + site.dir("h0")), Stream.of(options))
+                    .toArray())
+            .exitedWith(0);
+    List.of("h0", "h1", "h2").forEach(hub -> site.submit(hub).exitedWith(0));
+    return ran;
+  }
+
+  private JsonNode query(String hub, String subject) {
+    return muster(
+            "query", site.dir(hub), subject, "--fresh=60s", "--json", "-o", root.resolve("proof"))
+        .exitedWith(0)
+        .json();
+  }
+
+  private Ran count() {
+    return muster(
+        "count",
+        site.dir("u0"),
+        "--hub",
+        site.dir("h0"),
+        "--kind=supply",
+        "--key=water",
+        "--value=200");
+  }
+
+  private Ran decide() {
+    return muster(
+        "decide",
+        site.dir("u0"),
+        "--hub",
+        site.dir("h0"),
+        "--ref=T-1",
+        "--require=road:R1:state=open",
+        "--take=supply:water=4",
+        "--fresh=60s");
+  }
+}

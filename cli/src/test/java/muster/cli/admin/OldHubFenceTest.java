@@ -1,0 +1,77 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.cluster.ClusterFolder;
+import muster.cli.cluster.FreePorts;
+import muster.cli.read.RunningCluster;
+import muster.cli.read.RunningCluster.Ran;
+import muster.hub.Hub;
+import muster.hub.HubFolder;
+import muster.io.folder.ClusterPlan;
+import muster.proof.roster.ReleaseLevel;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the tools sign for a cluster that began at 0.3. Of its three hubs, two save. */
+class OldHubFenceTest {
+  private final List<Hub> running = new ArrayList<>();
+  @TempDir Path root;
+  private ClusterFolder folder;
+
+  @AfterEach
+  void stop() {
+    running.forEach(Hub::close);
+  }
+
+  @Test
+  void nothingThatAnOldHubIgnoresIsSignedWhileOneCouldProve() throws Exception {
+    var addresses = ClusterPlan.loopback(3, FreePorts.consecutive(3));
+    folder =
+        ClusterFolder.create(
+            root.resolve("c"),
+            ClusterPlan.of(addresses, 1, 1, 0)
+                .withRelease(ReleaseLevel.V0_3)
+                .withMaxAgeMillis(3_000));
+    for (int i = 0; i < 2; i++) {
+      running.add(Hub.start(HubFolder.open(folder.hub(i))));
+    }
+    String hub = "--hub=" + folder.hub(0);
+    sign("set", "--release=0.4").exitedWith(0);
+
+    assertThat(sign("set", "u0", "--writes=road", "--keep=0").exitedWith(2).err())
+        .contains("Give --hub");
+    assertThat(sign("kind", "casualty", "--erasable", hub).exitedWith(1).err())
+        .contains("Only 0 are in reach");
+
+    muster("roster", "submit", folder.hub(0), root.resolve("change"), "--wait=60s").exitedWith(0);
+    assertThat(sign("kind", "casualty", "--erasable", hub).exitedWith(0).err())
+        .contains("h2", "Waiting");
+    sign("set", "u0", "--writes=road", "--keep=0").exitedWith(0);
+    sign("set", "--max-age=2s").exitedWith(0);
+    sign("set", "--max-age=4s").exitedWith(2);
+    assertThat(sign("set", "--max-age=1h", hub).exitedWith(1).err()).contains("h2");
+
+    running.add(Hub.start(HubFolder.open(folder.hub(2))));
+    RunningCluster.eventually(() -> sign("set", "--max-age=1h", hub), ran -> ran.exitCode() == 0);
+  }
+
+  private Ran sign(String command, String... options) {
+    return muster(
+        Stream.concat(
+                Stream.of(
+                    "roster",
+                    command,
+                    folder.path().resolve("authority"),
+                    "-o",
+                    root.resolve("change")),
+                Stream.of(options))
+            .toArray());
+  }
+}

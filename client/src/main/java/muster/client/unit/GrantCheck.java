@@ -1,0 +1,131 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import muster.client.input.RefusedException;
+import muster.client.outbox.Outbox;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.Grants;
+import muster.proof.roster.Grants.Used;
+import muster.proof.roster.Roster;
+import muster.proof.roster.WriteGrant;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the records of one append that hubs would show as denied. Not thread-safe. */
+public final class GrantCheck {
+  /** Only a unit with a quota has it. It is never synced, since the outbox has what came since. */
+  private static final String USED_FILE = "quota-used";
+
+  private final Path file;
+  private final long unit;
+  private final Outbox outbox;
+
+  /** Before this append. It is worked out once a quota needs it. */
+  private @Nullable Used before;
+
+  private long addedBytes;
+
+  GrantCheck(UnitFolder folder, Outbox outbox) {
+    this.file = folder.path().resolve(USED_FILE);
+    this.unit = folder.self().id();
+    this.outbox = outbox;
+  }
+
+  /**
+   * Throws {@link RefusedException} unless the unit's grant allows the record, but for its quota.
+   */
+  public static void require(Roster roster, long unit, FieldRecord record) {
+    Grants grants = roster.grants(unit);
+    if (grants != null && !grants.present().allows(unit, record)) {
+      throw new RefusedException(
+          "This unit is not granted to %s. It %s."
+              .formatted(lacked(grants.present(), record), grants.present().text()),
+          "Nothing was written. The authority can grant that with `muster roster set`.");
+    }
+  }
+
+  private static String lacked(WriteGrant grant, FieldRecord record) {
+    String key = record.kind() + ":" + record.key();
+    boolean mayPlainly = grant.allows(record.op(), record.kind(), record.key(), false);
+    return switch (record.op()) {
+      case COUNT -> "count " + key + " (--counts)";
+      case SHEET ->
+          mayPlainly
+              ? "replace old imports (--supersedes " + record.kind() + ")"
+              : "import the sheet " + key + " (--supersedes)";
+      case SET, ADD, LOG ->
+          mayPlainly
+              ? "supersede or carry another unit's record of " + key + " (--supersedes)"
+              : "write " + key + " (--writes)";
+    };
+  }
+
+  /** Takes each record in turn, as it will be signed. */
+  FieldRecord admit(FieldRecord record, Roster roster) {
+    addedBytes += WriteGrant.bytesOf(record);
+    require(roster, unit, record);
+    Grants grants = roster.grants(unit);
+    if (grants != null && grants.present().hasQuota()) {
+      before = before == null ? countOnFrom(grants.used()) : before;
+      if (before.bytes() + addedBytes > grants.present().quotaBytes()) {
+        throw new RefusedException(
+            "That would pass this unit's quota of %d bytes, of which it has used %d."
+                .formatted(grants.present().quotaBytes(), before.bytes()),
+            "Nothing was written. The authority can raise it with `muster roster set --quota`.");
+      }
+    }
+    return record;
+  }
+
+  /** For an append that has brought the log to this size. */
+  void commit(long size) {
+    if (before == null) {
+      return;
+    }
+    Encoder out = new Encoder();
+    new Used(size, before.bytes() + addedBytes).write(out);
+    try {
+      Files.write(file, out.toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    } catch (IOException _) {
+      // The records are written, and the next append counts them from the outbox.
+    }
+  }
+
+  private Used countOnFrom(Used signed) {
+    Used noted = noted();
+    long size = outbox.appended().size();
+    Used used = noted.records() >= signed.records() ? noted : signed;
+    try {
+      if (used.records() < size) {
+        outbox.syncUpTo(size);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    long bytes = used.bytes();
+    for (long next = used.records(); next < size; ) {
+      next = outbox.keptFrom(next);
+      var kept = outbox.read(next, size, FieldRecord.MAX_BYTES);
+      if (kept == null) {
+        break;
+      }
+      bytes += kept.records().stream().mapToLong(WriteGrant::bytesOf).sum();
+      next += kept.records().size();
+    }
+    return new Used(size, bytes);
+  }
+
+  private Used noted() {
+    try {
+      return Decoder.whole(Files.readAllBytes(file), Used::read);
+    } catch (IOException | MalformedException _) {
+      return Used.NOTHING;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package muster.hub.index;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.Grants;
+
+/**
+ * Finds where logs pass their quotas. It reads only a log that has passed its own, and that once,
+ * as far as the quota. Thread-safe.
+ */
+final class QuotaEnds {
+  private static final int READ_BYTES = 1 << 20;
+
+  private record Limit(int strand, long quotaBytes) {}
+
+  private final Map<Limit, Grants.Used> counted = new ConcurrentHashMap<>();
+
+  /**
+   * The first position on a span's branch that does not fit. If they all do, it may be any later
+   * one.
+   */
+  long of(IndexedLog log, Span span, long quotaBytes) {
+    if (log.strands().stream().mapToLong(Strand::bytes).sum() <= quotaBytes) {
+      return Long.MAX_VALUE;
+    }
+    Limit limit = new Limit(span.strand(), quotaBytes);
+    Grants.Used used = counted.getOrDefault(limit, Grants.Used.NOTHING);
+    Iterator<FieldRecord> next = Collections.emptyIterator();
+    while (used.bytes() <= quotaBytes && used.records() < span.end()) {
+      if (!next.hasNext()) {
+        next = log.carrier(span.strand()).read(used.records(), span.end(), READ_BYTES).iterator();
+      }
+      used = used.plus(next.next());
+    }
+    counted.put(limit, used);
+    return used.bytes() <= quotaBytes ? Long.MAX_VALUE : used.records() - 1;
+  }
+}
