@@ -80,6 +80,9 @@ public final class QueryIndex implements AutoCloseable {
               .priority(Thread.MIN_PRIORITY)
               .factory());
 
+  private final ExecutorService prefetchers =
+      Executors.newFixedThreadPool(PagePrefetch.THREADS, Thread.ofPlatform().daemon().name("query-prefetch-", 1).factory());
+
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
   private final Thread readingAhead = new Thread(this::readAhead, "query-index-reader");
@@ -170,7 +173,7 @@ public final class QueryIndex implements AutoCloseable {
    * @throws DamagedException if the answer needs a record that the replica cannot read
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {
-    Function<QuerySource, Answer> reader = source -> new Lookup(query, source).answer();
+    Function<QuerySource, Answer> reader = source -> PagePrefetch.answer(query, source, prefetchers);
     return query instanceof Query.Select || query instanceof Query.Contested
         ? readAside(frontier, roster, wait, reader)
         : read(frontier, roster, wait, reader);
@@ -413,6 +416,7 @@ public final class QueryIndex implements AutoCloseable {
     index.close();
     writer.close();
     readers.close();
+    prefetchers.close();
     nextStep.countDown();
   }
 

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.LongConsumer;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +43,7 @@ final class QuerySource implements AutoCloseable {
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
   private long workLeft = Long.MAX_VALUE;
+  private LongConsumer onRead = _ -> {};
   private Runnable pace = () -> {};
 
   QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs, KindTables tables) {
@@ -99,6 +101,12 @@ final class QuerySource implements AutoCloseable {
   /** A read that may be long calls this often. It may wait, or throw. */
   void pace() {
     pace.run();
+  }
+
+  /** The listener is told how many nanoseconds each record took to read. */
+  QuerySource timingReads(LongConsumer listener) {
+    onRead = listener;
+    return this;
   }
 
   KindTables tables() {
@@ -162,10 +170,13 @@ final class QuerySource implements AutoCloseable {
   FieldRecord read(Spot spot) {
     return records.get(
         spot,
-        () ->
-            carrier(scope.unitOf(spot.strand()), spot.strand())
-                .read(spot.position(), spot.position() + 1, 1)
-                .getFirst());
+        () -> {
+          long startNanos = System.nanoTime();
+          Branch branch = carrier(scope.unitOf(spot.strand()), spot.strand());
+          FieldRecord record = branch.read(spot.position(), spot.position() + 1, 1).getFirst();
+          onRead.accept(System.nanoTime() - startNanos);
+          return record;
+        });
   }
 
   RecordId idAt(Spot spot) {
