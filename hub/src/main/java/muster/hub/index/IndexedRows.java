@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -60,6 +61,14 @@ final class IndexedRows implements RowSource {
               return visitor.test(
                   series, rowsOf(query, series, view, DoubtSearch.ALL_SPELLINGS, null));
             });
+  }
+
+  @Override
+  public void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor) {
+    visit(query, (series, rows) -> {
+      visitor.accept(series, rows);
+      return true;
+    });
   }
 
   /** If {@code listed} is given, only the records that it offers are read. */

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.BiConsumer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,8 +29,6 @@ final class QuestionReader implements RowSource {
   private final KindTable table;
   private final RowStates states;
   private final TableScan scan;
-  private BitSet visited = new BitSet();
-  private boolean inOrder;
 
   private QuestionReader(
       Query.Select query, KindTable table, QuerySource source, RowCounter counter) {
@@ -60,19 +59,29 @@ final class QuestionReader implements RowSource {
     QuestionReader reader = new QuestionReader(query, table, source, counter);
     reader.scan.run();
     if (query.page().after() == null) {
-      reader.visited = reader.scan.undecided();
       SelectedRows.count(query, reader, counter);
     }
-    reader.visited = reader.scan.matching();
-    reader.inOrder = true;
     return SelectedRows.answer(query, reader, counter);
   }
 
   @Override
   public void visit(Query.Select query, BiPredicate<Series, Rows> visitor) {
+    open(query, sorted(query.page()), visitor);
+  }
+
+  /** Only those that the scan has not counted. */
+  @Override
+  public void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor) {
+    open(query, scan.undecided().stream(), (series, rows) -> {
+      visitor.accept(series, rows);
+      return true;
+    });
+  }
+
+  private void open(Query.Select query, IntStream numbers, BiPredicate<Series, Rows> visitor) {
     try (StoreView view = source.store().view()) {
       var _ =
-          (inOrder ? sorted(query.page()) : visited.stream())
+          numbers
               .allMatch(number -> {
                 source.pace();
                 Series series = IndexKeys.parse(table.name(number));
@@ -122,7 +131,7 @@ final class QuestionReader implements RowSource {
 
   private NavigableMap<byte[], Integer> lowest(byte[] from, int count) {
     NavigableMap<byte[], Integer> lowest = new TreeMap<>(Arrays::compareUnsigned);
-    visited.stream()
+    scan.matching().stream()
         .forEach(number -> {
           byte[] name = table.name(number);
           if (Arrays.compareUnsigned(name, from) >= 0

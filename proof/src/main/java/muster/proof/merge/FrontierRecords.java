@@ -91,6 +91,11 @@ public final class FrontierRecords {
             .map(op -> new Series(keys.kind(), keys.text(), op));
   }
 
+  /** In no order, which spares the many passes that sorting takes. */
+  Stream<Series> seriesOf(Keys keys) {
+    return held.seriesOf(keys.kind()).filter(keys::contains);
+  }
+
   /** The held sheets of its kind whose names have its fold, in the frontier or not. */
   Stream<Series> sheetsLike(Series sheet) {
     return held.sheetsLike(sheet);
@@ -227,8 +232,7 @@ public final class FrontierRecords {
 
   private List<Series> lowest(Keys keys, Predicate<Series> wanted) {
     TreeSet<Series> lowest = new TreeSet<>();
-    held.seriesOf(keys.kind())
-        .filter(series -> keys.contains(series) && wanted.test(series))
+    seriesOf(keys).filter(wanted)
         .forEach(series -> {
           lowest.add(series);
           if (lowest.size() > SERIES_AT_ONCE) {

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.function.BiConsumer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -47,12 +48,16 @@ final class PageFiller implements RowSource {
 
   @Override
   public void visit(Query.Select select, BiPredicate<Series, Rows> visitor) {
-    var _ =
-        records
-            .seriesFor(select)
-            .filter(key -> select.reads(key.op()))
-            .allMatch(key ->
-                visitor.test(key, new MergedRows(select, new SeriesRecords(records, sheets, key))));
+    var _ = rowsOf(select, records.seriesFor(select)).allMatch(rows -> visitor.test(rows.series().series(), rows));
+  }
+
+  @Override
+  public void visitAll(Query.Select select, BiConsumer<Series, Rows> visitor) {
+    rowsOf(select, records.seriesOf(select.keys())).forEach(rows -> visitor.accept(rows.series().series(), rows));
+  }
+
+  private Stream<MergedRows> rowsOf(Query.Select select, Stream<Series> some) {
+    return some.filter(key -> select.reads(key.op())).map(key -> new MergedRows(select, new SeriesRecords(records, sheets, key)));
   }
 
   private void add(Series key) {

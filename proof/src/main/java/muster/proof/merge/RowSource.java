@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -32,4 +33,7 @@ public interface RowSource {
    * false.
    */
   void visit(Query.Select query, BiPredicate<Series, Rows> visitor);
+
+  /** Opens those that are to be counted, in any order. */
+  void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor);
 }

@@ -44,11 +44,6 @@ public final class SelectedRows {
 
   /** Adds all of the query's rows to a count. */
   public static void count(Query.Select query, RowSource source, RowCounter counter) {
-    source.visit(
-        query,
-        (series, rows) -> {
-          new SelectedSeries(query, series, rows).count(counter);
-          return true;
-        });
+    source.visitAll(query, (series, rows) -> new SelectedSeries(query, series, rows).count(counter));
   }
 }
