@@ -69,7 +69,7 @@ public record Content(
   /** Writes the same bytes for two contents exactly if one {@link #agreesWith} the other. */
   public Encoder writeWhatItSays(Encoder out) {
     value.write(out);
-    return out.hash(blobHash);
+    return out.hash(blobHash).optional(protection, RecordProtection::write);
   }
 
   public String valueText() {
