@@ -1,8 +1,8 @@
 package muster.hub.index;
 
-import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -65,10 +65,12 @@ final class IndexedRows implements RowSource {
 
   @Override
   public void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor) {
-    visit(query, (series, rows) -> {
-      visitor.accept(series, rows);
-      return true;
-    });
+    visit(
+        query,
+        (series, rows) -> {
+          visitor.accept(series, rows);
+          return true;
+        });
   }
 
   /** If {@code listed} is given, only the records that it offers are read. */

@@ -1,22 +1,23 @@
 package muster.hub.index;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import muster.proof.log.Op;
-import muster.proof.merge.Query;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import muster.proof.merge.Answer;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Query;
 import muster.protocol.replica.Branch;
+
 /**
- * Reads the records of a page side by side, once the page's own reads turn out to wait for the disk.
- * The page then finds them in the kernel's cache. Keys in order lie all over the disk, and one read at a time
- * leaves it mostly idle.
+ * Reads the records of a page side by side, once the page's own reads turn out to wait for the
+ * disk. The page then finds them in the kernel's cache. Keys in order lie all over the disk, and
+ * one read at a time leaves it mostly idle.
  */
 final class PagePrefetch implements AutoCloseable {
   static final int THREADS = 16;
@@ -38,7 +39,8 @@ final class PagePrefetch implements AutoCloseable {
   }
 
   static Answer answer(Query query, QuerySource source, Executor threads) {
-    if (!(query instanceof Query.History || (query instanceof Query.Values values && !values.keys().exact()))) {
+    if (!(query instanceof Query.History
+        || (query instanceof Query.Values values && !values.keys().exact()))) {
       return new Lookup(query, source).answer();
     }
     try (PagePrefetch prefetch = new PagePrefetch(query, source, threads)) {
@@ -60,8 +62,10 @@ final class PagePrefetch implements AutoCloseable {
         Branch branch = source.carrier(source.scope().unitOf(spot.strand()), spot.strand());
         reads.add(() -> branch.read(spot.position(), spot.position() + 1, 1));
       }
-      Runnable work = () -> Stream.generate(reads::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
-      workers = Stream.generate(() -> CompletableFuture.runAsync(work, threads)).limit(THREADS).toList();
+      Runnable work =
+          () -> Stream.generate(reads::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+      workers =
+          Stream.generate(() -> CompletableFuture.runAsync(work, threads)).limit(THREADS).toList();
     }
   }
 
@@ -73,11 +77,14 @@ final class PagePrefetch implements AutoCloseable {
             Objects.requireNonNull(query.keys()),
             (series, view) -> {
               if (series.op() == Op.LOG || query instanceof Query.History) {
-                new OpenSeries(source, view, series).reader().visitUnlisted(posting -> {
-                  if (spots.size() < query.page().limit() && posting.position() < source.scope().end(posting.strand())) {
-                    spots.add(new Spot(posting.strand(), posting.position()));
-                  }
-                });
+                new OpenSeries(source, view, series)
+                    .reader()
+                    .visitUnlisted(posting -> {
+                      if (spots.size() < query.page().limit()
+                          && posting.position() < source.scope().end(posting.strand())) {
+                        spots.add(new Spot(posting.strand(), posting.position()));
+                      }
+                    });
               }
               return spots.size() < query.page().limit() && seriesLeft.decrementAndGet() > 0;
             });

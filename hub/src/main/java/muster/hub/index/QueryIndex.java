@@ -81,7 +81,8 @@ public final class QueryIndex implements AutoCloseable {
               .factory());
 
   private final ExecutorService prefetchers =
-      Executors.newFixedThreadPool(PagePrefetch.THREADS, Thread.ofPlatform().daemon().name("query-prefetch-", 1).factory());
+      Executors.newFixedThreadPool(
+          PagePrefetch.THREADS, Thread.ofPlatform().daemon().name("query-prefetch-", 1).factory());
 
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
@@ -173,7 +174,8 @@ public final class QueryIndex implements AutoCloseable {
    * @throws DamagedException if the answer needs a record that the replica cannot read
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {
-    Function<QuerySource, Answer> reader = source -> PagePrefetch.answer(query, source, prefetchers);
+    Function<QuerySource, Answer> reader =
+        source -> PagePrefetch.answer(query, source, prefetchers);
     return query instanceof Query.Select || query instanceof Query.Contested
         ? readAside(frontier, roster, wait, reader)
         : read(frontier, roster, wait, reader);

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import java.util.function.LongConsumer;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
 import muster.proof.log.Entry;

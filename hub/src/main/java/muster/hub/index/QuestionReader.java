@@ -1,11 +1,10 @@
 package muster.hub.index;
 
-import java.util.function.BiConsumer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,33 +71,35 @@ final class QuestionReader implements RowSource {
   /** Only those that the scan has not counted. */
   @Override
   public void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor) {
-    open(query, scan.undecided().stream(), (series, rows) -> {
-      visitor.accept(series, rows);
-      return true;
-    });
+    open(
+        query,
+        scan.undecided().stream(),
+        (series, rows) -> {
+          visitor.accept(series, rows);
+          return true;
+        });
   }
 
   private void open(Query.Select query, IntStream numbers, BiPredicate<Series, Rows> visitor) {
     try (StoreView view = source.store().view()) {
       var _ =
-          numbers
-              .allMatch(number -> {
-                source.pace();
-                Series series = IndexKeys.parse(table.name(number));
-                boolean undecided = scan.undecided().get(number);
-                IndexedRows.DoubtSearch search =
-                    undecided || states.mayBeInDoubt(number)
-                        ? table.doubtSearch(number)
-                        : IndexedRows.DoubtSearch.NOWHERE;
-                return visitor.test(
+          numbers.allMatch(number -> {
+            source.pace();
+            Series series = IndexKeys.parse(table.name(number));
+            boolean undecided = scan.undecided().get(number);
+            IndexedRows.DoubtSearch search =
+                undecided || states.mayBeInDoubt(number)
+                    ? table.doubtSearch(number)
+                    : IndexedRows.DoubtSearch.NOWHERE;
+            return visitor.test(
+                series,
+                index.rowsOf(
+                    query,
                     series,
-                    index.rowsOf(
-                        query,
-                        series,
-                        view,
-                        search,
-                        undecided ? null : first -> offerListed(number, first)));
-              });
+                    view,
+                    search,
+                    undecided ? null : first -> offerListed(number, first)));
+          });
     }
   }
 

@@ -232,7 +232,8 @@ public final class FrontierRecords {
 
   private List<Series> lowest(Keys keys, Predicate<Series> wanted) {
     TreeSet<Series> lowest = new TreeSet<>();
-    seriesOf(keys).filter(wanted)
+    seriesOf(keys)
+        .filter(wanted)
         .forEach(series -> {
           lowest.add(series);
           if (lowest.size() > SERIES_AT_ONCE) {

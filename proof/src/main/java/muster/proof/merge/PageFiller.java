@@ -1,11 +1,11 @@
 package muster.proof.merge;
 
-import java.util.function.BiConsumer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -48,16 +48,20 @@ final class PageFiller implements RowSource {
 
   @Override
   public void visit(Query.Select select, BiPredicate<Series, Rows> visitor) {
-    var _ = rowsOf(select, records.seriesFor(select)).allMatch(rows -> visitor.test(rows.series().series(), rows));
+    var _ =
+        rowsOf(select, records.seriesFor(select))
+            .allMatch(rows -> visitor.test(rows.series().series(), rows));
   }
 
   @Override
   public void visitAll(Query.Select select, BiConsumer<Series, Rows> visitor) {
-    rowsOf(select, records.seriesOf(select.keys())).forEach(rows -> visitor.accept(rows.series().series(), rows));
+    rowsOf(select, records.seriesOf(select.keys()))
+        .forEach(rows -> visitor.accept(rows.series().series(), rows));
   }
 
   private Stream<MergedRows> rowsOf(Query.Select select, Stream<Series> some) {
-    return some.filter(key -> select.reads(key.op())).map(key -> new MergedRows(select, new SeriesRecords(records, sheets, key)));
+    return some.filter(key -> select.reads(key.op()))
+        .map(key -> new MergedRows(select, new SeriesRecords(records, sheets, key)));
   }
 
   private void add(Series key) {

@@ -44,6 +44,7 @@ public final class SelectedRows {
 
   /** Adds all of the query's rows to a count. */
   public static void count(Query.Select query, RowSource source, RowCounter counter) {
-    source.visitAll(query, (series, rows) -> new SelectedSeries(query, series, rows).count(counter));
+    source.visitAll(
+        query, (series, rows) -> new SelectedSeries(query, series, rows).count(counter));
   }
 }

@@ -27,12 +27,14 @@ public final class KeptResults {
     Result made = make.get();
     Encoder out = new Encoder();
     made.write(out);
-    addresses.set(series, out.size() <= MAX_BYTES && isClear(made) ? pool.add(out.toByteArray()) : 0);
+    addresses.set(
+        series, out.size() <= MAX_BYTES && isClear(made) ? pool.add(out.toByteArray()) : 0);
     rows.set(series, both);
     return made;
   }
 
   private static boolean isClear(Result result) {
-    return result instanceof Result.Latest set && set.candidates().stream().allMatch(one -> one.content().protection() == null);
+    return result instanceof Result.Latest set
+        && set.candidates().stream().allMatch(one -> one.content().protection() == null);
   }
 }
