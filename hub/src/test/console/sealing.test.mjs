@@ -45,7 +45,7 @@ test('an erasable report shows with its picture until it is erased', async (t) =
 test("a hub's tables open what is erasable, and mark the rest", async () => {
   for (const format of ['csv', 'geojson']) {
     assert.match(await (await get(`query?kind=missing&format=${format}`)).text(), /Asha M-1.*it has been erased/s);
-    assert.match(await (await get(`query?kind=casualty&format=${format}`)).text(), /minor.*it is sealed/s);
+    assert.match(await (await get(`query?kind=casualty&format=${format}`)).text(), /^(?=.*minor)(?=.*it is sealed)(?!.*Asha)/s);
   }
   const [{ attachments }] = (await (await get('query?kind=casualty')).json()).results;
   assert.equal((await get(`attachments/${attachments[0].sha256}?open=true`)).status, 403);

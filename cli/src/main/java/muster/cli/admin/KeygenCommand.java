@@ -60,6 +60,7 @@ public final class KeygenCommand implements Callable<Integer> {
         """
         %s %s. Its public half is %s.
         Take %s to the authority for `muster roster add`, and then run `muster join` here.
+        A reader of a sealed kind needs only `muster roster kind --seal`.
         """
             .formatted(
                 fresh ? "Made a key in" : "Kept the key in",

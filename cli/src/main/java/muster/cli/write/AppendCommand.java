@@ -120,10 +120,12 @@ public final class AppendCommand implements Callable<Integer> {
   private void addFiles(Submitter submitter, Spool records) throws IOException {
     for (FieldRecord record : named.isEmpty() ? List.<FieldRecord>of() : records) {
       for (Attachment each : record.details().attachments()) {
-        try (InputStream in =
-            Files.newInputStream(Objects.requireNonNull(named.get(each.hash())))) {
-          submitter.handle().attach(in, record.kind());
-        }
+        Path source = named.get(each.hash());
+if (source != null) {
+try (InputStream in = Files.newInputStream(source)) {
+submitter.handle().attach(in, record.kind());
+}
+}
       }
     }
   }

@@ -1,5 +1,12 @@
 package muster.hub.read;
 
+import muster.client.read.ApiJson;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import muster.client.read.Question;
+import muster.client.secret.RecordOpener;
+import java.util.concurrent.Semaphore;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
@@ -15,30 +22,40 @@ import muster.protocol.view.Holdings;
  * them. What is signed, cached or indexed has only their ciphertexts.
  */
 final class ErasableResults {
-  private static final String MARK =
-      "\"%s\":\"%s\"".formatted(ProtectedJson.UNOPENED, Opening.Unopened.ENCRYPTED.text());
+  private static final String MARK = "\"%s\":\"%s\"".formatted(ProtectedJson.UNOPENED, Opening.Unopened.ENCRYPTED.text());
 
-  private ErasableResults() {}
+  /** Of results that are parsed at once, which can take thirty times their size. */
+  private static final int MAX_PARSED_BYTES = 2 << 20;
 
-  static List<JsonNode> opened(List<JsonNode> written, Holdings held) throws ApiException {
-    if (held.roster().protections().isEmpty()) {
+  private final Semaphore parsing = new Semaphore(MAX_PARSED_BYTES, true);
+
+  /** {@code asked} is null for a page of changes. */
+  List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, Holdings held) throws ApiException {
+    if (held.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
       return written;
     }
-    List<JsonNode> results =
-        written.stream()
-            .map(result -> mayHaveAny(result) ? WrittenJson.readable(result) : result)
-            .toList();
-    try {
-      ProtectedJson.open(results, new KeyReader(held).opener(null));
-    } catch (IOException e) {
-      throw new ApiException(503, String.valueOf(e.getMessage()));
+    RecordOpener opener = new KeyReader(held).opener(null);
+    List<JsonNode> results = new ArrayList<>();
+    for (JsonNode result : written) {
+      results.add(result instanceof POJONode node && node.getPojo() instanceof WrittenJson json && new String(json.utf8(), StandardCharsets.ISO_8859_1).contains(MARK)
+          ? opened(result, Math.min(json.utf8().length, MAX_PARSED_BYTES), asked, opener) : result);
     }
     return results;
   }
 
-  private static boolean mayHaveAny(JsonNode result) {
-    return result instanceof POJONode node
-        && node.getPojo() instanceof WrittenJson json
-        && new String(json.utf8(), StandardCharsets.ISO_8859_1).contains(MARK);
+  private JsonNode opened(JsonNode written, int bytes, @Nullable Question asked, RecordOpener opener) throws ApiException {
+    parsing.acquireUninterruptibly(bytes);
+    try {
+      List<JsonNode> one = List.of(WrittenJson.readable(written));
+      ProtectedJson.open(one, opener);
+      if (asked != null) {
+        ProtectedJson.compareAgain(one, asked);
+      }
+      return new POJONode(new WrittenJson(ApiJson.MAPPER.writeValueAsBytes(one.getFirst())));
+    } catch (IOException e) {
+      throw new ApiException(503, String.valueOf(e.getMessage()));
+    } finally {
+      parsing.release(bytes);
+    }
   }
 }

@@ -198,7 +198,7 @@ public final class Overview implements AutoCloseable {
       return new Changes(
           label
               .withPage(
-                  ErasableResults.opened(page.results(), service.state().view().holdings()), cursor)
+                  service.opened(page.results(), null), cursor)
               .withDoubts(page.doubts()),
           more,
           page.readAgain(),

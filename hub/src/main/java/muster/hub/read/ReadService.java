@@ -44,7 +44,8 @@ public final class ReadService implements Reads, AutoCloseable {
   private static final long MAX_VIEW_AGE_MILLIS = 10_000;
 
   private final LongAdder reads = new LongAdder();
-  private final SentProofs sent = new SentProofs();
+  private final ErasableResults erasable = new ErasableResults();
+private final SentProofs sent = new SentProofs();
   private final Supplier<Moment> clock;
   private final SigningKey key;
   private final Moment started;
@@ -291,13 +292,16 @@ public final class ReadService implements Reads, AutoCloseable {
       Question question, @Nullable Cursor cursor, Basis basis, ReadOptions options)
       throws ApiException {
     Answered page = answerer.answer(question, cursor, basis.proof());
-    List<JsonNode> results = ErasableResults.opened(page.results(), state().view().holdings());
-    ProtectedJson.compareAgain(results, question);
+    List<JsonNode> results = opened(page.results(), question);
     Reading reading = finish(basis, page, page.authors(), options.includeProof());
     return reading.results().isEmpty() ? reading : reading.withPage(results, reading.cursor());
   }
 
-  /** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */
+  List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked) throws ApiException {
+return erasable.opened(written, asked, state().view().holdings());
+}
+
+/** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */
   Reading finish(Basis basis, @Nullable Answered page, long[] authors, boolean includeProof)
       throws ApiException {
     reads.increment();

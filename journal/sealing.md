@@ -1,0 +1,76 @@
+# Sealed kinds
+
+In a field trial, `grep` found 306,236 names on one hub's disk and 19,087 on a tablet. Hubs must go on merging, proving and counting records that they
+cannot read, with no agreement between units. [The manual](../docs/sealing.md) has the result and the formats.
+
+## Where the ciphertext goes
+
+| Option | Why not, or why |
+|---|---|
+| In the blob, with an empty value. This was the first design | Answers leave blobs out, so every reader would need a second request for each row, and a proof would not hold its own values |
+| As base64 in a member of the JSON value | It needs no change to any merge. But it is a third larger, and a plain record could pose as a protected one. A reader would then ask for a key, be told that there is none, and call an honest hub a withholder |
+| **In the record's field 9, with the clear fields as the value** | Filters, counts, places and sums work unchanged, since they see only the value. The merge changes in three places: a content's bytes, its equality, and the digest of a retry |
+
+`random.test.mjs` holds the Java and JavaScript merges to the same bytes on such records, and `RandomDetails` holds the index to the merge.
+
+## Keys
+
+**One key pair for each kind.** Wrapping each record for each reader costs 80 bytes a reader, and gives a new reader no history.
+
+**The wrapped keys are in the roster.** The first design kept them in files, since every full proof carries the roster. But a reader costs about 135 bytes at each
+rotation, against a proof of 341 kB at sixty hubs. Files would have to reach every reader after every rotation, and a revocation could not rotate by itself. Each old key is wrapped to the next, so
+a rotation costs the same however many came before.
+
+**Readers use the keys that Muster has.** A unit's Ed25519 key is converted to X25519, as libsodium does, and as age does for SSH keys. So `--seal u7` needs no visit to u7, and `decide` needs no option.
+A separate key would avoid using one secret in two schemes, and would cost a second kind of request file and key folder. The conversion of the public key is the only arithmetic that is
+not a single library call. It is tested against the library's own public key for 200 secrets.
+
+**One layer, not two.** The first design sealed with HPKE, and encrypted that again under the record key. Here the body key is HPKE's export for the record key, so it takes both secrets,
+and erasing works on readers too. The records of one append then share a key agreement, which would otherwise cost 285 µs for each to seal and 224 to open, by that design's measurement.
+The context is dropped when the append ends.
+
+**A forked roster.** The kept branch gets a new key to which the other's keys are wrapped, or what was sealed there could never be read. It is sealed if either was,
+keeps in the clear only what both did, and loses a reader that either dropped. A reader that only the other branch added must be added again.
+
+## Telling equal values apart, and what that leaks
+
+Whatever lets a unit see that two secrets are equal also lets its thief test guesses.
+
+| For retries | Result |
+|---|---|
+| Leave the body out of the digest | Nothing leaks. But a different report under a used id is dropped as a repeat, with no refusal and no doubt: a silent loss |
+| A keyed hash of 64 bits | Exact, but a stolen tablet confirms a guessed name, even after an erasure |
+| **16 bits of a keyed hash** | One misused id in 65,536 goes unnoticed. A thief with a million guesses is left with 15 |
+
+The record states its whole digest, so a retry is known across a rotation, a change of clear fields, and the moment when its kind was first protected.
+The same 16 bits stand in a phone's note of a submission, and in the name of an imported log entry.
+
+Between units there is no shared secret, and any public tag would let a looted hub test guesses. So hubs call equal reports contested, which is the safe side, and readers compare again.
+
+An import leaked more than expected: hashes of 16 single rows, a name for each log entry made from its value, and a *sum* of row hashes, so that two versions differed by the hash of the added row.
+A protected import has none of the first, keyed names, and a hash of the sum. It also cannot read its earlier rows, so it takes any two values for possibly the same when it looks for an overlap,
+and never keeps a part of the last version. With clear fields it would otherwise have kept a row whose hidden column had been deleted.
+
+## Before the disk
+
+A file arrives before the record that says its kind, and a spool holds records before the unit has asked a hub for the roster. So all scratch files are encrypted under a key in memory, whatever their kind:
+the spool, an import's sorted runs and its upload, a phone's parts, and a long CSV answer. Most were unlinked already, but their blocks reach the disk.
+
+An attachment is encrypted as it arrives, and that ciphertext becomes the attachment, so it is written once. CTR keeps the size, so the limit stays at 100 MiB. The signed record has the ciphertext's hash, and its own
+ciphertext has the plain hash, much as Matrix does it.
+
+## Who opens an erasable kind
+
+The console is often served over plain HTTP, where a browser has no WebCrypto, and a spreadsheet has no code at all. So the hub opens erasable records, but only in the unsigned JSON as it leaves, with keys read from the store each time.
+Nothing that is signed, indexed or cached is open, so old frontiers give the same bytes after an erasure.
+
+## Decisions
+
+`casualty:C-1:name=Asha` with a go gives the name away, so such a decision is sealed to that kind. Its reasons quote values and would outlive an erasure, so they are shown and not recorded.
+It lists the reports that it opened. Without that, an honest no-go of a dispatcher who is no reader would fail at an auditor who is.
+
+## What was wrong at first
+
+- A list of contested keys has two reports of each. The first version let the hub and `verify` end a contest when those two agreed, though a third might differ. Reading the code again found it; `SealedKindsTest` has the case.
+- The hub parsed a whole page to open it, outside the bound on memory for rendering. It now takes one result at a time, under a bound of its own.
+- The shipped casualty form was keyed by ward, so one person could not be erased. It is keyed by ward and tag.
