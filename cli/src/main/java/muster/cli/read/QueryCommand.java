@@ -162,15 +162,16 @@ public final class QueryCommand implements Callable<Integer> {
                       .<Question.Subject>map(kind -> new Question.ContestedKeys(kind, ""))
                       .toList()
                   : List.of(subject.subject(false));
-          Reading first =
-              subjects.isEmpty() ? reads.label() : reads.query(question(subjects.getFirst()));
+          PageSource source = (next, _) -> reads.query(next);
+          Begun opening =
+              subject.contestedOfEveryKind() ? null : begin(source, subjects.getFirst(), options);
+          Reading first = opening == null ? reads.label() : opening.first();
           AnswerLabel label =
               new AnswerLabel(first, subjects.isEmpty() ? null : subjects.getFirst());
           AnswerPrinter printer = printing.with(label);
           for (Question.Subject about : subjects) {
-            Question question = question(about);
-            Reading page = about.equals(subjects.getFirst()) ? first : reads.query(question);
-            print((next, _) -> reads.query(next), question, page, label, printer);
+            Begun begun = opening != null ? opening : begin(source, about, options);
+            print(source, begun.question(), begun.first(), label, printer);
           }
           if (foundNothing(first)) {
             warnUnlessKnown(reads.kinds());

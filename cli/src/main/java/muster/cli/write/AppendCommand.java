@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
@@ -121,11 +120,11 @@ public final class AppendCommand implements Callable<Integer> {
     for (FieldRecord record : named.isEmpty() ? List.<FieldRecord>of() : records) {
       for (Attachment each : record.details().attachments()) {
         Path source = named.get(each.hash());
-if (source != null) {
-try (InputStream in = Files.newInputStream(source)) {
-submitter.handle().attach(in, record.kind());
-}
-}
+        if (source != null) {
+          try (InputStream in = Files.newInputStream(source)) {
+            submitter.handle().attach(in, record.kind());
+          }
+        }
       }
     }
   }

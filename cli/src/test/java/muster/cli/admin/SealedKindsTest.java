@@ -293,52 +293,74 @@ class SealedKindsTest extends OnAFreshCluster {
   }
 
   @Test
-void oneDecisionJudgesTwoSealedKindsOnlyForReadersOfBoth() throws IOException {
-site.sign("kind", "missing", "--seal", "u1", site.keygen("tracer")).exitedWith(0);
-protect("--seal", "u1");
-site.append("u0", "60s", REPORT.formatted(""), REPORT.formatted("").replace("casualty", "missing")).exitedWith(0);
+  void oneDecisionJudgesTwoSealedKindsOnlyForReadersOfBoth() throws IOException {
+    site.sign("kind", "missing", "--seal", "u1", site.keygen("tracer")).exitedWith(0);
+    protect("--seal", "u1");
+    site.append(
+            "u0", "60s", REPORT.formatted(""), REPORT.formatted("").replace("casualty", "missing"))
+        .exitedWith(0);
 
-decide("u1", "T-1", "missing:C-1:state=stable", "--require=casualty:C-1:name=" + NAME).exitedWith(0);
-assertThat(verify(decisions(), "--keys", site.dir("h0"), "--reader", site.dir("tracer")).exitedWith(3).out()).doesNotContain(NAME);
-protect("--seal", site.keygen("medic"));
-decide("u1", "T-2", "missing:C-1:state=stable", "--require=casualty:C-1:state=stable").exitedWith(2);
-}
+    decide("u1", "T-1", "missing:C-1:state=stable", "--require=casualty:C-1:name=" + NAME)
+        .exitedWith(0);
+    assertThat(
+            verify(decisions(), "--keys", site.dir("h0"), "--reader", site.dir("tracer"))
+                .exitedWith(3)
+                .out())
+        .doesNotContain(NAME);
+    protect("--seal", site.keygen("medic"));
+    decide("u1", "T-2", "missing:C-1:state=stable", "--require=casualty:C-1:state=stable")
+        .exitedWith(2);
+  }
 
-@Test
-void aSuccessorCarriesWhatItCannotReadAndSealsWhatWasPlain(@TempDir Path outside) throws IOException {
-Path photo = Files.writeString(outside.resolve("face.jpg"), NAME);
-UnitOptions away = UnitOptions.defaults().withHubs(List.of());
-try (Unit unit = Unit.open(site.dir("u0"), away)) {
-unit.append(RecordJson.parse(REPORT.formatted("").replace('\'', '"')));
-}
-protect("--seal", site.keygen("medic"));
-muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
-try (Unit unit = Unit.open(site.dir("u0"), away)) {
-unit.append(naming("casualty", "C-2", unit.attachments().add(photo)));
-}
-site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
-site.sign("add", "--request", site.keygen("heir"), "--name=u0").exitedWith(0);
-site.submit("h0").exitedWith(0);
-site.join("heir", 0).exitedWith(0);
+  @Test
+  void aSuccessorCarriesWhatItCannotReadAndSealsWhatWasPlain(@TempDir Path outside)
+      throws IOException {
+    Path photo = Files.writeString(outside.resolve("face.jpg"), NAME);
+    UnitOptions away = UnitOptions.defaults().withHubs(List.of());
+    try (Unit unit = Unit.open(site.dir("u0"), away)) {
+      unit.append(RecordJson.parse(REPORT.formatted("").replace('\'', '"')));
+    }
+    protect("--seal", site.keygen("medic"));
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    try (Unit unit = Unit.open(site.dir("u0"), away)) {
+      unit.append(naming("casualty", "C-2", unit.attachments().add(photo)));
+    }
+    site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--request", site.keygen("heir"), "--name=u0").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("heir", 0).exitedWith(0);
 
-muster("carry", site.dir("u0"), site.dir("heir")).exitedWith(0);
+    muster("carry", site.dir("u0"), site.dir("heir")).exitedWith(0);
 
-assertThat(query().out()).doesNotContain(NAME);
-JsonNode open = query("--json", "--reader", site.dir("medic")).json();
-assertThat(open.at("/results/0/value/name").asText()).isEqualTo(NAME);
-muster("fetch", site.dir("h1"), open.findValue("sha256").asText(), "-o", outside.resolve("copy"), "--reader", site.dir("medic")).exitedWith(0);
-assertThat(outside.resolve("copy")).hasContent(NAME);
-}
+    assertThat(query().out()).doesNotContain(NAME);
+    JsonNode open = query("--json", "--reader", site.dir("medic")).json();
+    assertThat(open.at("/results/0/value/name").asText()).isEqualTo(NAME);
+    muster(
+            "fetch",
+            site.dir("h1"),
+            open.findValue("sha256").asText(),
+            "-o",
+            outside.resolve("copy"),
+            "--reader",
+            site.dir("medic"))
+        .exitedWith(0);
+    assertThat(outside.resolve("copy")).hasContent(NAME);
+  }
 
-@Test
-void aRecordThatIsTooLargeToEncryptIsRefused() throws IOException {
-protect("--seal", "u1");
+  @Test
+  void aRecordThatIsTooLargeToEncryptIsRefused() throws IOException {
+    protect("--seal", "u1");
 
-assertThat(site.append("u0", "60s", REPORT.formatted("").replace(NAME, "x".repeat((1 << 20) - 100))).exitedWith(2).err()).contains("never written in the clear");
-assertThat(query("--json").json().path("results")).isEmpty();
-}
+    assertThat(
+            site.append(
+                    "u0", "60s", REPORT.formatted("").replace(NAME, "x".repeat((1 << 20) - 100)))
+                .exitedWith(2)
+                .err())
+        .contains("never written in the clear");
+    assertThat(query("--json").json().path("results")).isEmpty();
+  }
 
-@Test
+  @Test
   void aSheetIsSealedAndItsNextVersionReplacesIt(@TempDir Path outside) throws IOException {
     protect("--seal", "u1", "--clear=ward");
     Path sheet = outside.resolve("ward.csv");

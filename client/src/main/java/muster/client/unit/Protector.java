@@ -43,10 +43,10 @@ final class Protector {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (MalformedException e) {
-if (isCopy(record)) {
-// It is in the clear already, and must not keep the others from being carried.
-return record;
-}
+      if (isCopy(record)) {
+        // It is in the clear already, and must not keep the others from being carried.
+        return record;
+      }
       throw new RefusedException(
           "The record for %s:%s cannot be encrypted, since %s with its encryption."
               .formatted(record.kind(), record.key(), e.getMessage()),

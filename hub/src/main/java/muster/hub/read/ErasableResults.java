@@ -1,28 +1,28 @@
 package muster.hub.read;
 
-import muster.client.read.ApiJson;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import muster.client.read.Question;
-import muster.client.secret.RecordOpener;
-import java.util.concurrent.Semaphore;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import muster.client.read.ApiException;
+import muster.client.read.ApiJson;
+import muster.client.read.Question;
 import muster.client.secret.Opening;
 import muster.client.secret.ProtectedJson;
+import muster.client.secret.RecordOpener;
 import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens erasable records in a page's JSON as it leaves, so that a browser or a spreadsheet can read
  * them. What is signed, cached or indexed has only their ciphertexts.
  */
 final class ErasableResults {
-  private static final String MARK = "\"%s\":\"%s\"".formatted(ProtectedJson.UNOPENED, Opening.Unopened.ENCRYPTED.text());
+  private static final String MARK =
+      "\"%s\":\"%s\"".formatted(ProtectedJson.UNOPENED, Opening.Unopened.ENCRYPTED.text());
 
   /** Of results that are parsed at once, which can take thirty times their size. */
   private static final int MAX_PARSED_BYTES = 2 << 20;
@@ -30,20 +30,27 @@ final class ErasableResults {
   private final Semaphore parsing = new Semaphore(MAX_PARSED_BYTES, true);
 
   /** {@code asked} is null for a page of changes. */
-  List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, Holdings held) throws ApiException {
+  List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, Holdings held)
+      throws ApiException {
     if (held.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
       return written;
     }
     RecordOpener opener = new KeyReader(held).opener(null);
     List<JsonNode> results = new ArrayList<>();
     for (JsonNode result : written) {
-      results.add(result instanceof POJONode node && node.getPojo() instanceof WrittenJson json && new String(json.utf8(), StandardCharsets.ISO_8859_1).contains(MARK)
-          ? opened(result, Math.min(json.utf8().length, MAX_PARSED_BYTES), asked, opener) : result);
+      results.add(
+          result instanceof POJONode node
+                  && node.getPojo() instanceof WrittenJson json
+                  && new String(json.utf8(), StandardCharsets.ISO_8859_1).contains(MARK)
+              ? opened(result, Math.min(json.utf8().length, MAX_PARSED_BYTES), asked, opener)
+              : result);
     }
     return results;
   }
 
-  private JsonNode opened(JsonNode written, int bytes, @Nullable Question asked, RecordOpener opener) throws ApiException {
+  private JsonNode opened(
+      JsonNode written, int bytes, @Nullable Question asked, RecordOpener opener)
+      throws ApiException {
     parsing.acquireUninterruptibly(bytes);
     try {
       List<JsonNode> one = List.of(WrittenJson.readable(written));

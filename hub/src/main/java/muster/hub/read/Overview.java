@@ -196,10 +196,7 @@ public final class Overview implements AutoCloseable {
               ? new FeedWatch.Reached(proof, look, !page.results().isEmpty())
               : null;
       return new Changes(
-          label
-              .withPage(
-                  service.opened(page.results(), null), cursor)
-              .withDoubts(page.doubts()),
+          label.withPage(service.opened(page.results(), null), cursor).withDoubts(page.doubts()),
           more,
           page.readAgain(),
           page.lacking() == 0 ? null : page.lacking());

@@ -15,7 +15,6 @@ import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.client.secret.ProtectedJson;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.store.DiskTrouble;
@@ -45,7 +44,7 @@ public final class ReadService implements Reads, AutoCloseable {
 
   private final LongAdder reads = new LongAdder();
   private final ErasableResults erasable = new ErasableResults();
-private final SentProofs sent = new SentProofs();
+  private final SentProofs sent = new SentProofs();
   private final Supplier<Moment> clock;
   private final SigningKey key;
   private final Moment started;
@@ -298,10 +297,10 @@ private final SentProofs sent = new SentProofs();
   }
 
   List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked) throws ApiException {
-return erasable.opened(written, asked, state().view().holdings());
-}
+    return erasable.opened(written, asked, state().view().holdings());
+  }
 
-/** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */
+  /** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */
   Reading finish(Basis basis, @Nullable Answered page, long[] authors, boolean includeProof)
       throws ApiException {
     reads.increment();
