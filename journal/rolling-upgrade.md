@@ -57,7 +57,7 @@ a reader's key still works offline. The hub must show `W` hubs that both hold th
 is waited for. Otherwise the command sleeps for `max_age` and a tenth. A time noted in the authority's folder would spare that sleep, but would trust its wall clock. `resolve-fork` lowers a kept branch's `max_age` to what
 was waited for, since a forked cluster can show nothing.
 
-Not fenced: a later change of hubs that brings `R` down to the number of old hubs and liars. It may be forced, and so signed with no hub in reach. And the tool takes one hub's word for what the others run.
+A later change of hubs could bring `R` down to the number of old hubs and liars, so `submit` refuses one that leaves fewer than `W` upgraded or new hubs. A forced change is not checked, since recovery must not wait. And the tool takes one hub's word for what the others run.
 
 ## The other ways in
 

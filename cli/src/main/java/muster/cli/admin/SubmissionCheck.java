@@ -164,8 +164,11 @@ final class SubmissionCheck {
       return Optional.empty();
     }
     Optional<String> handOver = shortfall(client, held, change);
-    if (handOver.isPresent() || !raisesRelease(held, change)) {
+    if (handOver.isPresent()) {
       return handOver.map(text -> new Lack(text, HAND_OVER_ADVICE));
+    }
+    if (!raisesRelease(held, change)) {
+      return reopenedFence(client, held, change);
     }
     Quorum quorum = presentQuorum(held, change);
     int needed = Math.max(quorum.receipts(), quorum.witnesses());
@@ -177,6 +180,26 @@ final class SubmissionCheck {
                 "Turning on release %s needs %s at work on it. Only %d are in reach."
                     .formatted(change.release().text(), Words.count(needed, "hub"), upgraded),
                 "Upgrade or start the other hubs first. `muster status HUB` shows what each runs."));
+  }
+
+  /** With too few upgraded hubs left to save, old ones and liars could prove among themselves. */
+  private static Optional<Lack> reopenedFence(HubClient client, List<Roster> held, Roster change)
+      throws IOException {
+    Quorum before = presentQuorum(held, change);
+    Quorum after = change.quorum();
+    if (before.equals(after) || OldHubFence.reliedOnMillis(List.of(change)) == 0) {
+      return Optional.empty();
+    }
+    List<String> others =
+        new ArrayList<>(
+            namesAt(held, change, after.hubs().stream().filter(before::contains).toList()));
+    others.removeAll(upgradedHubs(client.status(), ReleaseLevel.V0_4));
+    return after.hubs().size() - others.size() >= after.receipts()
+        ? Optional.empty()
+        : Optional.of(
+            new Lack(
+                "This change leaves too few hubs that are seen to work on release 0.4.",
+                "Upgrade, start or retire " + Words.some(others) + " first."));
   }
 
   private static boolean raisesRelease(List<Roster> held, Roster change) {

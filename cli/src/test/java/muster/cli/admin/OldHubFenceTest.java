@@ -58,6 +58,8 @@ class OldHubFenceTest {
     sign("set", "--max-age=4s").exitedWith(2);
     assertThat(sign("set", "--max-age=1h", hub).exitedWith(1).err()).contains("h2");
 
+    assertThat(sign("set", "--crashes=2", hub).exitedWith(1).err()).contains("retire h2 first");
+
     running.add(Hub.start(HubFolder.open(folder.hub(2))));
     RunningCluster.eventually(() -> sign("set", "--max-age=1h", hub), ran -> ran.exitCode() == 0);
   }
