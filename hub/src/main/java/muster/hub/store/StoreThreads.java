@@ -17,9 +17,9 @@ import muster.protocol.node.Event;
 public final class StoreThreads implements Closeable {
   /**
    * A sync costs CPU however little it covers, so under steady load commits are this far apart.
-   * That takes about a tenth of a core. journal/flat-path.md has the trade.
+   * That takes about a twentieth of a core. journal/cpu-in-a-crowd.md has the trade.
    */
-  public static final Duration COMMIT_SPACING = Duration.ofMillis(5);
+  public static final Duration COMMIT_SPACING = Duration.ofMillis(10);
 
   private static final Duration ONE_CORE_SPACING = Duration.ofMillis(20);
 
