@@ -37,9 +37,11 @@ final class Writers {
 
   private static final int RECORDS_PER_TICK = 400;
 
-  private static final int LANES = 4;
-  private static final int ROUND_BYTES = 4 << 20;
-  private static final int RECORD_OVERHEAD_BYTES = 40;
+  // A fill goes in rounds, which give the least busy unit about thirty records under one head.
+  private static final int LANES = 8;
+  private static final int ROUND_RECORDS = 100_000;
+  private static final int MAX_RUN_RECORDS = 500;
+  private static final int REQUEST_RECORDS = 1_500;
   private static final long MAX_UNINDEXED_RECORDS = 300_000;
 
   /** Gives the record at a position of a unit's log. Several threads call it. */
@@ -104,15 +106,14 @@ final class Writers {
 
   /** Writes as fast as the store and the index take records, until there are at least so many. */
   void fillTo(long records) throws IOException, InterruptedException {
-    fillTo(records, payloadBytes, this::drawn);
+    fillTo(records, this::drawn);
   }
 
   /** The same with records that the ledger does not know. */
-  void fillTo(long records, int bytesEach, Author author) throws IOException, InterruptedException {
-    long perRound = ROUND_BYTES / (bytesEach + RECORD_OVERHEAD_BYTES);
+  void fillTo(long records, Author author) throws IOException, InterruptedException {
     while (records() < records) {
-      int[] counts = deal((int) Math.min(perRound, records - records()));
-      IntStream.range(0, LANES).parallel().forEach(lane -> send(counts, lane, LANES, author));
+      int[] counts = deal((int) Math.min(ROUND_RECORDS, records - records()));
+      IntStream.range(0, LANES).parallel().forEach(lane -> write(counts, lane, LANES, author));
       hub.awaitIndex(MAX_UNINDEXED_RECORDS);
     }
     hub.awaitIndex(0);
@@ -123,7 +124,7 @@ final class Writers {
     Timings timings = new Timings();
     for (long dueNanos = System.nanoTime(); goOn.getAsBoolean(); dueNanos += TICK.toNanos()) {
       LockSupport.parkNanos(dueNanos - System.nanoTime());
-      timings.add(send(deal(RECORDS_PER_TICK), 0, 1, this::drawn));
+      timings.add(write(deal(RECORDS_PER_TICK), 0, 1, this::drawn));
     }
     return timings;
   }
@@ -137,13 +138,25 @@ final class Writers {
   }
 
   /** Returns the nanoseconds that the hub took. */
-  private long send(int[] counts, int lane, int lanes, Author author) {
+  private long write(int[] counts, int lane, int lanes, Author author) {
     List<Run> runs = new ArrayList<>();
+    long nanos = 0;
+    int records = 0;
     for (int unit = lane; unit < UNITS; unit += lanes) {
-      if (counts[unit] > 0) {
-        runs.add(grow(unit, counts[unit], author));
+      for (int left = counts[unit]; left > 0; left -= MAX_RUN_RECORDS) {
+        if (records >= REQUEST_RECORDS) {
+          nanos += send(runs);
+          runs.clear();
+          records = 0;
+        }
+        runs.add(grow(unit, Math.min(left, MAX_RUN_RECORDS), author));
+        records += runs.getLast().records().size();
       }
     }
+    return nanos + send(runs);
+  }
+
+  private long send(List<Run> runs) {
     try {
       long startNanos = System.nanoTime();
       Ingested outcome = hub.client().ingest(runs);
