@@ -65,9 +65,11 @@ public final class QueryIndex implements AutoCloseable {
   /** More would outrun the thread that writes epochs. */
   private static final int MAX_READERS = 4;
 
+  /** An epoch takes a quarter of a second of CPU, and nobody waits for it. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("query-index-writer").factory());
+          Thread.ofPlatform().daemon().name("query-index-writer").priority(Thread.MIN_PRIORITY).factory());
 
   /** A rebuild must leave the cores to live records. So no query may wait for these threads. */
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
