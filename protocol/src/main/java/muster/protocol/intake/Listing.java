@@ -30,6 +30,7 @@ public final class Listing {
     long start;
     long end;
     long movedAtMillis;
+    boolean reviewed;
 
     Tail(long start, long movedAtMillis) {
       this.start = start;
@@ -40,6 +41,7 @@ public final class Listing {
   private final Ledger ledger;
   private final Turn turn;
   private final Map<Long, Tail> tails = new HashMap<>();
+  private List<WitnessLog> reviewedWitnesses = List.of();
   private boolean grown;
 
   Listing(Ledger ledger, Turn turn) {
@@ -124,20 +126,33 @@ public final class Listing {
   /** Follows the peers' inventories, and lists forked logs whole. */
   public void review(List<WitnessLog> witnesses) {
     Holdings held = ledger.holdings();
+    List<WitnessLog> news = new ArrayList<>();
+    for (int hub = 0; hub < witnesses.size(); hub++) {
+      if (hub >= reviewedWitnesses.size() || !witnesses.get(hub).equals(reviewedWitnesses.get(hub))) {
+        news.add(witnesses.get(hub));
+      }
+    }
+    reviewedWitnesses = List.copyOf(witnesses);
     for (long unit : List.copyOf(tails.keySet())) {
       int ordinal = held.ordinalOf(unit);
+      Tail tail = Objects.requireNonNull(tails.get(unit));
       if (ordinal < 0 || held.branchesAt(ordinal).size() > 1) {
         tails.remove(unit);
         grown = true;
-        continue;
+      } else {
+        listUpTo(unit, longest(tail.reviewed ? news : witnesses, ordinal));
+        tail.reviewed = true;
       }
-      long longest = 0;
-      for (WitnessLog log : witnesses) {
-        ReceivedInventory newest = log.newest();
-        longest = Math.max(longest, newest == null ? 0 : newest.sizeAt(ordinal));
-      }
-      listUpTo(unit, longest);
     }
+  }
+
+  private static long longest(List<WitnessLog> witnesses, int ordinal) {
+    long longest = 0;
+    for (WitnessLog log : witnesses) {
+      ReceivedInventory newest = log.newest();
+      longest = Math.max(longest, newest == null ? 0 : newest.sizeAt(ordinal));
+    }
+    return longest;
   }
 
   /**
