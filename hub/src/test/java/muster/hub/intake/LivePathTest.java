@@ -157,6 +157,25 @@ class LivePathTest {
     assertThat(hub.shownAt(20)).isEqualTo(pushed.get(1));
   }
 
+  @Test
+  void aLateReadGetsWholeRoundsEverMoreSeldomAndWhatItsWitnessesListAtOnce() throws IOException {
+    Authors authors = new Authors(new SplittableRandom(1));
+    OneHub hub = new OneHub();
+    hub.plan.freshRead(0, 0, 80);
+    hub.plan.setWaiting(true, false);
+    Sizes first = hub.pushMany(authors);
+    assertThat(hub.shownAt(240)).isEqualTo(first.get(1));
+
+    Sizes second = hub.pushMany(authors);
+    assertThat(hub.shownAt(359)).isEqualTo(first.get(1));
+    assertThat(hub.shownAt(360)).isEqualTo(second.get(1));
+
+    Sizes listed = hub.pushMany(authors);
+    assertThat(hub.shownAt(500)).isEqualTo(second.get(1));
+    hub.witnesses.add(new WitnessLog(List.of(inventory(listed))));
+    assertThat(hub.shownAt(505)).isEqualTo(listed.get(1));
+  }
+
   /** One that was made after the first millisecond. */
   private static ReceivedInventory inventory(Sizes sizes) {
     Hash none = Hash.ZERO;

@@ -38,8 +38,11 @@ public final class CheckPlan {
   /** The most that a fresh read's first round is put off, since its witnesses may be near ones. */
   private static final long MAX_LEAD_MILLIS = 50;
 
-  /** A fresh read that takes longer may need more than it seemed to, so it gets whole rounds. */
+  /** A fresh read that takes longer may need more than it seemed to, so it gets whole rounds too. */
   private static final int AIMED_ROUND_TRIPS = 3;
+
+  /** They are this share of its wait apart, since the hub may be late for want of CPU. */
+  private static final double LATE_SPACING = 0.5;
 
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -145,17 +148,17 @@ public final class CheckPlan {
   }
 
   private boolean followsWitnesses() {
-    return readWaits && wholeAtMillis >= aimFromMillis && turn.millis() < aimUntilMillis;
+    return readWaits && aimUntilMillis != LONG_AGO && wholeAtMillis >= aimFromMillis;
   }
 
-  /** Awaits what a hub listed when it first answered the last read, or has listed so far. */
+  /** Awaits what a hub listed when it first answered the last read, or, until that is late, what it has listed so far. */
   private void follow(WitnessLog witness) {
     List<ReceivedInventory> all = witness.inventories();
     int index = all.size() - 1;
     while (index > 0 && answers(all.get(index - 1))) {
       index--;
     }
-    if (index >= 0) {
+    if (index >= 0 && (turn.millis() < aimUntilMillis || answers(all.get(index)))) {
       ReceivedInventory listed = all.get(index);
       if (!listed.equals(followed.put(listed.hub(), listed))) {
         listed.sizes().above(ledger.holdings().sizes()).stream()
@@ -181,8 +184,14 @@ public final class CheckPlan {
   private long wholeDueAtMillis() {
     long soonestMillis = wholeAtMillis + LEAST_PERIOD_MILLIS;
     long latestMillis = wholeAtMillis + periodMillis();
-    long forReadMillis = wholeAtMillis < aimFromMillis ? aimFromMillis : aimUntilMillis;
+    long forReadMillis = wholeAtMillis < aimFromMillis ? aimFromMillis : lateRoundAtMillis();
     return readWaits ? Math.clamp(forReadMillis, soonestMillis, latestMillis) : latestMillis;
+  }
+
+  private long lateRoundAtMillis() {
+    return aimUntilMillis == LONG_AGO || wholeAtMillis < aimUntilMillis
+        ? aimUntilMillis
+        : wholeAtMillis + (long) (LATE_SPACING * (wholeAtMillis - askedAtMillis));
   }
 
   private long periodMillis() {
