@@ -105,11 +105,9 @@ public final class QuestionBench implements Callable<Integer> {
         writers.fillTo(writers.records() + records / PARTS);
         writers.fillTo(
             writers.records() + ROAD_REPORTS / PARTS,
-            SurveyRows.BYTES_EACH,
             survey.roads(part, PARTS));
         writers.fillTo(
             writers.records() + rows / PARTS,
-            SurveyRows.BYTES_EACH,
             survey.casualties(asSet ? Op.SET : Op.LOG, part, PARTS));
       }
       survey.load();

@@ -21,7 +21,6 @@ import muster.proof.log.Op;
 
 /** Casualties and road reports over 90 days, which also go into an SQLite database as JSON rows. */
 final class SurveyRows implements AutoCloseable {
-  static final int BYTES_EACH = 250;
   private static final int ROADS = 16_000;
   private static final long SPAN_MILLIS = Duration.ofDays(90).toMillis();
   private static final Skew DISTRICTS = new Skew(75, 0.7);

@@ -1,5 +1,6 @@
 package muster.protocol.intake;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
