@@ -1,5 +1,7 @@
 package muster.hub.intake;
 
+import muster.proof.crypto.SigningKey;
+import muster.protocol.replica.Branch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -174,6 +176,29 @@ class LivePathTest {
     assertThat(hub.shownAt(500)).isEqualTo(second.get(1));
     hub.witnesses.add(new WitnessLog(List.of(inventory(listed))));
     assertThat(hub.shownAt(505)).isEqualTo(listed.get(1));
+  }
+
+  @Test
+  void whileNoRoundEndsTheProtocolsThreadChecksOneHeadInSixteen() throws IOException {
+    OneHub hub = new OneHub();
+    assertThat(checkedOfSingleRecords(hub, 0, 24_577)).isEqualTo(1);
+
+    assertThat(checkedOfSingleRecords(hub, 1, 16)).isEqualTo(1);
+    assertThat(checkedOfSingleRecords(hub, 2, 20)).isEqualTo(17);
+  }
+
+  /** Pushes a unit's first records, each under its own head, and returns how many are checked. */
+  private static long checkedOfSingleRecords(OneHub hub, int unit, int count) {
+    long id = ROSTER.units().get(unit).id();
+    SigningKey key = PLAN.keyOf("u" + unit);
+    FieldRecord record =
+        FieldRecord.of("kind", "key", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
+    for (Peaks peaks = Peaks.EMPTY; peaks.size() < count; ) {
+      peaks = peaks.append(record.leafHash());
+      Head head = Head.sign(ROSTER.cluster(), key, Entry.of(id, peaks), 0);
+      hub.push(new Run(peaks.size() - 1, null, List.of(record), Seal.of(head)));
+    }
+    return Branch.longest(hub.ledger.written(id));
   }
 
   /** One that was made after the first millisecond. */

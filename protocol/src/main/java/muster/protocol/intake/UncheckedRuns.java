@@ -16,6 +16,12 @@ final class UncheckedRuns {
   /** If all were bad, finding that out would take the protocol's thread a second. */
   static final int MAX_RUNS = 24_576;
 
+  /**
+   * Past that bound, that thread checks a log itself once it has this many. The other threads are
+   * then short of CPU, so a check for every run or two would make it fall behind as well.
+   */
+  private static final int RUNS_FOR_AN_OWN_CHECK = 16;
+
   /** A log's last valid head is then never further back on the disk for a start to find. */
   private static final long RECENT_MILLIS = 60_000;
 
@@ -67,7 +73,7 @@ final class UncheckedRuns {
       return false;
     }
     log.news |= isNews;
-    if (runs() > MAX_RUNS) {
+    if (runs() > MAX_RUNS && log.tail.count() >= RUNS_FOR_AN_OWN_CHECK) {
       settle(log.unit);
     }
     return true;
