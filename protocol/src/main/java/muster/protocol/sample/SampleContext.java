@@ -158,8 +158,8 @@ final class SampleContext {
 
   /** Whether some neighbours list a record, and pulls bring nothing from any of them. */
   boolean isWithheld(long unit, long position) {
-    List<Integer> holders = holders(unit, position);
-    return !holders.isEmpty() && holders.stream().allMatch(this::failsPulls);
+    return direct.keySet().stream().noneMatch(hub -> !failsPulls(hub) && lists(hub, unit, position))
+        && direct.keySet().stream().anyMatch(hub -> lists(hub, unit, position));
   }
 
   long roundTripMillis(int hub) {

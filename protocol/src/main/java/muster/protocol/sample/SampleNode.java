@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SampleNode {
   private static final long CHORES_MILLIS = 500;
+  private static final long MAX_CHORES_MILLIS = 4_000;
   private static final long BUSY_MILLIS = 50;
+
+  /** Chores cost most while the hub lacks records of many logs, and needs its cores to fetch them. */
+  private static final double CHORES_CORES = 0.03;
 
   /**
    * What a node is made from.
@@ -53,6 +57,7 @@ public final class SampleNode {
   private final GapMonitor gapMonitor;
   private final WithheldLogs withheldLogs;
   private long choresAtMillis;
+  private long choresPauseMillis = CHORES_MILLIS;
   private SampleStatus status = SampleStatus.NONE;
 
   public SampleNode(Setup setup, HubView view, Moment now) {
@@ -135,8 +140,11 @@ public final class SampleNode {
       return 0;
     }
     if (sampleContext.millis() >= choresAtMillis) {
-      chores(CHORES_MILLIS + sampleContext.millis() - choresAtMillis);
-      choresAtMillis = sampleContext.millis() + CHORES_MILLIS;
+      long beforeNanos = host.cpuNanos();
+      chores(choresPauseMillis + sampleContext.millis() - choresAtMillis);
+      double tookMillis = (double) (host.cpuNanos() - beforeNanos) / 1e6;
+      choresPauseMillis = Math.clamp((long) (tookMillis / CHORES_CORES), CHORES_MILLIS, MAX_CHORES_MILLIS);
+      choresAtMillis = sampleContext.millis() + choresPauseMillis;
       return 0;
     }
     if (cpuBudget.runNext()) {
