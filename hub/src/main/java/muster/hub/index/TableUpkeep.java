@@ -21,6 +21,9 @@ final class TableUpkeep {
   private static final long QUIET_RECORDS_PER_SECOND = 2_000;
   private static final long ROUND_NANOS = 1_000_000_000;
 
+  /** A busy hub holds more only as each round of head checks ends, so a shorter pause is no lull. */
+  private static final Duration LULL = Duration.ofSeconds(2);
+
   /** A kind with fewer records gets its table within a question. */
   private static final int LARGE_RECORDS = 4096;
 
@@ -33,6 +36,7 @@ final class TableUpkeep {
   }
 
   private long lastNanos = System.nanoTime();
+  private long quietFromNanos = lastNanos;
   private long lastRecords;
   private long recordsAtLastLook;
 
@@ -40,7 +44,10 @@ final class TableUpkeep {
   boolean round(OpenIndex index, long heldRecords, LongSupplier unindexedRecords) {
     long startNanos = System.nanoTime();
     double seconds = (double) (startNanos - lastNanos) / 1e9;
-    boolean quiet = (double) (heldRecords - lastRecords) <= QUIET_RECORDS_PER_SECOND * seconds;
+    if ((double) (heldRecords - lastRecords) > QUIET_RECORDS_PER_SECOND * seconds) {
+      quietFromNanos = startNanos + LULL.toNanos();
+    }
+    boolean quiet = startNanos - quietFromNanos >= 0;
     lastNanos = startNanos;
     lastRecords = heldRecords;
     KindTables tables = index.tables();
