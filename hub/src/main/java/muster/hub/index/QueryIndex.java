@@ -69,7 +69,11 @@ public final class QueryIndex implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("query-index-writer").priority(Thread.MIN_PRIORITY).factory());
+          Thread.ofPlatform()
+              .daemon()
+              .name("query-index-writer")
+              .priority(Thread.MIN_PRIORITY)
+              .factory());
 
   /** A rebuild must leave the cores to live records. So no query may wait for these threads. */
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.

@@ -21,7 +21,9 @@ final class TableUpkeep {
   private static final long QUIET_RECORDS_PER_SECOND = 2_000;
   private static final long ROUND_NANOS = 1_000_000_000;
 
-  /** A busy hub holds more only as each round of head checks ends, so a shorter pause is no lull. */
+  /**
+   * A busy hub holds more only as each round of head checks ends, so a shorter pause is no lull.
+   */
   private static final Duration LULL = Duration.ofSeconds(2);
 
   /** A kind with fewer records gets its table within a question. */

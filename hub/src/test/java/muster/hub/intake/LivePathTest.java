@@ -1,7 +1,5 @@
 package muster.hub.intake;
 
-import muster.proof.crypto.SigningKey;
-import muster.protocol.replica.Branch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,6 +17,7 @@ import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
@@ -37,6 +36,7 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.node.Turn;
+import muster.protocol.replica.Branch;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.Echo;

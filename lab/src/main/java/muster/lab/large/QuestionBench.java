@@ -103,9 +103,7 @@ public final class QuestionBench implements Callable<Integer> {
       Writers writers = new Writers(plan, hub, new ExpectedAnswers(), payloadBytes);
       for (int part = 0; part < PARTS; part++) {
         writers.fillTo(writers.records() + records / PARTS);
-        writers.fillTo(
-            writers.records() + ROAD_REPORTS / PARTS,
-            survey.roads(part, PARTS));
+        writers.fillTo(writers.records() + ROAD_REPORTS / PARTS, survey.roads(part, PARTS));
         writers.fillTo(
             writers.records() + rows / PARTS,
             survey.casualties(asSet ? Op.SET : Op.LOG, part, PARTS));

@@ -54,6 +54,7 @@ final class HubClients {
   private @Nullable Hash lastProof;
   private long requests;
   private int proofs;
+  private long watchesAgainAtMillis = -1;
   private boolean finished;
 
   HubClients(Computer computer, Setting setting) {
@@ -86,7 +87,7 @@ final class HubClients {
   }
 
   boolean isIdle() {
-    return underWay.isEmpty();
+    return underWay.isEmpty() && computer.nowMillis() > watchesAgainAtMillis;
   }
 
   boolean hasFinished() {
@@ -184,6 +185,7 @@ final class HubClients {
           }
           long nextWaitMillis = attempt.proof() == null ? waitMillis : PROOF_WAIT_MILLIS;
           if (!attempt.complete() && computer.nowMillis() + WATCH_RETRY_MILLIS < untilMillis) {
+            watchesAgainAtMillis = computer.nowMillis() + WATCH_RETRY_MILLIS;
             after(WATCH_RETRY_MILLIS, () -> watch(nextWaitMillis, untilMillis));
           }
         });

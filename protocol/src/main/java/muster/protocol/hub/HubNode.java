@@ -457,7 +457,8 @@ public final class HubNode implements Node {
     }
     boolean busy = now < busyUntilMillis || puller.isBusy() || desk.isHolding() || release.isBusy();
     // The further a hub is behind, the more its chores cost, so they must not also come as often.
-    long busyMillis = Math.clamp(monitor.links().own().lagMillis(), BUSY_CHORES_MILLIS, IDLE_CHORES_MILLIS);
+    long busyMillis =
+        Math.clamp(monitor.links().own().lagMillis(), BUSY_CHORES_MILLIS, IDLE_CHORES_MILLIS);
     choresAtMillis = now + (busy ? busyMillis : IDLE_CHORES_MILLIS);
   }
 

@@ -38,7 +38,9 @@ public final class CheckPlan {
   /** The most that a fresh read's first round is put off, since its witnesses may be near ones. */
   private static final long MAX_LEAD_MILLIS = 50;
 
-  /** A fresh read that takes longer may need more than it seemed to, so it gets whole rounds too. */
+  /**
+   * A fresh read that takes longer may need more than it seemed to, so it gets whole rounds too.
+   */
   private static final int AIMED_ROUND_TRIPS = 3;
 
   /** They are this share of its wait apart, since the hub may be late for want of CPU. */
@@ -151,7 +153,10 @@ public final class CheckPlan {
     return readWaits && aimUntilMillis != LONG_AGO && wholeAtMillis >= aimFromMillis;
   }
 
-  /** Awaits what a hub listed when it first answered the last read, or, until that is late, what it has listed so far. */
+  /**
+   * Awaits what a hub listed when it first answered the last read, or, until that is late, what it
+   * has listed so far.
+   */
   private void follow(WitnessLog witness) {
     List<ReceivedInventory> all = witness.inventories();
     int index = all.size() - 1;

@@ -129,7 +129,8 @@ public final class Listing {
     Holdings held = ledger.holdings();
     List<WitnessLog> news = new ArrayList<>();
     for (int hub = 0; hub < witnesses.size(); hub++) {
-      if (hub >= reviewedWitnesses.size() || !witnesses.get(hub).equals(reviewedWitnesses.get(hub))) {
+      if (hub >= reviewedWitnesses.size()
+          || !witnesses.get(hub).equals(reviewedWitnesses.get(hub))) {
         news.add(witnesses.get(hub));
       }
     }

@@ -29,7 +29,9 @@ public final class SampleNode {
   private static final long MAX_CHORES_MILLIS = 4_000;
   private static final long BUSY_MILLIS = 50;
 
-  /** Chores cost most while the hub lacks records of many logs, and needs its cores to fetch them. */
+  /**
+   * Chores cost most while the hub lacks records of many logs, and needs its cores to fetch them.
+   */
   private static final double CHORES_CORES = 0.03;
 
   /**
@@ -143,7 +145,8 @@ public final class SampleNode {
       long beforeNanos = host.cpuNanos();
       chores(choresPauseMillis + sampleContext.millis() - choresAtMillis);
       double tookMillis = (double) (host.cpuNanos() - beforeNanos) / 1e6;
-      choresPauseMillis = Math.clamp((long) (tookMillis / CHORES_CORES), CHORES_MILLIS, MAX_CHORES_MILLIS);
+      choresPauseMillis =
+          Math.clamp((long) (tookMillis / CHORES_CORES), CHORES_MILLIS, MAX_CHORES_MILLIS);
       choresAtMillis = sampleContext.millis() + choresPauseMillis;
       return 0;
     }
