@@ -31,7 +31,11 @@ final class Router {
   }
 
   boolean hasToken(HttpRequest request) {
-    return refusalOfToken(request.headers().get(HttpHeaderNames.AUTHORIZATION), Role.READ) == null;
+    try {
+      return grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).role().includes(Role.READ);
+    } catch (ApiException _) {
+      return false;
+    }
   }
 
   /** Null if the token has that role now. */
