@@ -49,4 +49,4 @@ These are from a busy machine, with a million rows.
 ## Not done
 
 Sums, and `set` keys with a superseded report or with several from phones, are still judged one by one. A kind that is mostly such keys counts many times more slowly.
-The columns' files have no checksums, so a page that rots after it is evicted could give a wrong count, which a confirmation or an audit would catch.
+The figures above are from before the columns got [checksums](bugs/rotten-column-gives-a-wrong-count.md).

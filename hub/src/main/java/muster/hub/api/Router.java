@@ -32,7 +32,9 @@ final class Router {
 
   boolean hasToken(HttpRequest request) {
     try {
-      return grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).role().includes(Role.READ);
+      return grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION))
+          .role()
+          .includes(Role.READ);
     } catch (ApiException _) {
       return false;
     }

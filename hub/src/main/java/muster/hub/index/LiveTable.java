@@ -42,7 +42,7 @@ final class LiveTable implements AutoCloseable {
   private volatile long published = -1;
 
   LiveTable(String fold, StoreHome home, BufferedStore store, Map<Long, IndexedLog> logs) {
-    space = new ColumnSpace(home);
+    space = new ColumnSpace(home, loading);
     table = new KindTable(space, logs);
     sides = new KeptResults(space);
     Map<Integer, Strand> strands = new HashMap<>();
@@ -69,6 +69,7 @@ final class LiveTable implements AutoCloseable {
    */
   KindTable caughtUp(Runnable pace) {
     resident.set(true);
+    space.distrust();
     for (long needed = noted(); published < needed; pace.run()) {
       var _ = changing(this::step);
     }

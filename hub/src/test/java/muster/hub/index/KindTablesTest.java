@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -91,36 +94,42 @@ class KindTablesTest {
   @ValueSource(ints = {0, 1})
   void aDiskWithNoRoomForTheTableCostsOnlyTime(int slabs) {
     AtomicInteger left = new AtomicInteger(slabs);
-    MemoryHome memory = new MemoryHome();
     StoreHome home =
-        new StoreHome() {
-          @Override
-          public OrderedStore open() {
-            return memory.open();
+        homeWith((bytes, arena) -> {
+          if (left.decrementAndGet() < 0) {
+            throw new UncheckedIOException(new IOException("full"));
           }
-
-          @Override
-          public void erase() {}
-
-          @Override
-          public boolean hasRoom() {
-            return true;
-          }
-
-          @Override
-          public MemorySegment scratch(long bytes, Arena arena) {
-            if (left.decrementAndGet() < 0) {
-              throw new UncheckedIOException(new IOException("full"));
-            }
-            return arena.allocate(bytes);
-          }
-        };
+          return arena.allocate(bytes);
+        });
     RandomLogs.Cut all = rows(ROWS, Op.LOG, i -> ",'f%d':1".formatted(i % 30));
     try (Index index = new Index(home)) {
       IndexTest.catchUp(index, logs.holdings(all));
 
       assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isGreaterThanOrEqualTo(ROWS);
       assertThat(left).hasNegativeValue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 2_001, 20_002})
+  void aRottenColumnCostsOnlyTime(int offset) {
+    List<MemorySegment> slabs = new ArrayList<>();
+    RandomLogs.Cut all = rows(ROWS, Op.LOG, _ -> "");
+    StoreHome home =
+        homeWith((bytes, arena) -> {
+          slabs.add(arena.allocate(bytes));
+          return slabs.getLast();
+        });
+    try (Index index = new Index(home)) {
+      IndexTest.catchUp(index, logs.holdings(all));
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isGreaterThanOrEqualTo(ROWS);
+      for (MemorySegment slab : slabs) {
+        for (long at = offset; at < slab.byteSize(); at += 32 << 10) {
+          slab.set(JAVA_BYTE, at, (byte) (slab.get(JAVA_BYTE, at) ^ 1));
+        }
+      }
+
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isGreaterThanOrEqualTo(ROWS);
     }
   }
 
@@ -211,5 +220,28 @@ class KindTablesTest {
 
   private static Filter where(String comparison) {
     return new QuestionText(List.of(comparison), null, null, null).filter(0);
+  }
+
+  private static StoreHome homeWith(BiFunction<Long, Arena, MemorySegment> scratch) {
+    MemoryHome memory = new MemoryHome();
+    return new StoreHome() {
+      @Override
+      public OrderedStore open() {
+        return memory.open();
+      }
+
+      @Override
+      public void erase() {}
+
+      @Override
+      public boolean hasRoom() {
+        return true;
+      }
+
+      @Override
+      public MemorySegment scratch(long bytes, Arena arena) {
+        return scratch.apply(bytes, arena);
+      }
+    };
   }
 }

@@ -1,6 +1,5 @@
 package muster.hub.index.column;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,21 +8,21 @@ final class ChunkList {
   private final ColumnSpace space;
 
   /** A reader may miss a chunk that is newer than the rows that it reads. */
-  private volatile @Nullable MemorySegment[] chunks = new MemorySegment[0];
+  private volatile @Nullable ColumnChunk[] chunks = new ColumnChunk[0];
 
   ChunkList(ColumnSpace space) {
     this.space = space;
   }
 
-  @Nullable MemorySegment get(int index) {
-    @Nullable MemorySegment[] all = chunks;
+  @Nullable ColumnChunk get(int index) {
+    @Nullable ColumnChunk[] all = chunks;
     return index < all.length ? all[index] : null;
   }
 
-  MemorySegment made(int index) {
-    MemorySegment chunk = get(index);
+  ColumnChunk made(int index) {
+    ColumnChunk chunk = get(index);
     if (chunk == null) {
-      @Nullable MemorySegment[] all =
+      @Nullable ColumnChunk[] all =
           index < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * index + 1);
       chunk = space.chunk();
       all[index] = chunk;

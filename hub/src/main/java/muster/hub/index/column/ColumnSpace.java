@@ -4,24 +4,34 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import muster.hub.index.kv.StoreHome;
 
 /**
  * Hands out the chunks of one table's columns, outside the heap. One thread at a time takes them.
  */
 public final class ColumnSpace implements AutoCloseable {
-  static final int CHUNK_BYTES = 32 << 10;
   private static final long MIN_SLAB_BYTES = 1 << 20;
   private static final long MAX_SLAB_BYTES = 16 << 20;
 
   private final StoreHome home;
+  private final Lock writing;
   private final Arena arena = Arena.ofShared();
   private final List<MemorySegment> slabs = new CopyOnWriteArrayList<>();
   private MemorySegment left = MemorySegment.NULL;
   private long bytes;
+  private int round;
 
-  public ColumnSpace(StoreHome home) {
+  /** {@code writing} is held for every write, and is reentrant. */
+  public ColumnSpace(StoreHome home, Lock writing) {
     this.home = home;
+    this.writing = writing;
+  }
+
+  /** Has each chunk checked again before this thread next reads it. */
+  public synchronized void distrust() {
+    round++;
   }
 
   /** Takes the pages out of the process's resident memory. They stay in the kernel's cache. */
@@ -34,15 +44,28 @@ public final class ColumnSpace implements AutoCloseable {
     arena.close();
   }
 
+  int round() {
+    return round;
+  }
+
+  boolean betweenWrites(BooleanSupplier test) {
+    writing.lock();
+    try {
+      return test.getAsBoolean();
+    } finally {
+      writing.unlock();
+    }
+  }
+
   /** All zero. */
-  MemorySegment chunk() {
+  ColumnChunk chunk() {
     if (left.byteSize() == 0) {
       left = home.scratch(Math.clamp(bytes, MIN_SLAB_BYTES, MAX_SLAB_BYTES), arena);
       slabs.add(left);
       bytes += left.byteSize();
     }
-    MemorySegment chunk = left.asSlice(0, CHUNK_BYTES);
-    left = left.asSlice(CHUNK_BYTES);
-    return chunk;
+    MemorySegment chunk = left.asSlice(0, ColumnChunk.BYTES);
+    left = left.asSlice(ColumnChunk.BYTES);
+    return new ColumnChunk(chunk, this);
   }
 }

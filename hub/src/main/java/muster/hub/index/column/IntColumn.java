@@ -1,12 +1,8 @@
 package muster.hub.index.column;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-
-import java.lang.foreign.MemorySegment;
-
 /** A number for each row, which is 0 until it is set. One thread writes while any number read. */
 public final class IntColumn {
-  private static final int ROWS = ColumnSpace.CHUNK_BYTES / Integer.BYTES;
+  private static final int ROWS = ColumnChunk.WORDS;
 
   private final ChunkList chunks;
 
@@ -15,13 +11,13 @@ public final class IntColumn {
   }
 
   public int get(int row) {
-    MemorySegment chunk = chunks.get(row / ROWS);
-    return chunk == null ? 0 : chunk.getAtIndex(JAVA_INT_UNALIGNED, row % ROWS);
+    ColumnChunk chunk = chunks.get(row / ROWS);
+    return chunk == null ? 0 : chunk.get(row % ROWS);
   }
 
   public void set(int row, int value) {
     if (value != 0 || get(row) != 0) {
-      chunks.made(row / ROWS).setAtIndex(JAVA_INT_UNALIGNED, row % ROWS, value);
+      chunks.made(row / ROWS).set(row % ROWS, value);
     }
   }
 
