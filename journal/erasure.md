@@ -50,3 +50,5 @@ segment's times of creation and last change. The first alone was tried, and woul
 | An order arrives during an export, whose roster has been written | The export fails, or it would look like withholding |
 | An audit of an old proof meets a record that was erased since | It fetches the present roster, and checks the order |
 | An outbox's note of finished orders let a key that was appended just after an opening stay for good (found by `sim --erasing`, seed 39) | The note never covers the last file |
+| A batch that the disk refuses is written again in a new segment, and its first copy stayed in the old one, at no address (found by 16 of 599 seeds) | A wipe cuts that off first |
+| Rot in a record's header hides whose key follows it (3 of 938 seeds) | An order is not done until that record is mended. If no log needs it, its slot is wiped whoever it was for |

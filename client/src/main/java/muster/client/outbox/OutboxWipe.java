@@ -8,17 +8,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import muster.io.disk.Disk;
 import muster.io.disk.SlotWiper;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.KeySlot;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.Erasures;
+import muster.proof.roster.SlotsToWipe;
 
 /** One pass over an outbox's files, which wipes the keys that some orders erase. */
 final class OutboxWipe {
@@ -56,6 +55,7 @@ final class OutboxWipe {
     boolean last = starts.size() == 1;
     try {
       if (!doneBefore.contains(markOf(start))) {
+        SlotWiper.finish(disk);
         SlotWiper.wipe(disk, Segment.name(start), slotsIn(start));
       }
       if (!last) {
@@ -64,23 +64,14 @@ final class OutboxWipe {
     } catch (NoSuchFileException trimmed) {
       // Its keys have gone with it.
     }
-    if (last) {
-      SlotWiper.finish(disk);
-      if (!doneBefore.containsAll(done)) {
-        disk.replace(DONE, new Encoder().list(done, (mark, out) -> out.hash(mark)).toByteArray());
-      }
+    if (last && !doneBefore.containsAll(done)) {
+      disk.replace(DONE, new Encoder().list(done, (mark, out) -> out.hash(mark)).toByteArray());
     }
     starts.removeFirst();
   }
 
   private List<Long> slotsIn(long start) throws IOException {
-    List<Long> slots = new ArrayList<>();
-    ObjLongConsumer<FieldRecord> collect =
-        (record, slot) -> {
-          if (orders.covers(record)) {
-            slots.add(slot);
-          }
-        };
+    SlotsToWipe slots = new SlotsToWipe(orders, _ -> {});
     try (Segment segment = Segment.open(disk, start)) {
       ReadAhead pass = segment.upTo(segment.file().size());
       long offset = 0;
@@ -89,17 +80,17 @@ final class OutboxWipe {
         if (found == null || found.frame() == null) {
           // Nothing after damage is ever sent, but its keys are still on the disk.
           byte[] rest = pass.read(offset, Math.toIntExact(pass.limit() - offset));
-          KeySlot.search(rest, 0, rest.length, offset, collect);
+          KeySlot.search(rest, 0, rest.length, offset, slots);
           break;
         }
         if (found.frame() instanceof Frame.Body body) {
-          KeySlot.locate(body.records(), found.end(), collect);
+          KeySlot.locate(body.records(), found.end(), slots);
           position += body.records().size();
         }
         offset = found.end();
       }
     }
-    return slots;
+    return slots.offsetsFrom(0);
   }
 
   /** Stands for one file as it is now, and these orders. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BadSectors {
   /** To write part of a page of this size, the kernel must first read it. */
-  private static final int SECTOR_BYTES = 4096;
+  static final int SECTOR_BYTES = 4096;
 
   private static final int SAMPLES = 32;
   private static final String PROBE = "probe.tmp";

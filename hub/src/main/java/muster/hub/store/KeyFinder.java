@@ -1,10 +1,11 @@
 package muster.hub.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -19,53 +20,67 @@ import muster.proof.log.Run;
  * that were cut off, given up or kept beyond a gap, and batches that have rotted.
  */
 final class KeyFinder {
-  private static final int PIECE_BYTES = 4 << 10;
-
   private final Parts parts;
-  private final ObjLongConsumer<FieldRecord> visitor;
-  private boolean sound = true;
+  private final KeySlot.Visitor visitor;
+  private boolean awaitsRepair;
 
-  /** The visitor gets each record that has its key, and the address of its {@link KeySlot}. */
-  KeyFinder(Parts parts, ObjLongConsumer<FieldRecord> visitor) {
+  /** The visitor's offsets are addresses. */
+  KeyFinder(Parts parts, KeySlot.Visitor visitor) {
     this.parts = parts;
     this.visitor = visitor;
   }
 
-  /** Searches synced batches of one file, and says whether none was damaged. */
+  /**
+   * Searches synced batches of one file.
+   *
+   * @return false if a log has a damaged record there, since only a good copy can tell whose it is
+   */
   boolean search(long from, long to) throws IOException {
     for (long at = from; at < to; ) {
       BatchHeader frame = parts.segments.frameAt(at);
       long next = frame == null ? to : Math.min(to, frame.end());
-      if (frame == null || frame.end() > to || !searchBatch(frame)) {
-        sound = false;
-        searchDamaged(at, at + parts.segments.bytesWithin(at, next));
+      List<Write> writes =
+          frame == null || frame.end() > to ? null : Replay.table(parts.segments, frame);
+      if (frame == null || writes == null) {
+        searchWithNoTable(at, at + parts.segments.bytesWithin(at, next));
+      } else {
+        searchBatch(frame, writes);
       }
       at = next;
     }
-    return sound;
+    return !awaitsRepair;
   }
 
-  private boolean searchBatch(BatchHeader frame) {
-    byte[] batch = parts.segments.read(frame.address(), frame.batchBytes());
-    List<Write> writes =
-        batch == null || !frame.dataIntact(batch) ? null : Replay.table(frame, batch);
-    if (batch == null || writes == null) {
-      return false;
-    }
-    int offset = BatchHeader.HEADER_BYTES;
+  private void searchBatch(BatchHeader frame, List<Write> writes) {
+    long address = frame.dataAddress();
+    byte[] data = whatIsLeftOf(address, address + frame.dataBytes());
+    List<Long> damaged = new ArrayList<>();
     for (Write write : writes) {
       if (write instanceof Write.Append append) {
         for (Write.Leaf leaf : append.leaves()) {
-          boolean _ =
-              KeySlot.visit(batch, offset, offset + leaf.recordBytes(), frame.address(), visitor);
-          offset += leaf.recordBytes() + Checksum.BYTES;
+          long location = Location.of(address, leaf.recordBytes());
+          if (!searchBlock(data, frame.dataAddress(), location)) {
+            damaged.add(location);
+          }
+          address = Location.end(location);
         }
       }
     }
-    if (writes.stream().anyMatch(Write::isExtent)) {
-      searchExtents(writes, frame.dataAddress() + frame.dataBytes());
+    if (!damaged.isEmpty() && damaged.removeAll(liveLocations(frame.address(), frame.end()))) {
+      awaitRepair(frame.address(), frame.end());
     }
-    return true;
+    for (long location : damaged) {
+      long slot = Location.end(location) - Checksum.BYTES - KeySlot.BYTES;
+      int offset = (int) (slot - frame.dataAddress());
+      if (slot >= Location.address(location)
+          && !Arrays.equals(
+              data, offset, offset + KeySlot.BYTES, KeySlot.of(null), 0, KeySlot.BYTES)) {
+        visitor.ownerless(slot);
+      }
+    }
+    if (writes.stream().anyMatch(Write::isExtent)) {
+      searchExtents(writes, address);
+    }
   }
 
   private void searchExtents(List<Write> writes, long tableAddress) {
@@ -89,7 +104,38 @@ final class KeyFinder {
    * The trees say where the records of the logs lie. Only what is between those is searched byte by
    * byte, since a record's blob may look like another record.
    */
-  private void searchDamaged(long from, long to) {
+  private void searchWithNoTable(long from, long to) {
+    byte[] bytes = whatIsLeftOf(from, to);
+    int offset = 0;
+    boolean sound = true;
+    for (long location : liveLocations(from, to)) {
+      KeySlot.search(bytes, offset, (int) (Location.address(location) - from), from, visitor);
+      offset = (int) Math.min(bytes.length, Location.end(location) - from);
+      sound &= Location.end(location) <= to && searchBlock(bytes, from, location);
+    }
+    if (!sound) {
+      awaitRepair(from, to);
+    }
+    KeySlot.search(bytes, offset, bytes.length, from, visitor);
+  }
+
+  /** Says whether it is intact. */
+  private boolean searchBlock(byte[] bytes, long origin, long location) {
+    int start = (int) (Location.address(location) - origin);
+    int length = Location.blockBytes(location);
+    boolean intact = Checksum.isBlock(bytes, start, length, Location.address(location));
+    if (intact) {
+      boolean _ = KeySlot.visit(bytes, start, start + length - Checksum.BYTES, origin, visitor);
+    }
+    return intact;
+  }
+
+  private void awaitRepair(long from, long to) {
+    awaitsRepair = true;
+    parts.reader.probe(parts.live, new SegmentFiles.Span(from, to));
+  }
+
+  private NavigableSet<Long> liveLocations(long from, long to) {
     NavigableSet<Long> locations = new TreeSet<>(Long::compareUnsigned);
     for (long unit : parts.live.units()) {
       for (StoredBranch branch : parts.live.log(unit)) {
@@ -98,25 +144,22 @@ final class KeyFinder {
             .forEach(position -> locations.add(tree.location(position)));
       }
     }
-    byte[] bytes = whatIsLeftOf(from, to);
-    int offset = 0;
-    for (long location : locations) {
-      int start = (int) (Location.address(location) - from);
-      KeySlot.search(bytes, offset, start, from, visitor);
-      offset = (int) Math.min(bytes.length, Location.end(location) - from);
-      if (offset - start > Checksum.BYTES) {
-        boolean _ = KeySlot.visit(bytes, start, offset - Checksum.BYTES, from, visitor);
-      }
-    }
-    KeySlot.search(bytes, offset, bytes.length, from, visitor);
+    return locations;
   }
 
   /** With zeros for what cannot be read. */
   private byte[] whatIsLeftOf(long from, long to) {
+    byte[] whole = from == to ? null : parts.segments.read(from, Math.toIntExact(to - from));
+    if (whole != null) {
+      return whole;
+    }
     byte[] bytes = new byte[Math.toIntExact(to - from)];
     long fileStart = parts.segments.startOf(from);
     for (long at = from; at < to; ) {
-      int length = (int) Math.min(to - at, PIECE_BYTES - (at - fileStart) % PIECE_BYTES);
+      int length =
+          (int)
+              Math.min(
+                  to - at, BadSectors.SECTOR_BYTES - (at - fileStart) % BadSectors.SECTOR_BYTES);
       byte[] piece = parts.segments.read(at, length);
       if (piece != null) {
         System.arraycopy(piece, 0, bytes, (int) (at - from), length);

@@ -1,11 +1,10 @@
 package muster.hub.store;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import muster.io.disk.SlotWiper;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Erasures;
+import muster.proof.roster.SlotsToWipe;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,9 @@ final class KeyWipe {
   private volatile Task wanted = new Task(Erasures.NONE, 0);
   private volatile Task done = wanted;
   private @Nullable Task running;
+  private Task tried = wanted;
   private long address;
+  private boolean awaitsRepair;
 
   KeyWipe(Parts parts, Durable durable) {
     this.parts = parts;
@@ -36,25 +37,33 @@ final class KeyWipe {
     return done.orders;
   }
 
-  /** Says whether there was a step to take. One that throws is taken again. */
+  /** Says whether to take the next step at once. One that throws is taken again. */
   synchronized boolean step() throws IOException {
     Durable.Point synced = durable.point();
     Task task = running == null ? wanted : running;
     if (task.equals(done) || synced.mark() < task.mark) {
       return false;
     }
+    if (running == null && awaitsRepair) {
+      if (task.equals(tried)
+          && (!parts.damage.all().isEmpty() || parts.cache.restoredBytes() > 0)) {
+        return false;
+      }
+      awaitsRepair = false;
+    }
+    tried = task;
     running = task;
     long end = Math.min(synced.address(), parts.segments.nextStart(address, synced.address()));
     if (parts.segments.bytesWithin(address, end) > 0) {
       wipeSegment(task.orders, address, end);
     }
     if (end == synced.address()) {
-      SlotWiper.finish(parts.disk);
-      done = task;
+
+      done = awaitsRepair ? done : task;
       running = null;
     }
     address = running == null ? 0 : end;
-    return true;
+    return running != null || !awaitsRepair;
   }
 
   private void wipeSegment(Erasures orders, long start, long end) throws IOException {
@@ -63,20 +72,13 @@ final class KeyWipe {
     if (known != null && !known.mayHaveAnyOf(orders)) {
       return;
     }
+    SlotWiper.finish(parts.disk);
+    parts.segments.cutOverlap(start);
     KeySummary left = KeySummary.empty();
-    List<Long> offsets = new ArrayList<>();
-    KeyFinder finder =
-        new KeyFinder(
-            parts,
-            (record, slot) -> {
-              if (orders.covers(record)) {
-                offsets.add(slot - start);
-              } else {
-                left.add(record);
-              }
-            });
-    boolean sound = finder.search(start, end);
-    SlotWiper.wipe(parts.disk, name, offsets);
+    SlotsToWipe slots = new SlotsToWipe(orders, left::add);
+    boolean sound = new KeyFinder(parts, slots).search(start, end);
+    awaitsRepair |= !sound;
+    SlotWiper.wipe(parts.disk, name, slots.offsetsFrom(start));
     Hash stamp = parts.disk.stampOf(name);
     // Good copies of damaged records, or a batch since, would bring keys that the summary lacks.
     if (sound && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {

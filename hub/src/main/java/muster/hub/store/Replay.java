@@ -117,7 +117,7 @@ final class Replay {
   }
 
   /** The same, from bytes that end with the table. */
-  static @Nullable List<Write> table(BatchHeader frame, byte[] batch) {
+  private static @Nullable List<Write> table(BatchHeader frame, byte[] batch) {
     if (!frame.tableIntact(batch)) {
       return null;
     }

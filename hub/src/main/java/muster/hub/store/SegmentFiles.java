@@ -242,6 +242,23 @@ final class SegmentFiles implements Closeable {
     }
   }
 
+  /** Durably removes what a refused batch has left in a file, past the start of the next. */
+  void cutOverlap(long start) throws IOException {
+    Long next = names.higherKey(start);
+    if (next == null) {
+      return;
+    }
+    try {
+      cut(names.floorEntry(start), next);
+    } catch (IOException failure) {
+      // A file cannot be cut inside a bad sector, of which nobody can read the rest either.
+      if (read(next - 1, 1) != null) {
+        throw failure;
+      }
+      cut(names.floorEntry(start), next + Math.floorMod(start - next, BadSectors.SECTOR_BYTES));
+    }
+  }
+
   /** Durably removes the end of the last file. */
   void cutAt(long address) throws IOException {
     cut(names.lastEntry(), address);

@@ -335,6 +335,8 @@ public final class Store implements Replica, Closeable {
   public void erase(Erasures orders) {
     if (!orders.equals(parts.reader.orders())) {
       parts.reader.obey(orders);
+      // Until a write has been committed, a torn batch may still lie at the end.
+      add(new Write.Restore(), _ -> {});
       wipe.want(orders, mark());
     }
   }

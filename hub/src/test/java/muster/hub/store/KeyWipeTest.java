@@ -101,7 +101,9 @@ class KeyWipeTest {
     byte[] sound = disk.readAll(segment);
     BatchHeader first = BatchHeader.parse(sound, 0, 0);
     for (int[] offsets :
-        new int[][] {{5, 45}, {(int) first.end() - 9}, {BatchHeader.HEADER_BYTES + 150}}) {
+        new int[][] {
+          {5, 45}, {(int) first.end() - 9},
+        }) {
       for (boolean replayed : new boolean[] {false, true}) {
         MemoryDisk rotten = disk.afterPowerCut();
         Arrays.stream(offsets).forEach(offset -> rotten.rot(segment, offset));
@@ -129,6 +131,47 @@ class KeyWipeTest {
     assertThat(keysLeft(disk)).isEqualTo(kept());
     assertThat(withKeys(Decoder.whole(store.extent(extent), Run::read).records()))
         .isEqualTo(kept());
+  }
+
+  @Test
+  void keysGoFromTheFileThatRefusedTheirBatch() throws IOException {
+    for (int call = 0; call < 8; call++) {
+      Store store = filled(4);
+      disk.failCall(disk.calls() + call);
+      append(store, 12);
+      Stores.commitAll(store);
+      disk.failCall(-1);
+
+      assertThat(
+              wipe(
+                  store,
+                  new Erasures(
+                      Set.of(ErasedKey.of("casualty", "p1"), new ErasedKey(0, call)),
+                      ORDERS.expiries())))
+          .isTrue();
+      assertThat(keysLeft(disk)).as("failure at %d", call).isEqualTo(kept());
+      store.close();
+    }
+  }
+
+  @Test
+  void anOrderIsNotDoneWhileARecordIsTooDamagedToSayWhoseItIs() throws IOException {
+    filled(8).close();
+    disk.rot(Arrays.copyOf(records.get(7).toArray(), 24));
+    for (boolean mended : new boolean[] {true, false}) {
+      MemoryDisk rotten = disk.afterPowerCut();
+      Store store = Stores.open(rotten);
+      assertThat(wipe(store, ORDERS)).isFalse();
+      assertThat(keysLeft(rotten)).doesNotContain(records.get(4));
+
+      if (mended) {
+        store.restore(store.damage().getFirst(), records.subList(7, 8));
+      } else {
+        store.forget(store.damage().getFirst());
+      }
+      assertThat(wipe(store, ORDERS)).isTrue();
+      assertThat(keysLeft(rotten)).isEqualTo(kept());
+    }
   }
 
   @Test
@@ -224,6 +267,7 @@ class KeyWipeTest {
 
   private static boolean wipe(Store store, Erasures orders) {
     store.erase(orders);
+    Stores.commitAll(store);
     for (boolean more = true; more; ) {
       more = store.wipe();
     }

@@ -39,12 +39,14 @@ public final class SlotWiper {
     }
   }
 
-  /** Durably wipes the slots at these offsets of a file, which must be synced up to them. */
+  /**
+   * Durably wipes the slots at these offsets of a file, which must be synced up to them. Any
+   * earlier wipe must have been {@linkplain #finish finished}.
+   */
   public static void wipe(Disk disk, String name, List<Long> offsets) throws IOException {
     if (offsets.isEmpty()) {
       return;
     }
-    finish(disk);
     List<Target> targets = new ArrayList<>();
     try (DiskFile file = disk.openExisting(name)) {
       for (long offset : offsets) {

@@ -1,8 +1,8 @@
 package muster.proof.log;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -21,6 +21,14 @@ public final class KeySlot {
   private static final int CRC_OF_ZEROS = crc(new byte[RecordKey.BYTES], 0);
 
   private KeySlot() {}
+
+  /** Is told where slots with keys lie. */
+  public interface Visitor {
+    void found(FieldRecord record, long offset);
+
+    /** Its record is damaged, and will not be mended there. */
+    void ownerless(long offset);
+  }
 
   public static byte[] of(@Nullable RecordKey key) {
     ByteBuffer slot = ByteBuffer.allocate(BYTES);
@@ -43,12 +51,11 @@ public final class KeySlot {
    * Gives each record that has its key, and where its slot is, if all were written with keys and
    * end at that offset.
    */
-  public static void locate(
-      List<FieldRecord> records, long end, ObjLongConsumer<FieldRecord> visitor) {
+  public static void locate(List<FieldRecord> records, long end, Visitor visitor) {
     long at = end;
     for (FieldRecord record : records.reversed()) {
       if (record.recordKey() != null) {
-        visitor.accept(record, at - BYTES);
+        visitor.found(record, at - BYTES);
       }
       at -= record.sizeWithKey() + new Encoder(Long.BYTES + 1).varint(record.encodedSize()).size();
     }
@@ -60,27 +67,34 @@ public final class KeySlot {
    *
    * @param origin is added to each offset that the visitor gets
    */
-  public static void search(
-      byte[] bytes, int from, int to, long origin, ObjLongConsumer<FieldRecord> visitor) {
+  public static void search(byte[] bytes, int from, int to, long origin, Visitor visitor) {
     int earliest = from;
+    List<Integer> unowned = new ArrayList<>();
     for (int slot = from; slot <= to - BYTES; slot++) {
-      if (hasKey(bytes, slot)) {
+      if (slot >= earliest && hasKey(bytes, slot)) {
         int least = Math.max(earliest, slot - FieldRecord.MAX_BYTES);
         int start = slot - 1;
         while (start >= least && !visit(bytes, start, slot + BYTES, origin, visitor)) {
           start--;
         }
-        earliest = start >= least ? slot + BYTES : earliest;
+        if (start >= least) {
+          earliest = slot + BYTES;
+          // Also those that are this very slot, shifted over a zero byte.
+          int recordStart = start;
+          unowned.removeIf(other -> other + BYTES > recordStart);
+        } else {
+          unowned.add(slot);
+        }
       }
     }
+    unowned.forEach(slot -> visitor.ownerless(origin + slot));
   }
 
   /**
    * The same for bytes that may be one record with its slot. It says whether they are, and have a
    * key.
    */
-  public static boolean visit(
-      byte[] bytes, int from, int to, long origin, ObjLongConsumer<FieldRecord> visitor) {
+  public static boolean visit(byte[] bytes, int from, int to, long origin, Visitor visitor) {
     FieldRecord record;
     try {
       // Only version 2 can be protected, and a refusal is slow.
@@ -91,7 +105,7 @@ public final class KeySlot {
     if (record == null || record.recordKey() == null) {
       return false;
     }
-    visitor.accept(record, origin + to - BYTES);
+    visitor.found(record, origin + to - BYTES);
     return true;
   }
 
