@@ -54,3 +54,6 @@ An outbox deletes saved records, and counting bytes in its frames would change i
 
 The twin tests, the follower's model and the JavaScript comparison draw grants with cut-offs on any branch, and quotas. The Java ones use dice of their own, so old seeds draw what they did.
 `sim --granting` holds hubs to the merge under faults.
+
+It was also tried by hand with the real 0.3: one old hub beside two new ones, and an old unit that wrote past its grant. A new hub showed that record as `denied` and the sum as 5, and the JavaScript checker
+agreed. The old hub was then given every record by `ingest`. It said 10, and `provisional`.
