@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * of every proof that passes goes into the history.
  */
 final class EvidenceChecker implements AutoCloseable {
-  private static final int MAX_PROOFS_KEPT = 64;
+  /** A proof that is dropped while its hub still cites it is fetched again, and drops another. */
+  private static final int PROOFS_FOR_EACH_HUB = 6;
+
+  private static final int MIN_PROOFS = 64;
 
   /** Evidence that passed, and the id of its frontier in the history. */
   record Checked(int proofId, ProofFile file, Verdict.Valid verdict) {
@@ -40,6 +43,7 @@ final class EvidenceChecker implements AutoCloseable {
 
   private final Script script;
   private final Recorder recorder;
+  private final int keptProofs;
   private final Checker checker;
   private final AtomicInteger nextId = new AtomicInteger();
   private final SequencedMap<String, Future<Checked>> recent = new LinkedHashMap<>();
@@ -50,10 +54,11 @@ final class EvidenceChecker implements AutoCloseable {
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
           Thread.ofPlatform().name("proof-check-", 0).daemon().factory());
 
-  EvidenceChecker(Hash cluster, Script script, Recorder recorder) {
+  EvidenceChecker(Hash cluster, int hubs, Script script, Recorder recorder) {
     this.script = script;
     this.recorder = recorder;
-    this.checker = new Checker(cluster, Stream::parallel);
+    this.keptProofs = Math.max(MIN_PROOFS, PROOFS_FOR_EACH_HUB * hubs);
+    this.checker = new Checker(cluster, Stream::parallel, keptProofs);
   }
 
   /**
@@ -84,7 +89,7 @@ final class EvidenceChecker implements AutoCloseable {
   private synchronized @Nullable Future<Checked> firstWith(
       String proofHash, Future<Checked> candidate) {
     Future<Checked> first = recent.putIfAbsent(proofHash, candidate);
-    if (recent.size() > MAX_PROOFS_KEPT) {
+    if (recent.size() > keptProofs) {
       recent.pollFirstEntry();
     }
     return first;

@@ -91,7 +91,8 @@ public final class Load implements AutoCloseable {
     History.Origin origin = origin(clock);
     Files.createDirectories(out);
     try (HistoryFile file = HistoryFile.create(FolderDisk.at(out), origin);
-        EvidenceChecker desk = new EvidenceChecker(rig.roster().cluster(), script, recorder);
+        EvidenceChecker desk =
+            new EvidenceChecker(rig.roster().cluster(), rig.localHubs().size(), script, recorder);
         TaskGroup background = new TaskGroup();
         TaskGroup meters = new TaskGroup()) {
       background.startApart("history", () -> recorder.writeTo(file));

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Checker {
-  private static final int MAX_PROOFS = 64;
+  private static final int USUAL_PROOFS = 64;
 
   /** All that is kept of a proof that passed. */
   private record Examined(
@@ -38,7 +38,7 @@ public final class Checker {
   private final Hash cluster;
   private final Completeness completeness;
   private final StateTrees trees = new StateTrees();
-  private final BoundedCache<Hash, Examined> proofs = new BoundedCache<>(MAX_PROOFS);
+  private final BoundedCache<Hash, Examined> proofs;
 
   /** A checker that works on its caller's thread alone. */
   public Checker(Hash cluster) {
@@ -50,6 +50,12 @@ public final class Checker {
    * spread}, they are checked on all cores.
    */
   public Checker(Hash cluster, UnaryOperator<Stream<Head>> spread) {
+    this(cluster, spread, USUAL_PROOFS);
+  }
+
+  /** The same, remembering so many proofs. A reader needs a few for each hub that it asks. */
+  public Checker(Hash cluster, UnaryOperator<Stream<Head>> spread, int keptProofs) {
+    this.proofs = new BoundedCache<>(keptProofs);
     this.cluster = cluster;
     this.completeness = new Completeness(cluster, spread);
   }
