@@ -80,6 +80,18 @@ class BadHubsTest {
   }
 
   @Test
+  void twoWithholdersInARowAreBothKeptAwayFrom() {
+    rig.scripts.subList(0, 2).forEach(Fault.WITHHOLDS.begin);
+    int delayed = 0;
+    while (rig.nowMillis < 150_000) {
+      delayed += rig.saveOne() > 500 ? 1 : 0;
+      rig.runFor(500);
+    }
+
+    assertThat(delayed).isLessThanOrEqualTo(2);
+  }
+
+  @Test
   void aHubCannotTeachAUnitToWaitBySlowingDownGently() {
     while (rig.node.hub().id() == 0) {
       rig.scripts.get(0).dripMillis += 50;

@@ -253,10 +253,16 @@ final class Failover {
   /** Something was saved, so the hubs are worth dialling without a pause. */
   void progressed(long nowMillis) {
     fruitlessDials = 0;
-    fruitless.clear();
-    if (active != null) {
+    if (active != null && fruitless.contains(active.hub)) {
+      backoff.excuseAll();
+    } else if (active != null && parting == null) {
+      // Until now either hub may have spread the records, whichever brought the receipts.
       backoff.savedAt(active.hub, nowMillis);
+      if (!isKeptWaiting(nowMillis)) {
+        patience.savedAt(active.hub);
+      }
     }
+    fruitless.clear();
   }
 
   /** Whether a hub is worth leaving a working one for. */
@@ -510,7 +516,7 @@ final class Failover {
     if (stayedMillis >= HubBackoff.MIN_MILLIS) {
       fruitlessDials = 0;
     }
-    backoff.failed(left.hub, stayedMillis);
+    backoff.failed(left.hub, stayedMillis, left.window.isBarren(stayedMillis < HubBackoff.MIN_MILLIS));
   }
 
   /** Keeps the units of a failed hub from all dialling in the same instant. */

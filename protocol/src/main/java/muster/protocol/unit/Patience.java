@@ -62,6 +62,11 @@ final class Patience {
     offeredMillis.remove(hub);
   }
 
+  /** This hub has saved records in good time, so it was not tried in vain after all. */
+  void savedAt(HubInfo hub) {
+    tried.remove(hub);
+  }
+
   void gaveUp(HubInfo hub, long sinceMillis, long nowMillis) {
     remember(sinceMillis, nowMillis);
     tried.add(hub);

@@ -265,6 +265,11 @@ final class SendWindow {
     return Math.max(MIN_WAIT_MILLIS, Math.clamp(bySaves, byDistance, byDistance * 3 / 2));
   }
 
+  /** Whether the hub has accepted records and not saved them, and has no long service to show. */
+  boolean isBarren(boolean newlyUsed) {
+    return !unsaved.isEmpty() && (newlyUsed || quickestSaveMillis == NEVER);
+  }
+
   long patienceMillis() {
     return credit.patienceMillis();
   }
