@@ -38,7 +38,7 @@ class CatchUpTest {
 
   @Test
   void aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes() {
-    assertThat(Plays.median(passingRuns("satellite"), CatchUpTest::timesMinimum)).isLessThan(1.7);
+    assertThat(Plays.median(passingRuns("satellite"), CatchUpTest::timesMinimum)).isLessThan(1.55);
   }
 
   @Test

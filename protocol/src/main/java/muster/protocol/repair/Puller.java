@@ -297,6 +297,7 @@ public final class Puller {
   private void plan() {
     // A thin link's own queue passes for distance, and a window that grew would overflow it.
     boolean longAndWide = isFar() && patience.bytesPerSecond() >= THIN_BYTES_PER_SECOND;
+    window.askAhead(longAndWide && !monitor.takesPushes());
     window.arriving(
         longAndWide ? sources.values().stream().mapToLong(PullSource::arrivedBytes).sum() : 0,
         monitor.links().own().pullQueueMillis());

@@ -79,6 +79,11 @@ public final class Circuit {
     sender.dropStale(nowMicros);
   }
 
+  /** The other end has said how long the queue on its downlink is. */
+  public void followDownlink(int queueMillis) {
+    sender.bulk.follow(queueMillis, roundTripMicros() / 1000);
+  }
+
   public void close() {
     closed = true;
     endpoint.remove(this);

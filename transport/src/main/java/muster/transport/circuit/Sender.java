@@ -35,6 +35,7 @@ final class Sender {
   private static final int HUB_PAUSE_MILLIS = 60;
 
   final RttEstimator rtt = new RttEstimator();
+  final BulkWindow bulk = new BulkWindow();
   final QueueDelay outward = new QueueDelay();
   final QueueDelay bothWays = new QueueDelay();
   final Arrivals arrivals = new Arrivals();
@@ -108,7 +109,8 @@ final class Sender {
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
-          && !(turn == TrafficClass.LIVE && isHolding());
+          && !(turn == TrafficClass.LIVE && isHolding())
+          && (turn != TrafficClass.BULK || bulk.isOpen());
     }
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
@@ -154,6 +156,9 @@ final class Sender {
           last.next = piece;
         }
         last = piece;
+        if (each == TrafficClass.BULK) {
+          bulk.sent(piece.length);
+        }
         endpoint.tally.add(again ? Tally.RESENT_BYTES : each.rank, piece.length);
         // A second loss would cost every proof at the other hub one more round trip.
         guarded |= piece.message.guarded || (again && each != TrafficClass.BULK);
@@ -337,6 +342,9 @@ final class Sender {
       endpoint.uplink.delivered(bytes + Packet.WIRE_HEADER_BYTES);
     }
     for (Piece piece = pieces; piece != null; piece = piece.next) {
+      if (piece.message.trafficClass == TrafficClass.BULK) {
+        bulk.settled(piece.length);
+      }
       if (fate == Flight.Fate.ARRIVED) {
         piece.message.acknowledgedBytes += piece.length;
         deliveredBytes += piece.length;

@@ -11,6 +11,9 @@ public final class PullWindow {
   /** Above what jitter leaves in the measure of the downlink. */
   public static final int QUEUE_MILLIS = 25;
 
+  /** Above the queue at which donors hold their answers back. */
+  private static final int LONG_QUEUE_MILLIS = 130;
+
   /** For each window answered. It doubles with each round that meets no queue, up to 1. */
   private static final double GROWTH_AFTER_A_CUT = 0.06;
 
@@ -32,6 +35,7 @@ public final class PullWindow {
   /** One answer takes no more of its donor's spare uplink than this. */
   private static final long DONOR_MILLIS = 50;
 
+  private int targetMillis = QUEUE_MILLIS;
   private double windowBytes = 2 * MIN_BYTES;
   private int shares = MAX_SHARES;
   private long askedBytes;
@@ -75,6 +79,14 @@ public final class PullWindow {
     shrink(0, Math.max(2 * MIN_PULL_BYTES, bytesPerSecond * SLOW_MILLIS / 1000));
   }
 
+  /**
+   * On a long path, what one round of pulls brings varies by more than the link can queue. A hub
+   * with no live records to spare then asks ahead, and leaves the pace to its donors.
+   */
+  public void askAhead(boolean ahead) {
+    targetMillis = ahead ? LONG_QUEUE_MILLIS : QUEUE_MILLIS;
+  }
+
   /** With few donors each pull must be larger, or they could never fill the window. */
   public void shareAmong(int donors) {
     shares = Math.clamp(2L * donors, 2, MAX_SHARES);
@@ -109,7 +121,7 @@ public final class PullWindow {
   public void arriving(long bytes, int queueMillis) {
     unfinishedBytes = bytes;
     long arrivedBytes = answeredBytes + unfinishedBytes;
-    if (queueMillis <= QUEUE_MILLIS && inUse && arrivedBytes > countedBytes) {
+    if (queueMillis <= targetMillis && inUse && arrivedBytes > countedBytes) {
       windowBytes = Math.min(MAX_BYTES, windowBytes + (arrivedBytes - countedBytes) * growth);
     }
     countedBytes = Math.max(countedBytes, arrivedBytes);
@@ -161,12 +173,12 @@ public final class PullWindow {
   }
 
   private void endRound(long nowMillis) {
-    if (leastQueueMillis > QUEUE_MILLIS) {
+    if (leastQueueMillis > targetMillis) {
       // Answers come in bursts, so a link with no queue at all would stand idle between them.
-      double queuedShare = (leastQueueMillis - QUEUE_MILLIS / 2.0) / (answerMillis + 1);
+      double queuedShare = (leastQueueMillis - targetMillis / 2.0) / (answerMillis + 1);
       shrink(1 - Math.min(queuedShare, MAX_CUT), MIN_BYTES);
       growth = GROWTH_AFTER_A_CUT;
-    } else if (mostQueueMillis <= QUEUE_MILLIS) {
+    } else if (mostQueueMillis <= targetMillis) {
       growth = Math.min(1, 2 * growth);
     }
     roundSinceMillis = nowMillis;

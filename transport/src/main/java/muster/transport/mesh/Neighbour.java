@@ -67,6 +67,7 @@ final class Neighbour {
 
   /** Measures the path anew. */
   PathState review(int sharedQueueMillis, long nowMicros) {
+    circuit.followDownlink(load().linkMillis());
     long presentMillis =
         Math.max(
             circuit.controlWaitMillis(sharedQueueMillis, nowMicros),
