@@ -42,6 +42,14 @@ all had succeeded for 5 s.
 
 The second row was our mistake. Pulls that a withholder keeps refusing look like a crawl.
 
+## The whole scenario, simulated again
+
+It now passes its check. `R` sound hubs hear each other only before second 30 and after 215. There, the worst second's p99 is 1.5 and 1.2 s, which is what it costs a unit to leave a liar.
+From 52 to about 129 no proof is made, since the simulator has no sampling to drain the withholders.
+
+The eclipsed hub could stop pushing to peers that seem to withhold. They would then list nothing new that others lack, and would stay witnesses. We did not build that. Its units' records would rest on
+one disk, and a peer behind a bad link looks the same.
+
 ## What is left
 
 The eclipsed hub still proves late or never. Nor does it drain quickly, since a hub whose pulls fail everywhere must suspect its own link. The scenario of 60 hubs has not been

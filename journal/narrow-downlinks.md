@@ -27,8 +27,20 @@ Distance alone was the wrong test. Behind a flapping link of 500 kbit/s, a hub t
 for 400 kB before its second answer came. The link overflowed, and the answer that all the others waited behind took 22 s. `DamagedLinksTest` caught that. Unfinished
 answers now count only while 400 kB/s or more arrive. The figures of this file are from before that rule.
 
-The whole of `satellite-catch-up.json` went from 2.15 to 1.52, which misses the target of 1.35. Wire bytes alone are 1.09, and starting and linking take 0.11 more. The rest is the ramp, and the gaps between photos: inventories list no bytes, so what a pull brings
-varies by more than the link's queue holds. Letting donors pace bulk by delay, while the hub asks for twice as much, might close that. It was not built.
+The whole of `satellite-catch-up.json` had now gone from 2.15 to 1.45. Wire bytes alone are 1.10, and starting and linking take 0.11 more. The rest was the ramp, and the gaps between photos.
+Inventories list no bytes, so what a round of pulls brings varies by about 0.8 MB, and the link queues only 1.25. It overflowed and stood idle by turns, and no window at the asker can help that.
+
+| Change | The short case of `CatchUpTest`, three seeds | The whole file |
+|---|---|---|
+| A link that is full of pushes is not taken for thin | 1.73, 1.46, 1.59 | 1.44 |
+| When pushes stop, the window starts at what the link was bringing | | 1.43. A stall of 3 s at the start was gone, and the middle was unluckier |
+| The asker aims for a queue of 60 ms, not 25 | 1.42, 1.53, 1.63 | |
+| Or of 120 ms | 1.49, 1.63, 1.59 | |
+| It aims for 130 ms, and donors hold bulk back from 80 (`BulkWindow`), down to four packets | 1.56, 1.40, 1.52 | |
+| The same, but no donor goes below 128 kB (kept) | 1.37, 1.32, 1.43 | **1.33**, and 1.30 with another seed |
+
+With small windows the link was full, but donors that cut by the same share never even out. One that had fallen low held its answers for up to 17 s, and the end waited for it.
+The floor also means that donors pace nothing on thin links, nor when there are very many of them. Donors of 0.3 do not pace at all, which is the fourth row.
 
 With 10,000 logs that each lack five records (`satellite-many-logs.json`), 20.4 s became 16.6. Only 7 s of that is the link. The rest is round trips: of starting, linking and
 the ramp. That run also found [a bug that broke links](bugs/many-heads-break-links.md).

@@ -1,8 +1,8 @@
 # Many senders overflow one downlink
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
-Recorded in [transport-and-the-rfcs.md](../transport-and-the-rfcs.md). It is mended for links of ordinary size, and open for
+Recorded in [transport-and-the-rfcs.md](../transport-and-the-rfcs.md). It is mended for links of ordinary size, and not for
 one that is too thin for its number of peers.
 
 **How it showed.** Senders that always had more kept one downlink's queue full, and sent much of it twice.
@@ -22,7 +22,7 @@ below 100.
 | And forget once the queue is gone | 6% | 23% | Probably because a standing queue is soon taken for distance |
 | And forget while the pacer drains the uplink (kept) | 6% | 9% | |
 
-**What stays open.** No window falls below four packets, and a timeout shrinks none. Nineteen such windows are several times what
+**What stays.** No window falls below four packets, and a timeout shrinks none. Nineteen such windows are several times what
 512 kbit/s holds, and 76% of the bytes are resends, though the link still delivers. Windows of two packets gave 68%. In the timed
 simulator a hub of 20 behind that link catches up in 1.5 times its least time. Behind 64 kbit/s, of which idle reports alone need
 45, it stored nothing in 400 s. That needs a sender that can wait several round trips between packets, or a hub that links with few peers.
@@ -43,6 +43,17 @@ There the peers' reports fill the link, so it takes fewer links for each hub, an
 streams of bulk, and started at ten packets. Without that start, loss fell to almost nothing and 42% of the bytes were still resends, of each sender's first 96 kB. But catch-ups got slower:
 2.1 times the link's need against 1.7 at 256 kbit/s, and 2.8 against 2.2 at 64. A packet that is dropped ahead of the link costs only its sender, while a sender that has slowed down leaves the
 link idle. [narrow-downlinks.md](../narrow-downlinks.md) has what did help catch-ups.
+
+**A third attempt, dropped.** Only bulk was spaced, by a gap that grew with each loss and shrank with each arrival, and only while the receiver reported a queue or an overflow. That tells a full link from a lossy one.
+
+| Gaps begin at | Resends, 19 senders at 512 kbit/s | At 10 Mbit/s | A hub of eight catches up at 64 kbit/s, in times its least |
+|---|---|---|---|
+| No gaps | 76% | 9% | 2.0 |
+| Any queue | 54 to 58% | Under 13% | |
+| An overflow | 60% | 22% | 2.2 to 3.1 |
+
+No attempt has cut the resends without slowing the hub. They are dropped ahead of the thin link, so they cost it nothing, and cost the donors a few times that link's rate in all.
+We therefore state it as a limit, though we have no proof that it must be one.
 
 **Test.** `DownlinkTest.sendersThatAlwaysHaveMoreLoseLittleOfItToTheLink`, whose bound of 13% the first row misses.
 `norToOneThatHoldsLessThanTheirLeastWindows` is expected to fail.
