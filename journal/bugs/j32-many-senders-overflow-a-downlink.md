@@ -22,6 +22,9 @@ below 100.
 | And forget once the queue is gone | 6% | 23% | Probably because a standing queue is soon taken for distance |
 | And forget while the pacer drains the uplink (kept) | 6% | 9% | |
 
+That last figure was luck: with 8 to 21 senders it ranged from 9 to 23%. After 40 s the standing queue passed for distance, and the overflow began again. A crowded path now keeps its least delay,
+which gives 5 to 12%. Going by loss alone once a path is crowded gave 8 to 16%, and could have held a lossy link down for good.
+
 **What stays.** No window falls below four packets, and a timeout shrinks none. Nineteen such windows are several times what
 512 kbit/s holds, and 76% of the bytes are resends, though the link still delivers. Windows of two packets gave 68%. In the timed
 simulator a hub of 20 behind that link catches up in 1.5 times its least time. Behind 64 kbit/s, of which idle reports alone need

@@ -60,6 +60,10 @@ final class CongestionWindow {
     return bytes;
   }
 
+  boolean isCrowded() {
+    return crowded;
+  }
+
   boolean isLossHeavy() {
     return loss > HEAVY_LOSS;
   }

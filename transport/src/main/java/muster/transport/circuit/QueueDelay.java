@@ -78,6 +78,11 @@ final class QueueDelay {
     return (int) usualMillis;
   }
 
+  /** A queue is known to stand on the path, and is not to be taken for distance. */
+  void keepBase(long nowMicros) {
+    spellSinceMicros = nowMicros;
+  }
+
   /** The path has grown longer. If it has not, the next short delay puts that right. */
   void forget() {
     known = false;

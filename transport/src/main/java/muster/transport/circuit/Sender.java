@@ -239,6 +239,9 @@ final class Sender {
         queueMillis,
         endpoint.uplink.isDraining(),
         nowMicros);
+    if (window.isCrowded()) {
+      outward.keepBase(nowMicros);
+    }
     long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
     if (setup.betweenHubs() || endpoint.isUnit) {
       // A unit has no other paths against which to tell jitter, or its hub's pauses, from a
