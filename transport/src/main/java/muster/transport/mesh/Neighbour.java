@@ -90,9 +90,13 @@ final class Neighbour {
         circuit.unfinishedBulkBytes());
   }
 
-  /** How long it says that a chunk would wait there. */
-  long forwardingMicros() {
-    return Math.min(MAX_FORWARDING_MICROS, 2_000L * load().sendWaitMillis());
+  /**
+   * How long it says that a chunk would wait there.
+   *
+   * @param tookMicros the chunk's time to get there, which shows how slow the links may well be
+   */
+  long forwardingMicros(long tookMicros) {
+    return Math.min(Math.max(MAX_FORWARDING_MICROS, 2 * tookMicros), 2_000L * load().sendWaitMillis());
   }
 
   /** It has not passed on a chunk. */
