@@ -45,6 +45,16 @@ The floor also means that donors pace nothing on thin links, nor when there are 
 With 10,000 logs that each lack five records (`satellite-many-logs.json`), 20.4 s became 16.6. Only 7 s of that is the link. The rest is round trips: of starting, linking and
 the ramp. That run also found [a bug that broke links](bugs/many-heads-break-links.md).
 
+## Found on the way
+
+| Seen | Change | Gain |
+|---|---|---|
+| A donor's room grows with what it sends, so a few drew most pulls. One burst made a donor cut its uplink to a sixth | The draw is weighted against donors with open pulls | The donors' worst uplink queue in `CatchUpTest`: 16 to 94 ms, then 13 to 30 |
+| Chunks of 1 MB records on 1 Mbit/s links went to a second relay while the first was sending them | A relay's word on its wait counts up to twice the time that the chunk took to reach it | 7% fewer live bytes over eight seeds |
+| The same records were sometimes pushed again whole | Waiting while any peer reports a long wait | None. Dropped |
+| Hubs waited for resends from an origin that had died | No grace just after a link ends | `hub-dies`, the worst p99 of twelve seeds: 456 ms, then 335 |
+| With round trips of 4 s, a backlog used a tenth of the link | It may wait a 25th of a round trip for the uplink | 8 MB in 375 s, then 283 |
+
 ## A very thin link
 
 We had blamed [the first pulls](bugs/first-pulls-flood-thin-link.md) and [the senders' least windows](bugs/j32-many-senders-overflow-a-downlink.md). Counting what arrived

@@ -19,8 +19,9 @@ final class DonorOrder {
   private DonorOrder() {}
 
   /**
-   * The more room and the fewer open pulls a donor has, and the sooner it answers, the likelier it is to come first. Those
-   * that rest or are slow come last, since one late answer holds up all that follows it in a log.
+   * The more room and the fewer open pulls a donor has, and the sooner it answers, the likelier it
+   * is to come first. Those that rest or are slow come last, since one late answer holds up all
+   * that follows it in a log.
    */
   static void sort(
       List<PullSource> donors, LinkMonitor monitor, RandomGenerator random, long nowMillis) {
@@ -38,7 +39,8 @@ final class DonorOrder {
           donor.isResting(nowMillis) || millis > SLOW_MILLIS + SLOW_TIMES * quickestMillis;
       donor.rank =
           random.nextExponential()
-              * (slowness * slowness) * (1 + donor.pulls * donor.pulls)
+              * (slowness * slowness)
+              * (1 + donor.pulls * donor.pulls)
               / (load == null ? 1 : load.roomBytesPerSecond());
     }
     donors.sort(

@@ -516,7 +516,8 @@ final class Failover {
     if (stayedMillis >= HubBackoff.MIN_MILLIS) {
       fruitlessDials = 0;
     }
-    backoff.failed(left.hub, stayedMillis, left.window.isBarren(stayedMillis < HubBackoff.MIN_MILLIS));
+    backoff.failed(
+        left.hub, stayedMillis, left.window.isBarren(stayedMillis < HubBackoff.MIN_MILLIS));
   }
 
   /** Keeps the units of a failed hub from all dialling in the same instant. */

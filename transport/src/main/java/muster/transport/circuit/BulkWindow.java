@@ -1,9 +1,9 @@
 package muster.transport.circuit;
 
 /**
- * How much bulk one path may have in flight. All senders follow the queue that the other hub reports
- * on its downlink, much as in LEDBAT (RFC 6817). So what that hub has asked for waits at its donors,
- * and its link stays full without overflowing.
+ * How much bulk one path may have in flight. All senders follow the queue that the other hub
+ * reports on its downlink, much as in LEDBAT (RFC 6817). So what that hub has asked for waits at
+ * its donors, and its link stays full without overflowing.
  */
 final class BulkWindow {
   private static final int TARGET_MILLIS = 80;

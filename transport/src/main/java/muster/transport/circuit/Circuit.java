@@ -4,6 +4,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import muster.proof.codec.MalformedException;
+import muster.transport.flow.PullWindow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +80,15 @@ public final class Circuit {
     sender.dropStale(nowMicros);
   }
 
-  /** The other end has said how long the queue on its downlink is. */
-  public void followDownlink(int queueMillis) {
+  /**
+   * The other end has said how long the queue on its downlink is.
+   *
+   * @param pulling whether it takes no pushes, and so keeps any queue there on purpose
+   */
+  public void followDownlink(int queueMillis, boolean pulling, long nowMicros) {
+    if (pulling && queueMillis > PullWindow.QUEUE_MILLIS) {
+      sender.pulledFullAtMicros = nowMicros;
+    }
     sender.bulk.follow(queueMillis, roundTripMicros() / 1000);
   }
 

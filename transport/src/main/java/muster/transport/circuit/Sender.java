@@ -29,6 +29,7 @@ final class Sender {
 
   private static final long MAX_HOLD_MICROS = 40_000;
 
+  private static final long PULLED_FULL_MICROS = 3_000_000;
   private static final long STATUS_EVERY_MICROS = 20_000;
 
   /** A busy hub often leaves packets unread for this long. */
@@ -49,6 +50,10 @@ final class Sender {
   private final ParityPlan parity;
   private final UplinkRate.Path uplinkPath = new UplinkRate.Path();
   long deliveredBytes;
+
+  /** When the other hub was last known to be filling its own downlink. */
+  long pulledFullAtMicros = Long.MIN_VALUE / 2;
+
   private long lastNumber;
   private long statusAtMicros;
   private @Nullable Long owedEcho;
@@ -243,7 +248,9 @@ final class Sender {
       outward.keepBase(nowMicros);
     }
     long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
-    if (setup.betweenHubs() || endpoint.isUnit) {
+    // Sending less would not shorten a queue that the other hub refills from its other donors.
+    boolean telling = nowMicros - pulledFullAtMicros > PULLED_FULL_MICROS;
+    if (endpoint.isUnit || (setup.betweenHubs() && telling)) {
       // A unit has no other paths against which to tell jitter, or its hub's pauses, from a
       // queue.
       int jitterMillis =

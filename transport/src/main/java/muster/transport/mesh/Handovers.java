@@ -93,7 +93,11 @@ final class Handovers {
     }
     boolean stopped = handover.relay.hasStalled(nowMicros);
     long waitedMicros =
-        nowMicros - handover.arrivedAtMicros - MARGIN_MICROS - handover.relay.forwardingMicros(Math.min(nowMicros, handover.arrivedAtMicros) - handover.atMicros);
+        nowMicros
+            - handover.arrivedAtMicros
+            - MARGIN_MICROS
+            - handover.relay.forwardingMicros(
+                Math.min(nowMicros, handover.arrivedAtMicros) - handover.atMicros);
     if (!stopped && waitedMicros < 0) {
       return false;
     }

@@ -67,7 +67,7 @@ final class Neighbour {
 
   /** Measures the path anew. */
   PathState review(int sharedQueueMillis, long nowMicros) {
-    circuit.followDownlink(load().linkMillis());
+    circuit.followDownlink(load().linkMillis(), !load().takesPushes(), nowMicros);
     long presentMillis =
         Math.max(
             circuit.controlWaitMillis(sharedQueueMillis, nowMicros),
@@ -96,7 +96,8 @@ final class Neighbour {
    * @param tookMicros the chunk's time to get there, which shows how slow the links may well be
    */
   long forwardingMicros(long tookMicros) {
-    return Math.min(Math.max(MAX_FORWARDING_MICROS, 2 * tookMicros), 2_000L * load().sendWaitMillis());
+    return Math.min(
+        Math.max(MAX_FORWARDING_MICROS, 2 * tookMicros), 2_000L * load().sendWaitMillis());
   }
 
   /** It has not passed on a chunk. */
