@@ -6,12 +6,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.read.Hubs;
 import muster.client.read.Question;
 import muster.client.read.Words;
+import muster.proof.roster.ErasedKey;
 import muster.proof.roster.Expiry;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -39,6 +42,12 @@ public final class EraseCommand extends SigningCommand {
   @Option(names = "--unseen", description = "Go on although the hub has no record of a key.")
   private boolean unseen;
 
+  @Option(
+      names = "--look-alikes",
+      negatable = true,
+      description = "Whether to erase the keys that look like these too, such as c-17 for C-17.")
+  private @Nullable Boolean lookAlikes;
+
   @Override
   public Integer call() throws IOException {
     if (Authority.isAt(dir)) {
@@ -53,6 +62,7 @@ public final class EraseCommand extends SigningCommand {
       throw CommandFailure.badInput(
           "There is nowhere to write the request.", "Give -o FILE, or --dry-run to only look.");
     }
+    keys = withLookAlikes(dir, keys);
     ErasurePreview preview = preview(dir, keys);
     List<String> lines = preview.lines();
     if (file != null && !dryRun) {
@@ -68,8 +78,10 @@ public final class EraseCommand extends SigningCommand {
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
-    List<KeysToErase.Named> keys = keys();
-    Stream.concat(Stream.ofNullable(named.kind), keys.stream().map(KeysToErase.Named::kind))
+    Path hub = sources.hub();
+    List<KeysToErase.Named> given = keys();
+    List<KeysToErase.Named> keys = hub == null ? given : withLookAlikes(hub, given);
+    Stream.concat(Stream.ofNullable(named.kind), given.stream().map(KeysToErase.Named::kind))
         .distinct()
         .forEach(kind -> requireErasable(own, kind));
     List<Expiry> expiries =
@@ -80,13 +92,12 @@ public final class EraseCommand extends SigningCommand {
                     Objects.requireNonNull(named.kind),
                     System.currentTimeMillis() - keep.toMillis()));
     List<String> notes = new ArrayList<>();
-    Path hub = sources.hub();
     if (!keys.isEmpty()) {
       notes.add(
           "The keys: " + Words.some(keys.stream().map(KeysToErase.Named::toString).toList()) + ".");
       notes.addAll(
           hub == null
-              ? List.of("With no --hub, nothing has checked their spelling.")
+              ? List.of("With no --hub, nothing has checked their spelling, or looked for others.")
               : preview(hub, keys).lines());
     }
     notes.add("An order cannot be undone, and also erases such records that come later.");
@@ -104,6 +115,31 @@ public final class EraseCommand extends SigningCommand {
               + " is neither erasable nor sealed, so none of its records can be erased.",
           "Nothing was signed. `muster roster kind` protects its later records.");
     }
+  }
+
+  /** A key in other letter case may be the same person or another, and only the user knows. */
+  private List<KeysToErase.Named> withLookAlikes(Path hub, List<KeysToErase.Named> keys)
+      throws IOException {
+    Set<ErasedKey> covered =
+        keys.stream().map(KeysToErase.Named::hashed).collect(Collectors.toSet());
+    List<KeysToErase.Named> all = new ArrayList<>(keys);
+    List<String> undecided = new ArrayList<>();
+    for (KeysToErase.Named other :
+        Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys))) {
+      if (covered.contains(other.hashed()) || (lookAlikes != null && lookAlikes)) {
+        all.add(other);
+      } else if (lookAlikes == null) {
+        undecided.add("\"" + other + "\"");
+      }
+    }
+    if (!undecided.isEmpty()) {
+      throw CommandFailure.badInput(
+          "The hub also has records of "
+              + Words.some(undecided)
+              + ", which may be about the same people.",
+          "Nothing was done. Add --look-alikes to erase those too, or --no-look-alikes to keep them.");
+    }
+    return all;
   }
 
   private List<KeysToErase.Named> keys() throws IOException {

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
@@ -13,6 +15,7 @@ import muster.client.read.Reading;
 import muster.client.read.RecordKeys;
 import muster.client.read.Words;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Spelling;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(
@@ -23,13 +26,9 @@ record ErasurePreview(
     List<String> unseen = new ArrayList<>();
     for (KeysToErase.Named key : keys) {
       int before = ids.size();
-      for (Question next = Question.historyOf(key.kind(), key.key()); next != null; ) {
-        Reading page = hub.query(next, ReadOptions.RECENT);
-        for (JsonNode record : page.results()) {
-          ids.add(RecordId.parse(record.path("record_id").asText()));
-          files.add(record.path("attachments").size());
-        }
-        next = page.cursor() == null ? null : next.withCursor(page.cursor());
+      for (JsonNode record : allResults(hub, Question.historyOf(key.kind(), key.key()))) {
+        ids.add(RecordId.parse(record.path("record_id").asText()));
+        files.add(record.path("attachments").size());
       }
       if (ids.size() == before) {
         unseen.add(key.toString());
@@ -45,6 +44,34 @@ record ErasurePreview(
         Collections.frequency(states, RecordKeys.ERASED),
         Collections.frequency(states, RecordKeys.PLAIN),
         unseen);
+  }
+
+  /** The other spellings of those keys that the hub has records of. */
+  static List<KeysToErase.Named> lookAlikes(HubClient hub, List<KeysToErase.Named> keys)
+      throws IOException {
+    Set<KeysToErase.Named> found = new LinkedHashSet<>();
+    for (KeysToErase.Named key : keys) {
+      for (JsonNode doubt :
+          allResults(hub, Question.of(new Question.DoubtsOn(key.kind(), key.key())))) {
+        var other = new KeysToErase.Named(doubt.path("kind").asText(), doubt.path("key").asText());
+        if (Spelling.fold(other.kind()).equals(Spelling.fold(key.kind()))
+            && Spelling.fold(other.key()).equals(Spelling.fold(key.key()))) {
+          found.add(other);
+        }
+      }
+    }
+    keys.forEach(found::remove);
+    return List.copyOf(found);
+  }
+
+  private static List<JsonNode> allResults(HubClient hub, Question first) throws IOException {
+    List<JsonNode> results = new ArrayList<>();
+    for (Question next = first; next != null; ) {
+      Reading page = hub.query(next, ReadOptions.RECENT);
+      results.addAll(page.results());
+      next = page.cursor() == null ? null : next.withCursor(page.cursor());
+    }
+    return results;
   }
 
   List<String> lines() {

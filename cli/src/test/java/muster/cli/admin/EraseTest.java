@@ -140,11 +140,39 @@ class EraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void otherSpellingsOfTheKindAreErasedAndThoseOfTheKeyMustBeDecided() throws IOException {
+    String line = "{'kind':'%s','key':'%s','op':'%s','value':'Jane'%s}";
+    site.append(
+            "u0",
+            "60s",
+            line.formatted("casualty", "C-1", "log", ""),
+            line.formatted("Casualty", "C-1", "log", ""),
+            line.formatted("casualty", "c-1 ", "log", ""),
+            line.formatted("casualty", "c-1", "set", ""),
+            line.formatted("Casualty", "old", "log", ",'time':'2020-01-01T00:00:00Z'"))
+        .exitedWith(0);
+    site.total("h0");
+
+    assertThat(order("--kind=casualty", "--key=C-1").exitedWith(2).err())
+        .contains("\"casualty:c-1 \"", "\"casualty:c-1\"");
+    assertThat(order("--kind=casualty", "--key=C-1", "--no-look-alikes").exitedWith(0).out())
+        .contains("holds 2 records");
+    order("--kind=casualty", "--key=C-1", "--look-alikes").exitedWith(0);
+    order("--kind=casualty", "--keep=30d").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    for (String kind : List.of("casualty", "Casualty")) {
+      assertThat(muster("query", site.dir("h0"), "--kind", kind).out())
+          .contains("erased")
+          .doesNotContain("Jane");
+    }
+  }
+
+  @Test
   void mistakesSignNothing() throws IOException {
     write("C-1", System.currentTimeMillis());
     site.total("h0");
-    assertThat(order("--kind=casualty", "--key=c-1").exitedWith(2).err())
-        .contains("no record of casualty:c-1");
+    assertThat(order("--kind=casualty", "--key=C-9").exitedWith(2).err())
+        .contains("no record of casualty:C-9");
     order("--kind=casualty").exitedWith(2);
     order("--key=C-1").exitedWith(2);
     order("--keep=30d").exitedWith(2);

@@ -8,7 +8,7 @@ import muster.proof.crypto.Hash;
 /** Names one key of one kind in an order, without spelling it out for all who see the roster. */
 public record ErasedKey(long high, long low) {
   public static ErasedKey of(String kind, String key) {
-    Hash hash = Hash.of(Domain.ERASED_KEY.begin().text(kind).text(key));
+    Hash hash = Hash.of(Domain.ERASED_KEY.begin().text(Membership.withoutSlips(kind)).text(key));
     return new ErasedKey(hash.w0(), hash.w1());
   }
 

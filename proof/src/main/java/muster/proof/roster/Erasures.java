@@ -54,7 +54,7 @@ public record Erasures(Set<ErasedKey> keys, Map<String, Long> expiries) {
   }
 
   public boolean hasExpired(String kind, long timeMillis) {
-    Long beforeMillis = expiries.get(kind);
+    Long beforeMillis = expiries.get(Membership.withoutSlips(kind));
     return beforeMillis != null && timeMillis < beforeMillis;
   }
 

@@ -6,8 +6,13 @@ import muster.proof.log.FieldRecord;
 
 /** The records of a kind whose own time is before this one. */
 public record Expiry(String kind, long beforeMillis) {
+  public Expiry {
+    kind = Membership.withoutSlips(kind);
+  }
+
   public static Expiry read(Decoder in) {
-    return new Expiry(in.text(FieldRecord.MAX_KIND_BYTES), in.i64());
+    // A small letter may take more bytes than its capital.
+    return new Expiry(in.text(2 * FieldRecord.MAX_KIND_BYTES), in.i64());
   }
 
   public void write(Encoder out) {
