@@ -23,4 +23,7 @@ The simulator leaves out TLS, HTTP and the checking of proofs, which are about 1
 
 **Why it stays.** Proofs and inventories now [cost what changed](../sparse-frontiers.md), but the simulator still charges a proof by its bytes, and 60 cold machines have not been run again. With four cores the same scenario [kept up](../past-measurements.md#more-hubs-and-more-units), on an earlier build.
 
+A later trace of the fourth row showed that dialling feeds the overload. Units that get no timely answer dial again, so each hub takes 300 to 800 hellos a second, and hardly a bundle
+gets through until they stop. A hub that is behind should put off new connections. That is not built.
+
 **Test.** `ManyUnitsTest`, expected to fail. It is the fourth row.
