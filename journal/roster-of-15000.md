@@ -15,3 +15,6 @@ None needs work. The worst cost is sending a large change to the units. By arith
 
 A unit that writes cannot be made to wait for it. A receipt's standing names the hub's whole roster, and the unit counts the receipt only once it holds that. The cure would be a standing that names
 only the last change of hubs, which alters what a proof rests on, and was not tried. So enrol thousands of units before the peak, or a few hundred at a time.
+
+Quiet units can wait, so `RosterSpread` sends them a change in turn, at 256 kB/s for each hub. One that speaks, even by a heartbeat, gets it at once. That spreads the 40 MB of quiet units over the 30 s
+between heartbeats. `UnitRosterTest` holds the rule. The gain in other units' waits was not measured.

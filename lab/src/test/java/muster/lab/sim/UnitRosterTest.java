@@ -3,6 +3,9 @@ package muster.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import muster.proof.roster.RosterChange.RevokeTokens;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,33 @@ class UnitRosterTest {
 
     stage.awaitSaved(unit);
     assertThat(unit.roster()).isEqualTo(authority.roster());
+  }
+
+  @Test
+  void quietUnitsGetALargeChangeInTurnAndOneThatWritesGetsItAtOnce() {
+    ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
+    SimAuthority authority = stage.world.authority;
+    List<SimUnit> units = List.of(stage.unit(0), stage.unit(1), stage.unit(2));
+    for (SimUnit unit : units) {
+      unit.move(List.of(0));
+      stage.add(unit, 1);
+      stage.awaitSaved(unit);
+    }
+    Supplier<List<SimUnit>> behind =
+        () -> units.stream().filter(unit -> !unit.roster().equals(authority.roster())).toList();
+
+    authority.change(
+        new RevokeTokens(LongStream.range(0, RevokeTokens.MAX_IDS).boxed().toList(), 0));
+    stage.until(() -> behind.get().size() < 3);
+    stage.run(200);
+    assertThat(behind.get()).hasSize(2);
+
+    SimUnit writer = behind.get().getLast();
+    stage.add(writer, 1);
+    stage.awaitSaved(writer);
+    assertThat(behind.get()).hasSize(1);
+    stage.run(5_000);
+    assertThat(behind.get()).isEmpty();
   }
 
   @Test

@@ -21,7 +21,6 @@ import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
-import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
@@ -79,7 +78,7 @@ public final class UnitDesk {
   /** By unit, so that a new connection brings no new share. */
   private final Map<Long, WorkShare> shares = new HashMap<>();
 
-  private List<Roster> rosterBranches = List.of();
+  private final RosterSpread rosterSpread;
 
   public UnitDesk(
       Ledger ledger,
@@ -100,6 +99,7 @@ public final class UnitDesk {
     this.gatherer = gatherer;
     this.monitor = monitor;
     this.turn = turn;
+    this.rosterSpread = new RosterSpread(turn.millis());
     this.memory = new UnitMemory(engaged, turn);
   }
 
@@ -205,7 +205,7 @@ public final class UnitDesk {
     engaged.removeIf(session -> !session.isBusy() && session.reservedBytes == 0);
     serveHeld();
     memory.tick();
-    spreadRoster();
+    rosterSpread.tick(ledger.holdings(), sessions.values(), turn.millis());
     for (UnitSession session : engaged) {
       Entry waiting = session.waiting;
       if (waiting != null && turn.millis() >= session.progressAtMillis) {
@@ -221,14 +221,6 @@ public final class UnitDesk {
       }
     }
     answerInquiries();
-  }
-
-  private void spreadRoster() {
-    Holdings held = ledger.holdings();
-    if (!held.rosterBranches().equals(rosterBranches)) {
-      rosterBranches = held.rosterBranches();
-      sessions.values().forEach(session -> session.updateRoster(held));
-    }
   }
 
   /**

@@ -170,13 +170,15 @@ final class UnitSession {
     }
   }
 
-  /** Sends what the unit lacks of the roster. */
-  void updateRoster(Holdings held) {
+  /** Sends what the unit lacks of the roster, and returns how many bytes that is. */
+  long updateRoster(Holdings held) {
     List<HubMessage.RosterUpdate> updates =
         roster == null ? List.of() : rosterUpdates.after(roster, held);
-    if (!updates.isEmpty()) {
-      updates.forEach(this::send);
-      roster = held.roster().entry();
+    if (updates.isEmpty()) {
+      return 0;
     }
+    updates.forEach(this::send);
+    roster = held.roster().entry();
+    return updates.stream().mapToLong(update -> update.run().byteSize()).sum();
   }
 }
