@@ -31,6 +31,8 @@ Sixty hubs in the timed simulator, with the load and links of `peak.json` and `-
 
 A record that was about to be saved when its hub died cannot take under about 410 ms: 180 lost, 54 for the hello, and 180 again.
 
+Six real hubs on emulated links, with 12 units and on a busy machine, ran twice each in turn. The p99 of the dead hub's units was 420 and 563 ms before, and 255 and 227 after.
+
 ## Not built
 
 - **Sending with no hello.** It would save 54 ms, but the unit would have to send all that is unsaved again. For the busiest, that takes longer.

@@ -72,12 +72,15 @@ Each hub began its backlogs at an even share of the room, so `h0`, with 9% of th
 | `crowd.json` with the new budgets | 13.6 s | 266; 293 |
 | And the new start | 8.2 s | 269; 260 |
 
-**Others' report-to-proof misses its target,** at 591 against a usual 277. All of that is the first second. Two thin hubs had never filled their uplinks, took them for 10 and 16 MB a second,
-and were drawn to relay. They dropped 1,900 packets before they knew better.
+Others' report-to-proof was still 591, against a usual 277, all of it in the first second. Two thin hubs had never filled their uplinks, took them for 10 and 16 MB a second,
+and were drawn to relay. They dropped 1,900 packets. Each burst of relaying had raised their guess by 60%.
+
+A rate that is not fully used now grows only after two busy rounds in a row. No thin hub then guessed over 5.4, and none dropped a packet. **Others had 312 against 295,** and backlogs took 8.6 s.
+The peak's acknowledgment did not move. Rounds of over 2 s are no bursts, and are exempt: without that, a backlog between hubs 4 s apart did not finish.
 
 ## What it costs elsewhere
 
-All changes to packets, budgets and [standby links](standby-links.md) together. Report-to-proof, and wire bytes. Gates are medians of nine seeds, with packets of 1,472 bytes still in.
+The changes to packets, budgets and [standby links](standby-links.md) together, but for the last rule above. Report-to-proof, and wire bytes. Gates are medians of nine seeds, with packets of 1,472 bytes still in.
 The draws have 12 hubs at 1,500 records a second, and were not used for tuning.
 
 | | Before | After |
