@@ -74,3 +74,6 @@ It lists the reports that it opened. Without that, an honest no-go of a dispatch
 - A list of contested keys has two reports of each. The first version let the hub and `verify` end a contest when those two agreed, though a third might differ. Reading the code again found it; `SealedKindsTest` has the case.
 - The hub parsed a whole page to open it, outside the bound on memory for rendering. It now takes one result at a time, under a bound of its own.
 - The shipped casualty form was keyed by ward, so one person could not be erased. It is keyed by ward and tag.
+- `carry` encrypted a plain record of a kind that had since been protected, and sent its photo in the clear, since a copy's files may be saved and gone. An independent review found it with `grep`. Each file that is still at hand is now
+  encrypted. A successor's copy also had the unkeyed digest of its value, which only a copy in the same log needs.
+- Questions keep a digest of what each report says, written beside this work. It left out the ciphertext, so keys that only sealed fields contested were not counted as contested. `QuestionsTwinTest` caught it once its records were protected.

@@ -67,7 +67,7 @@ public final class Encrypter {
   /**
    * The same for any plain record.
    *
-   * @param stored its attachments' ciphertexts, or none if they stay as they are
+   * @param stored its attachments' ciphertexts, and then any files that were sent in the clear
    * @param files what those hide
    * @param repeatsPlain whether it was once written in the clear, and must pass for a retry of that
    */
@@ -104,8 +104,7 @@ public final class Encrypter {
             record.blobLength() == 0
                 ? new byte[0]
                 : cipher.encrypt(BodyCipher.Piece.BLOB, header, record.blob()),
-            (stored.isEmpty() ? record.details() : record.details().withAttachments(stored))
-                .withProtection(protection))
+            record.details().withAttachments(stored).withProtection(protection))
         .withRecordKey(key);
   }
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a protected record hides.
  *
- * @param files one for each of its attachments, in order; none if it is a copy whose files had been
- *     sent in the clear
+ * @param files one for each of its attachments, in order, but for the last ones of a copy if those
+ *     had been sent in the clear
  * @param blob null if its ciphertext was not at hand
  */
 public record Plaintext(Bytes value, Hash blobHash, List<HiddenFile> files, @Nullable Bytes blob)

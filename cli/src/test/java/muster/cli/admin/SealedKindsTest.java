@@ -319,6 +319,7 @@ class SealedKindsTest extends OnAFreshCluster {
     UnitOptions away = UnitOptions.defaults().withHubs(List.of());
     try (Unit unit = Unit.open(site.dir("u0"), away)) {
       unit.append(RecordJson.parse(REPORT.formatted("").replace('\'', '"')));
+      unit.append(naming("casualty", "C-3", unit.attachments().add(photo)));
     }
     protect("--seal", site.keygen("medic"));
     muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
@@ -335,16 +336,21 @@ class SealedKindsTest extends OnAFreshCluster {
     assertThat(query().out()).doesNotContain(NAME);
     JsonNode open = query("--json", "--reader", site.dir("medic")).json();
     assertThat(open.at("/results/0/value/name").asText()).isEqualTo(NAME);
-    muster(
-            "fetch",
-            site.dir("h1"),
-            open.findValue("sha256").asText(),
-            "-o",
-            outside.resolve("copy"),
-            "--reader",
-            site.dir("medic"))
-        .exitedWith(0);
-    assertThat(outside.resolve("copy")).hasContent(NAME);
+    assertThat(open.findValuesAsText("sha256"))
+        .hasSize(2)
+        .allSatisfy(hash -> {
+          muster(
+                  "fetch",
+                  site.dir("h1"),
+                  hash,
+                  "-o",
+                  outside.resolve(hash),
+                  "--reader",
+                  site.dir("medic"))
+              .exitedWith(0);
+          assertThat(outside.resolve(hash)).hasContent(NAME);
+        });
+    assertThat(filesWithTheName()).allMatch(file -> file.startsWith(site.dir("u0")));
   }
 
   @Test

@@ -54,14 +54,6 @@ public final class AttachmentFolder {
         hash.finish(), size, Attachment.typeOf(URLConnection.guessContentTypeFromName(name)));
   }
 
-  /** Copies a file durably, with the type that its name suggests. */
-  public Attachment add(Path file) throws IOException {
-    InputTooLargeException.checkAttachment(Files.size(file));
-    try (InputStream in = Files.newInputStream(file)) {
-      return add(in, URLConnection.guessContentTypeFromName(file.toString()));
-    }
-  }
-
   /** Copies the rest of a stream durably, in bounded memory. */
   public Attachment add(InputStream in, @Nullable String type) throws IOException {
     Disk disk = FolderDisk.at(folder);

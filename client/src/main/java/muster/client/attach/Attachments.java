@@ -159,12 +159,18 @@ public final class Attachments {
   public void adopt(Path otherUnitFolder, Entry cutOff) throws IOException {
     AttachmentFolder other = new AttachmentFolder(otherUnitFolder);
     for (Attached each : other.unsaved()) {
+      // A later record is about to be copied, and its copy then names the file.
+      boolean copied = each.unit() == cutOff.unit() && each.position() >= cutOff.size();
       // A backup may have the note of a file that was saved while it was made.
       if (Files.exists(other.pathOf(each.file()))) {
-        Attachment _ = folder.add(other.pathOf(each.file()));
+        try (InputStream in = Files.newInputStream(other.pathOf(each.file()))) {
+          Attachment _ =
+              copied && each.erasable() == null && secrecy.covers(each.kind())
+                  ? staged.add(in, null)
+                  : folder.add(in, null);
+        }
       }
-      // A later record is about to be copied, and its copy then names the file.
-      if (each.unit() != cutOff.unit() || each.position() < cutOff.size()) {
+      if (!copied) {
         boolean _ = note(each);
       }
     }

@@ -66,6 +66,10 @@ public final class StagedFiles {
     return staged;
   }
 
+  public boolean canClaim(Attachment plain) {
+    return holds(plain) || Files.exists(folder.anyCopy(plain));
+  }
+
   /** For a record that was not written after all. */
   public synchronized void release(Staged staged) {
     claimed.getOrDefault(staged.hidden.plain().hash(), new ArrayDeque<>()).remove(staged);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.client.attach.StagedFiles;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
@@ -13,6 +14,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
@@ -21,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** Gives the records of one append the protection that the roster asks for. Not thread-safe. */
 final class Protector {
   private final SigningKey key;
+  private final long unit;
   private final Outbox outbox;
   private final StagedFiles staged;
   private final List<StagedFiles.Staged> claimed = new ArrayList<>();
   private @Nullable Encrypter encrypter;
 
-  Protector(SigningKey key, Outbox outbox, StagedFiles staged) {
+  Protector(SigningKey key, long unit, Outbox outbox, StagedFiles staged) {
     this.key = key;
+    this.unit = unit;
     this.outbox = outbox;
     this.staged = staged;
   }
@@ -38,6 +42,7 @@ final class Protector {
     if (rule == null || (isCopy(record) && RecordVersions.isOfOldImport(record))) {
       return record;
     }
+    int claimedBefore = claimed.size();
     try {
       return encrypt(record, rule);
     } catch (IOException e) {
@@ -45,6 +50,9 @@ final class Protector {
     } catch (MalformedException e) {
       if (isCopy(record)) {
         // It is in the clear already, and must not keep the others from being carried.
+        while (claimed.size() > claimedBefore) {
+          staged.release(claimed.removeLast());
+        }
         return record;
       }
       throw new RefusedException(
@@ -62,23 +70,29 @@ final class Protector {
   private FieldRecord encrypt(FieldRecord record, ProtectKind rule) throws IOException {
     encrypter = encrypter == null ? new Encrypter(key) : encrypter;
     List<StagedFiles.Staged> files = new ArrayList<>();
-    // A copy's files may be saved and gone.
-    for (Attachment file :
-        isCopy(record) ? List.<Attachment>of() : record.details().attachments()) {
-      files.add(staged.claim(file));
-      claimed.add(files.getLast());
+    List<Attachment> sent = new ArrayList<>();
+    for (Attachment file : record.details().attachments()) {
+      if (isCopy(record) && !staged.canClaim(file)) {
+        sent.add(file);
+      } else {
+        files.add(staged.claim(file));
+        claimed.add(files.getLast());
+      }
     }
     return encrypter.encrypt(
         record,
         rule,
-        files.stream().map(StagedFiles.Staged::stored).toList(),
+        Stream.concat(files.stream().map(StagedFiles.Staged::stored), sent.stream()).toList(),
         files.stream().map(StagedFiles.Staged::hidden).toList(),
         repeatsPlain(record));
   }
 
   private boolean repeatsPlain(FieldRecord record) throws IOException {
     Long first = record.requestId().isEmpty() ? null : outbox.digestOf(record.requestId());
-    return isCopy(record) || (first != null && first == Retries.digest(record));
+    RecordId origin = record.details().origin();
+    // Hubs may have its original on another branch of this log.
+    return (origin != null && origin.unit() == unit)
+        || (first != null && first == Retries.digest(record));
   }
 
   private static boolean isCopy(FieldRecord record) {

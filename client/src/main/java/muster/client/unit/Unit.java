@@ -424,7 +424,7 @@ public final class Unit implements Closeable {
 
   private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
       throws IOException {
-    Protector protector = new Protector(folder.key(), outbox, attachments.staged());
+    Protector protector = new Protector(folder.key(), id(), outbox, attachments.staged());
     GrantCheck grants = new GrantCheck(folder, outbox);
     NotedRecords noted =
         new NotedRecords(
