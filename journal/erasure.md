@@ -52,3 +52,25 @@ segment's times of creation and last change. The first alone was tried, and woul
 | An outbox's note of finished orders let a key that was appended just after an opening stay for good (found by `sim --erasing`, seed 39) | The note never covers the last file |
 | A batch that the disk refuses is written again in a new segment, and its first copy stayed in the old one, at no address (found by 16 of 599 seeds) | A wipe cuts that off first |
 | Rot in a record's header hides whose key follows it (3 of 938 seeds) | An order is not done until that record is mended. If no log needs it, its slot is wiped whoever it was for |
+
+## What it costs a hub
+
+`scenario one-hub` played `peak.json` for 70 s, as it is and with `"sealed": true` on casualties, which are 30% of its records. Those then have the keys and sizes of sealed
+records, with random bytes for ciphertext. The two ran side by side on a busy machine, with no order on the roster. The figures are µs a record over the second half.
+
+| Pair | Plain | Sealed | Without `datagrams` and compilers: plain | Sealed |
+|---|---|---|---|---|
+| 1 | 55.1 | 55.4 | 37.2 | 37.7 |
+| 2 | 56.4 | 53.3 | 37.2 | 36.7 |
+| 3 | 56.1 | 55.5 | 37.1 | 38.1 |
+
+In a fourth pair the machine was so crowded that neither hub kept up. The totals flatter sealing: its hub sent 19 to 48% fewer packets each time, for a reason that was not traced.
+It received 2 to 6% more, and allocated 7 to 9% more. Charging `datagrams` the whole 6% on top of the worst pair gives about 3.5%, against the limit of 5%.
+
+A plain record has the same bytes as before on the wire and on disk, and costs a few null checks, which were not timed. Nor was a wipe of a large store.
+
+## The simulator
+
+Of the seeds 1 to 998 with `--erasing`, all pass but 626. There a unit is enrolled on a branch that is abandoned as 0.1 did it, and is enrolled again by a later fork's resolution.
+Hubs go on asking it to fill a gap, and it saves nothing more. No unit shows its roster in that run, so it looks like a [gap after a forced change](../docs/administration.md#a-gap-in-a-log),
+whose `carry` the simulator does not play, and not like a fault of erasure. That was not traced further.
