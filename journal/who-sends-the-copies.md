@@ -75,12 +75,13 @@ Each hub began its backlogs at an even share of the room, so `h0`, with 9% of th
 Others' report-to-proof was still 591, against a usual 277, all of it in the first second. Two thin hubs had never filled their uplinks, took them for 10 and 16 MB a second,
 and were drawn to relay. They dropped 1,900 packets. Each burst of relaying had raised their guess by 60%.
 
-A rate that is not fully used now grows only after two busy rounds in a row. No thin hub then guessed over 5.4, and none dropped a packet. **Others had 312 against 295,** and backlogs took 8.6 s.
-The peak's acknowledgment did not move. Rounds of over 2 s are no bursts, and are exempt: without that, a backlog between hubs 4 s apart did not finish.
+**So that target is missed.** In 88e5fe18, a rate that is not fully used grows only after two busy rounds in a row. No thin hub then guessed over 5.4, and none dropped a packet.
+Others had 312 against 295, backlogs took 8.6 s, and the peak's acknowledgment did not move. Rounds of over 2 s were exempted afterwards, since a backlog between hubs 4 s apart did not finish.
+It was taken out for no fault of its own, while wrong answers elsewhere were being mended. It should go back in, with a run of the timed tests.
 
 ## What it costs elsewhere
 
-The changes to packets, budgets and [standby links](standby-links.md) together, but for the last rule above. Report-to-proof, and wire bytes. Gates are medians of nine seeds, with packets of 1,472 bytes still in.
+All changes to packets, budgets and [standby links](standby-links.md) together. Report-to-proof, and wire bytes. Gates are medians of nine seeds, with packets of 1,472 bytes still in.
 The draws have 12 hubs at 1,500 records a second, and were not used for tuning.
 
 | | Before | After |

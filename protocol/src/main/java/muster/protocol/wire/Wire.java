@@ -62,26 +62,12 @@ public final class Wire {
   public static final int MAX_ITEMS = 1 << 16;
   static final int MAX_PATH = 64;
 
-  /** Holds one receipt. */
-  private static final int SMALL_BYTES = 160;
-
   private Wire() {}
 
   public static byte[] encode(Message message) {
-    Encoder out = new Encoder(expectedBytes(message));
+    Encoder out = message instanceof Pulled pulled ? new Encoder(pulled.byteSize()) : new Encoder();
     write(message, out);
     return out.toByteArray();
-  }
-
-  /** For what a busy hub sends most, so that the buffer seldom has to grow. */
-  private static int expectedBytes(Message message) {
-    return switch (message) {
-      case Pulled pulled -> pulled.byteSize();
-      case Bundle bundle -> SMALL_BYTES + bundle.runs().stream().mapToInt(Run::byteSize).sum();
-      case Receipts receipts -> SMALL_BYTES + 80 * receipts.receipts().size();
-      case Report report -> 3 * SMALL_BYTES + report.growth().length();
-      default -> SMALL_BYTES;
-    };
   }
 
   /**
