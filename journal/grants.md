@@ -15,7 +15,9 @@ refuse one record of a log. So the rule had to be in the merge, as a function of
 One roster type replaces all of a unit's grants, ended ones included. Separate types to grant, to end and to move a cut-off would be smaller for a unit that changes often. But with one, the fold is an
 assignment in both checkers, and `resolve-fork` only has to work out a value.
 
-A frontier that lacks a cut-off cannot tell a thief's fork from the past, as with a revocation. There the unit becomes a suspect. Here no such doubt is raised, so the tool has no `--unsaved`.
+A frontier that lacks a cut-off cannot tell a thief's fork from the past, as with a revocation. At first only the tool guarded against that, by refusing an unsaved cut-off. But saved
+records can be lost too, so the unit now becomes a suspect in the same way. That also doubts what its present grant allows. Doubting only the records that need the ended grant would be
+finer, but would take a second mechanism in three implementations, for a rare state that one command ends.
 
 ## Ways round the first design
 

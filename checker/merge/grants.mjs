@@ -6,6 +6,11 @@ function allowsPlainly({ writes, supersedes, counts }, { op, kind, key }) {
   return has({ count: counts, sheet: supersedes }[op] ?? writes, kind, key);
 }
 
+/** Whether one grant allows all that another does. */
+export const includes = (grant, other) =>
+  grant.quota >= other.quota &&
+  ['writes', 'supersedes', 'counts'].every((right) => other[right].every(({ kind, prefix }) => has(grant[right], kind, prefix)));
+
 /** But for the quota. */
 export function allows(grant, record) {
   const { op, kind, key, sheet, origin, supersedes, id } = record;

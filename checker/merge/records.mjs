@@ -2,7 +2,7 @@
 import { idText } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';
-import { allows, canSupersede } from './grants.mjs';
+import { allows, canSupersede, includes } from './grants.mjs';
 import { byId, groupBy } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
@@ -90,8 +90,11 @@ export class Records {
   }
 
   #branchesOf(unit, logs) {
-    const { cutOff } = this.roster.units.get(unit);
-    if (!cutOff) return logs;
+    const { cutOff, grants } = this.roster.units.get(unit);
+    if (!cutOff) {
+      if (grants?.ended.some((one) => this.lacks(one.cutOff) && !includes(grants.present, one.grant))) this.suspects.add(unit);
+      return logs;
+    }
     const size = Number(cutOff.size);
     if (!this.lacks(cutOff)) return [this.#logWith(cutOff)?.slice(0, size) ?? []];
     this.suspects.add(unit);

@@ -68,7 +68,7 @@ final class DoubtText {
           "%s has both a number that was set and a sum. Say what is there with `muster count`."
               .formatted(it);
       case LACKED_CUT_OFF ->
-          "%s was written or superseded by a unit that is revoked at a record that this hub lacks, so a thief may have done that. If that lasts, the authority must revoke it again."
+          "%s was written or superseded by a unit that is revoked or limited at a record that this hub lacks, so a thief may have done that. If that lasts, the authority must revoke it again, or move its grant's cut-off with `roster set --keep`."
               .formatted(it);
       case HIDDEN_REPORT ->
           "%s is hidden by a different report that is not dated later. %s".formatted(it, settle);

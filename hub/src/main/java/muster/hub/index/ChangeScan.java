@@ -181,14 +181,12 @@ public final class ChangeScan {
         heldBack);
   }
 
-  /** Which branches an ended grant covers depends on whether its cut-off has come. */
+  /** The cut-off of an ended grant decides which branches it covers, and ends a doubt. */
   private static boolean meetsGrantsEnd(Growth grown, Frontier frontier, Roster roster) {
     Grants grants = roster.grants(grown.unit());
     return grants != null
-        && frontier.entriesOf(grown.unit()).size() > 1
-        && grants.ended().stream()
-            .mapToLong(one -> one.cutOff().size())
-            .anyMatch(size -> grown.from() < size && size <= grown.to());
+        && (grown.from() > 0 || frontier.entriesOf(grown.unit()).size() > 1)
+        && grants.hasCutOffBetween(grown.from(), grown.to());
   }
 
   /** Such records may never come, and the follower has counted them. Each log is asked about. */

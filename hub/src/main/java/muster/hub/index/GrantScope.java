@@ -1,5 +1,8 @@
 package muster.hub.index;
 
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +22,9 @@ import muster.proof.roster.WriteGrant;
  * too.
  *
  * @param cutOffs the records within each ended grant's cut-off
+ * @param lacksCutOff whether the frontier lacks that of a wider grant than the present one
  */
-record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs) {
+record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCutOff) {
   /** A grant, and the records that it covers and has room for. */
   record Reach(WriteGrant grant, List<Span> spans) {}
 
@@ -36,6 +40,7 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs) {
             grants.present(),
             endingAt(all, span -> quotas.of(log, span, grants.present().quotaBytes()))));
     List<List<Span>> cutOffs = new ArrayList<>();
+    Set<Entry> lacked = new HashSet<>();
     for (Grants.Ended ended : grants.ended()) {
       Entry cutOff = ended.cutOff();
       long[] sizes =
@@ -45,6 +50,9 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs) {
               entry ->
                   log.carrier(tips.get(entries.indexOf(entry)).id())
                       .holds(cutOff.size(), cutOff.root()));
+      if (Arrays.stream(sizes).allMatch(size -> size < cutOff.size())) {
+        lacked.add(cutOff);
+      }
       cutOffs.add(spans(log, tips, sizes));
       reaches.add(
           new Reach(
@@ -53,7 +61,7 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs) {
                   cutOffs.getLast(),
                   span -> Math.min(span.end(), quotas.of(log, span, ended.grant().quotaBytes())))));
     }
-    return new GrantScope(reaches, cutOffs);
+    return new GrantScope(reaches, cutOffs, !lacked.isEmpty() && grants.cutOffsOfWiderGrants().anyMatch(lacked::contains));
   }
 
   /** The group's records in the series are denied from this position on. */

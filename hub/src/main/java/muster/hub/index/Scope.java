@@ -119,7 +119,7 @@ final class Scope {
     return Collections.unmodifiableSet(lackingCutOff);
   }
 
-  /** Whether that unit is revoked at a record that the frontier lacks. */
+  /** Whether that unit is revoked or narrowed at a record that the frontier lacks. */
   boolean lacksCutOff(int strand) {
     return lackingCutOff.contains(units[strand]);
   }
@@ -156,6 +156,9 @@ final class Scope {
 
   void limit(long unit, GrantScope limits) {
     grants.put(unit, limits);
+    if (limits.lacksCutOff() && Revocation.of(roster, unit) == null) {
+      lackingCutOff.add(unit);
+    }
   }
 
   /** Takes the next unit, which has just this entry, on one strand, and is not revoked. */

@@ -177,7 +177,7 @@ final class FeedWatch implements AutoCloseable {
       return News.between(
               last.frontier(),
               proof.frontier(),
-              roster.units(),
+              roster,
               service.state().view().holdings(),
               outlines)
           .withCompletedCovers(index, proof.frontier(), roster);

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.proof.roster.Grants;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,12 +44,12 @@ final class News {
 
   /** Only a log that has simply grown is looked into. Any other change may concern anyone. */
   static News between(
-      Frontier before, Frontier now, List<UnitInfo> units, Holdings held, Outlines outlines) {
+      Frontier before, Frontier now, Roster roster, Holdings held, Outlines outlines) {
     News news = new News();
     if (!before.entriesOf(UnitId.ROSTER).equals(now.entriesOf(UnitId.ROSTER))) {
       news.note(UnitId.ROSTER, null, null);
     }
-    for (UnitInfo unit : units) {
+    for (UnitInfo unit : roster.units()) {
       List<Entry> old = before.entriesOf(unit.id());
       List<Entry> entries = now.entriesOf(unit.id());
       if (old.equals(entries)) {
@@ -64,6 +65,10 @@ final class News {
       } else {
         long to = entries.getFirst().size();
         news.growths.add(new Growth(unit.id(), from.size(), to));
+        Grants grants = roster.grants(unit.id());
+        if (grants != null && grants.hasCutOffBetween(from.size(), to)) {
+          news.note(unit.id(), null, null);
+        }
         outlines.tell(
             held, branch, from.size(), to, (kind, key) -> news.note(unit.id(), kind, key));
       }

@@ -60,7 +60,7 @@ class NewsModelTest {
           index.follow(held);
           assertThat(index.reaches(to, now.roster(), Duration.ofMinutes(1))).isTrue();
           News news =
-              News.between(from, to, now.roster().units(), held, outlines)
+              News.between(from, to, now.roster(), held, outlines)
                   .withCompletedCovers(index, to, now.roster());
           news.addTo(sources, look);
           for (ChangeFilter filter : FILTERS) {

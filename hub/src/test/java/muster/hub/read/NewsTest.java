@@ -66,7 +66,7 @@ class NewsTest {
       index.follow(held);
       assertThat(index.reaches(now, ROSTER, Duration.ofMinutes(1))).isTrue();
       News found =
-          News.between(hub(1, true).frontier(), now, ROSTER.units(), held, new Outlines())
+          News.between(hub(1, true).frontier(), now, ROSTER, held, new Outlines())
               .withCompletedCovers(index, now, ROSTER);
       NewsSources sources = new NewsSources();
       found.addTo(sources, 1);

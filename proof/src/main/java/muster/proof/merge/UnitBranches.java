@@ -60,8 +60,12 @@ public final class UnitBranches {
     standing =
         Revocation.standingSizes(
             entries, revocation, entry -> withCutOff.contains(entries.indexOf(entry)));
-    suspect = revocation != null && withCutOff.isEmpty();
     grants = roster.grants(unit);
+    suspect =
+        revocation != null
+            ? withCutOff.isEmpty()
+            : grants != null
+                && grants.cutOffsOfWiderGrants().anyMatch(cutOff -> startingWith(cutOff).isEmpty());
     ended = grants == null ? List.of() : grants.ended().stream().map(this::covering).toList();
   }
 
@@ -95,7 +99,7 @@ public final class UnitBranches {
         .map(Covering::grant);
   }
 
-  /** Whether the unit is revoked at a cut-off that the frontier lacks. */
+  /** Whether the frontier lacks the cut-off of its revocation or, with none, of a wider grant. */
   public boolean isSuspect() {
     return suspect;
   }

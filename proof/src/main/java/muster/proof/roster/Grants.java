@@ -64,6 +64,18 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
         used);
   }
 
+  /** The cut-offs beneath which a record can do what the present grant does not allow. */
+  public Stream<Entry> cutOffsOfWiderGrants() {
+    return ended.stream()
+        .filter(one -> one.cutOff.size() > 0 && !present.includes(one.grant))
+        .map(Ended::cutOff);
+  }
+
+  /** Whether a branch that grows from one size to another may reach a cut-off. */
+  public boolean hasCutOffBetween(long from, long to) {
+    return ended.stream().anyMatch(one -> from < one.cutOff.size() && one.cutOff.size() <= to);
+  }
+
   /** The ended grants of each, and what both present ones allow. */
   public Grants and(Grants other) {
     return new Grants(
