@@ -33,7 +33,7 @@ That design was: a status after `excluded` and `repeat`, a right to supersede ju
 | Publish an empty version of another's sheet | A sheet record needs `supersedes` on its name |
 
 Denying a record for its *target's* key would make its status depend on whether the target has arrived, and an audit would have to keep every record that any other lists. So status depends on the record alone,
-and a supersession past the right is without effect. The cost is that such a record shows as `counted`.
+and a supersession past the right is without effect. The cost is that such a record shows as `counted`. `resolve` and `count` know their targets' keys, so they refuse.
 
 A successor has no right over its predecessor's records. That would make "foreign" depend on the roster, and it could no longer be a trait of a posting.
 

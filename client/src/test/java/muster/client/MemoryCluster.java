@@ -2,6 +2,8 @@ package muster.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import muster.proof.roster.Grants;
+import muster.proof.roster.WriteGrant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,6 +72,11 @@ public final class MemoryCluster {
   /** Leaves the first {@code keep} records of that copy of the unit standing. */
   public void revoke(MemoryUnit unit, int keep) {
     change(new RosterChange.Revoke(unit.log().prefix(keep).entry()));
+  }
+
+  /** Limits a unit, and keeps none of its past. */
+  public void grant(MemoryUnit unit, WriteGrant grant) {
+    change(new RosterChange.SetGrants(List.of(unit.log().unit()), Grants.only(grant)));
   }
 
   public void change(RosterChange change) {

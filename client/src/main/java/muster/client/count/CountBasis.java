@@ -2,6 +2,9 @@ package muster.client.count;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import muster.proof.merge.Series;
+import muster.proof.roster.Roster;
+import muster.client.unit.GrantCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,6 +145,12 @@ public final class CountBasis {
 
   List<RecordId> replacedBy(Stocktake found) {
     return setAmounts.getOrDefault(found.keys(), List.of());
+  }
+
+  /** Refuses unless the unit may supersede these, by its roster or the proof's, if that is newer. */
+  void requireEnding(UnitFolder unit, Series series, List<RecordId> ids) {
+    Roster newer = proof.roster().size() > unit.roster().size() ? proof.roster() : unit.roster();
+    GrantCheck.requireEnding(newer, unit.self().id(), series, ids);
   }
 
   /** A time that has passed, by the clocks of enough hubs to prove a read. */

@@ -51,7 +51,7 @@ public final class Counter {
           found.including(historyOf(found, now).enteredAgain(seen, timeMillis, found.includes()));
       seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
     }
-    return write(seen.recordInPlaceOf(request.replaces(), found, timeMillis), seen);
+    return write(found, seen.recordInPlaceOf(request.replaces(), found, timeMillis), seen);
   }
 
   private static SumHistory historyOf(Stocktake found, CheckedRead read) {
@@ -86,7 +86,7 @@ public final class Counter {
     CountBasis basis = CountBasis.of(read.file(), read.proof());
     var during = SumHistory.Interval.of(startMillis, log.nowMillis(), basis);
     Stocktake atRead = found.plus(historyOf(found, read).moved(during, found.includes()));
-    return write(basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
+    return write(found, basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 
   /** What a hub has now, with all that this unit has queued on these keys. */
@@ -129,7 +129,9 @@ public final class Counter {
     return CheckedRead.of(hub, questions, new OwnKnowledge(log, List.of(keys)), fresh);
   }
 
-  private Settled write(FieldRecord count, CountBasis basis) throws IOException {
+  private Settled write(Stocktake found, FieldRecord count, CountBasis basis) throws IOException {
+    Series set = new Series(found.kind(), found.key(), Op.SET);
+    basis.requireEnding(log.folder(), set, basis.replacedBy(found));
     Outbox.Span span = log.append(null, List.of(count));
     return new Settled(span.from(), span.to(), basis.isComplete(), count.supersedes());
   }

@@ -2,6 +2,7 @@ package muster.client.count;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import muster.client.unit.UnitFolder;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class Resolver {
       CheckedRead read = CheckedRead.of(hub, List.of(values(), doubts()), known, fresh);
       CountBasis basis = CountBasis.of(read.file(), read.proof());
       var during = SumHistory.Interval.of(startMillis, log.nowMillis(), basis);
-      List<FieldRecord> records = records(read, basis, during);
+      List<FieldRecord> records = records(log.folder(), read, basis, during);
       // Only a `set` record would bury what the unit has written meanwhile.
       Outbox.Span span =
           records.getFirst().op() == Op.SET
@@ -79,7 +80,7 @@ public final class Resolver {
         "This unit keeps writing to the key. Nothing was written. Try again once it has stopped.");
   }
 
-  private List<FieldRecord> records(CheckedRead read, CountBasis basis, SumHistory.Interval during)
+  private List<FieldRecord> records(UnitFolder unit, CheckedRead read, CountBasis basis, SumHistory.Interval during)
       throws IOException {
     List<Result> values = read.firstPage(values()).results();
     List<Result> doubted = doubted(read);
@@ -90,13 +91,13 @@ public final class Resolver {
         found != null && has(values, Op.SET) && basis.replacedBy(found).isEmpty();
     // A count ends the doubts on a sum. With no sum, they are on repeats, which are superseded.
     boolean hasNoSum = found == null && !has(values, Op.ADD);
-    List<RecordId> ended =
+    List<Result> targets =
         Stream.concat(values.stream().filter(row -> isOwn(row, Op.SET)), doubted.stream())
             .filter(row -> !(keepsSetValue && isOwn(row, Op.SET)))
             .filter(row -> row.series().op() != Op.ADD || (hasNoSum && isOwn(row, Op.ADD)))
-            .flatMap(Result::ids)
-            .distinct()
             .toList();
+    targets.forEach(row -> basis.requireEnding(unit, row.series(), row.ids().toList()));
+    List<RecordId> ended = targets.stream().flatMap(Result::ids).distinct().toList();
     List<Series> lookAlikes =
         doubted.stream()
             .map(Result::series)

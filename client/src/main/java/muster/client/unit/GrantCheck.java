@@ -1,5 +1,8 @@
 package muster.client.unit;
 
+import muster.proof.log.RecordId;
+import muster.proof.merge.Series;
+import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,11 +46,27 @@ public final class GrantCheck {
   public static void require(Roster roster, long unit, FieldRecord record) {
     Grants grants = roster.grants(unit);
     if (grants != null && !grants.present().allows(unit, record)) {
-      throw new RefusedException(
-          "This unit is not granted to %s. It %s."
-              .formatted(lacked(grants.present(), record), grants.present().text()),
-          "Nothing was written. The authority can grant that with `muster roster set`.");
+      throw refusal(lacked(grants.present(), record), grants.present());
     }
+  }
+
+  /** Throws {@link RefusedException} if listing these records would leave any not superseded. */
+  public static void requireEnding(Roster roster, long unit, Series series, List<RecordId> ids) {
+    Grants grants = roster.grants(unit);
+    for (RecordId id : ids) {
+      if (grants != null
+          && !grants.present().allowsEnding(series.op(), series.kind(), series.key(), id.unit() == unit)) {
+        throw refusal(
+            "supersede a record of %s:%s (--supersedes)".formatted(series.kind(), series.key()),
+            grants.present());
+      }
+    }
+  }
+
+  private static RefusedException refusal(String lacked, WriteGrant grant) {
+    return new RefusedException(
+        "This unit is not granted to %s. It %s.".formatted(lacked, grant.text()),
+        "Nothing was written. The authority can grant that with `muster roster set`.");
   }
 
   private static String lacked(WriteGrant grant, FieldRecord record) {

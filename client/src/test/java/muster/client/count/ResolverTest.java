@@ -3,6 +3,8 @@ package muster.client.count;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import muster.proof.roster.KeyArea;
+import muster.proof.roster.WriteGrant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -142,6 +144,31 @@ class ResolverTest {
     assertThatThrownBy(() -> desk.resolve(R12, OPEN)).isInstanceOf(RefusedException.class);
     assertThatThrownBy(() -> desk.resolve(WATER, OPEN)).hasMessageContaining("whole number");
     assertThat(desk.log().size()).isZero();
+  }
+
+  @Test
+  void aLookAlikeOutsideTheGrantIsRefused() throws IOException {
+    team.save(ROAD.formatted("R12", "slow"), ROAD.formatted("r12", "closed"));
+    List<KeyArea> upperCase = List.of(new KeyArea("road", "R"));
+    cluster.grant(desk, new WriteGrant(upperCase, upperCase, List.of(), WriteGrant.NO_QUOTA));
+
+    assertThatThrownBy(() -> desk.resolve(R12, OPEN)).hasMessageContaining("road:r12 (--supersedes)");
+    assertThat(desk.log().size()).isZero();
+  }
+
+  @Test
+  void aCountReplacesANumberThatWasSetOnlyWithTheRightToSupersedeIt() throws IOException {
+    team.save(SUPPLY.formatted("water", "set", 70));
+    List<KeyArea> supply = List.of(new KeyArea("supply", ""));
+    cluster.grant(desk, new WriteGrant(supply, List.of(), supply, WriteGrant.NO_QUOTA));
+
+    assertThatThrownBy(() -> desk.count(WATER, 50)).hasMessageContaining("supply:water (--supersedes)");
+    assertThat(desk.log().size()).isZero();
+
+    cluster.grant(desk, new WriteGrant(supply, supply, supply, WriteGrant.NO_QUOTA));
+    desk.count(WATER, 50);
+    desk.flush();
+    requireSum(50);
   }
 
   private static String add(String key, Object value) {
