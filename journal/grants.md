@@ -37,6 +37,19 @@ and a supersession past the right is without effect. The cost is that such a rec
 
 A successor has no right over its predecessor's records. That would make "foreign" depend on the roster, and it could no longer be a trait of a posting.
 
+## Telling the dispatcher
+
+An honest unit that was away can have a closure denied, and `decide` said go without a word.
+
+| Way | Verdict |
+|---|---|
+| A doubt | Any limited unit could stop dispatch on any key |
+| Read each key's history | A hot sum has millions of records |
+| A new query | One more round trip for each key, and hubs of 0.3 lack it |
+| **More rows in the query of overruled reports (chosen)** | `decide` already has it signed, confirmed and audited. No old frontier has grants, so no old answer changes |
+
+A unit gets one row for each series, so its flood hides no other's report. A row over 8 KiB is left out, or a thief could add megabytes to every decision's proof. The cost is that an honest report of that size is not named.
+
 ## The index
 
 Marking denied records at indexing would need a rebuild for each change of grants, and old frontiers would need the old marks. Judging each record of a limited unit would cost a hot sum its subtotals.

@@ -6,6 +6,7 @@ import { rowsOf } from './rows.mjs';
 import { groupsOf, select } from './select.mjs';
 
 const MIB = 2 ** 20;
+const MAX_DENIED_BYTES = 8192;
 const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void', 'denied'];
 export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts', 'select'];
 
@@ -84,6 +85,7 @@ export function pageOf(records, query) {
   const selected = query.type === 'select' ? select(records, query) : null;
   const rows = (query.grouping ? [] : selected?.rows ?? rowsOf(records, query))
     .map((row) => ({ ...row, place: { series: query.type === 'unit' ? null : row.series, id: row.record?.id } }))
+    .filter((row) => query.type !== 'overruled' || !row.record || rowBytes(row, query).length <= MAX_DENIED_BYTES)
     .filter(({ place }) => !query.after || placeOrder(place, query.after) > 0)
     .sort((a, b) => placeOrder(a.place, b.place));
   let taken = 0;

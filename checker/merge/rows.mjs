@@ -31,6 +31,11 @@ function overruledRows(records, series) {
   return [{ series, candidates: records.setValue(series).last.filter(isOverruled) }];
 }
 
+function deniedRows(series) {
+  const denied = series.records.filter(({ status, branches }) => status === 'denied' && branches.size > 0);
+  return [...groupBy(denied, ({ id }) => id.unit).values()].map((some) => listed(some.at(-1)));
+}
+
 function sheetRows(records, series) {
   if (series.op !== 'sheet') return [];
   const { candidates, current, rivals } = records.sheets.of(series.kind, series.key);
@@ -61,7 +66,7 @@ const OF_A_SERIES = {
   values: valueRows,
   history: (_, series) => series.records.map(listed),
   contested: contestedRows,
-  overruled: overruledRows,
+  overruled: (records, series) => (series.op === 'sheet' ? [] : [...overruledRows(records, series), ...deniedRows(series)]),
   sheets: sheetRows,
   requested: requestedRows,
   counts: (records, series) => openCounts(records, series).map(listed),

@@ -2,8 +2,6 @@ package muster.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import muster.proof.roster.Grants;
-import muster.proof.roster.WriteGrant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,10 +12,12 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Grants;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
+import muster.proof.roster.WriteGrant;
 import muster.proof.tree.Peaks;
 
 /** Units with real outboxes, and a hub that answers from the merge itself. It has no threads. */

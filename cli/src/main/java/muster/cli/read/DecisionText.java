@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import muster.client.read.Words;
 
 /** A decision as {@code decide}, {@code verify} and a unit's API show it. */
 public final class DecisionText {
-  private static final int MAX_OVERRULED_LINES = 20;
+  private static final int MAX_REPORT_LINES = 20;
 
   /** The ref of a dry run that has none of its own. */
   public static final String NO_REF = "(no ref)";
@@ -50,6 +51,7 @@ public final class DecisionText {
     }
     json.putArray("results").addAll(ruling.results());
     json.putArray("overruled").addAll(ruling.overruled());
+    json.putArray("denied").addAll(ruling.denied());
     return ruling.followsDeclaredLoss() ? json.put("declared_loss", Words.DECLARED_LOSS) : json;
   }
 
@@ -81,6 +83,18 @@ public final class DecisionText {
     return lines;
   }
 
+  private static List<String> setAside(
+      List<JsonNode> reports, String lead, String how, ResultText text) {
+    List<String> lines = new ArrayList<>();
+    reports.stream()
+        .limit(MAX_REPORT_LINES)
+        .forEach(report -> lines.add(lead + text.lines(report).getFirst()));
+    if (reports.size() > MAX_REPORT_LINES) {
+      lines.add("More reports were " + how + "; --json lists them all.");
+    }
+    return lines;
+  }
+
   private static List<String> findings(Ruling ruling, Instant now) {
     Decision decision = ruling.decision();
     List<String> lines = new ArrayList<>();
@@ -93,13 +107,9 @@ public final class DecisionText {
         });
     ResultText text = new ResultText(now);
     ruling.results().forEach(result -> lines.addAll(text.lines(result)));
-    ruling.overruled().stream()
-        .limit(MAX_OVERRULED_LINES)
-        .forEach(
-            report -> lines.add("Overruled by another unit: " + text.lines(report).getFirst()));
-    if (ruling.overruled().size() > MAX_OVERRULED_LINES) {
-      lines.add("More reports were overruled; --json lists them all.");
-    }
+    lines.addAll(setAside(ruling.overruled(), "Overruled by another unit: ", "overruled", text));
+    lines.addAll(
+        setAside(ruling.denied(), "Outside its unit's grant, so not counted: ", "denied", text));
     if (decision.ageMillis() != null) {
       lines.add(
           "copy complete at %s, checked %s before deciding"

@@ -75,6 +75,24 @@ class GrantCommandsTest extends OnAFreshCluster {
   }
 
   @Test
+  void aGoListsDeniedReportsOnItsKeys() throws IOException {
+    site.add("u0", "60s", 5).exitedWith(0);
+    site.append("u0", "60s", ROAD.formatted("open", "")).exitedWith(0);
+    site.sign("set", "u1", "--writes=note", "--hub", site.dir("h0")).exitedWith(0);
+    site.append("u1", "60s", ROAD.formatted("slow", "")).exitedWith(0);
+    site.append("u1", "60s", ROAD.formatted("mined", "")).exitedWith(0);
+    site.add("u1", "60s", -3).exitedWith(0);
+    String huge = "{'kind':'road','key':'R1','op':'log','value':'%s'}".formatted("x".repeat(9000));
+    site.append("u1", "60s", huge).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    assertThat(decide().exitedWith(0).out().lines().filter(line -> line.contains("unit's grant")))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("road R1 set mined, from u1"),
+            line -> assertThat(line).contains("supply water add -3, from u1"));
+  }
+
+  @Test
   void aUnitStopsAtTheByteAtWhichHubsWouldDeny() throws IOException {
     site.add("u0", "60s", 1, 1).exitedWith(0);
     long each =

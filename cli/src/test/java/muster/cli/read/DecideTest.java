@@ -170,7 +170,7 @@ class DecideTest {
     ObjectNode value = ApiJson.MAPPER.valueToTree(real.decision());
     value.put("verdict", Decision.GO).putArray("unmet");
     Decision go = ApiJson.MAPPER.convertValue(value, Decision.class);
-    var forged = new Ruling(go, real.timeMillis(), real.grounds(), List.of(), List.of());
+    var forged = new Ruling(go, real.timeMillis(), real.grounds(), List.of(), List.of(), List.of());
     NodeFolder stranger = NodeFolder.open(cluster.folder.unit(3));
     try (Unit unit = Unit.open(dispatcher.path())) {
       unit.append(DecisionRecord.of(forged, dispatcher.cluster(), dispatcher.key()));

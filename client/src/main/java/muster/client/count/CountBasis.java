@@ -2,9 +2,6 @@ package muster.client.count;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import muster.proof.merge.Series;
-import muster.proof.roster.Roster;
-import muster.client.unit.GrantCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import muster.client.input.RefusedException;
 import muster.client.table.Table;
+import muster.client.unit.GrantCheck;
 import muster.client.unit.UnitFolder;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
@@ -33,6 +31,8 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.roster.Roster;
 
 /**
  * What was on record before the counting began. A count covers all of that, and nothing else. The
@@ -147,7 +147,9 @@ public final class CountBasis {
     return setAmounts.getOrDefault(found.keys(), List.of());
   }
 
-  /** Refuses unless the unit may supersede these, by its roster or the proof's, if that is newer. */
+  /**
+   * Refuses unless the unit may supersede these, by its roster or the proof's, if that is newer.
+   */
   void requireEnding(UnitFolder unit, Series series, List<RecordId> ids) {
     Roster newer = proof.roster().size() > unit.roster().size() ? proof.roster() : unit.roster();
     GrantCheck.requireEnding(newer, unit.self().id(), series, ids);

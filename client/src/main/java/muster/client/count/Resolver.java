@@ -2,7 +2,6 @@ package muster.client.count;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import muster.client.unit.UnitFolder;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import muster.client.outbox.Outbox;
 import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.Question;
+import muster.client.unit.UnitFolder;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
@@ -80,7 +80,8 @@ public final class Resolver {
         "This unit keeps writing to the key. Nothing was written. Try again once it has stopped.");
   }
 
-  private List<FieldRecord> records(UnitFolder unit, CheckedRead read, CountBasis basis, SumHistory.Interval during)
+  private List<FieldRecord> records(
+      UnitFolder unit, CheckedRead read, CountBasis basis, SumHistory.Interval during)
       throws IOException {
     List<Result> values = read.firstPage(values()).results();
     List<Result> doubted = doubted(read);

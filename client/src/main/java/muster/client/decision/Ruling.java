@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ResultJson;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param grounds null if no hub gave a proof that would do
  * @param results the values that were read, from the signed answers
  * @param overruled units' latest reports on those keys that another unit has superseded
+ * @param denied units' latest records on those keys that their grants do not allow
  */
 public record Ruling(
     Decision decision,
     long timeMillis,
     @Nullable Grounds grounds,
     List<JsonNode> results,
-    List<JsonNode> overruled) {
+    List<JsonNode> overruled,
+    List<JsonNode> denied) {
 
   /** The decision when nothing could be read, which is never a go. */
   static Ruling unread(Terms terms, Occasion occasion, String cause) {
@@ -28,6 +32,7 @@ public record Ruling(
         terms.decide(null, occasion, cause, null),
         occasion.timeMillis(),
         null,
+        List.of(),
         List.of(),
         List.of());
   }
@@ -43,14 +48,21 @@ public record Ruling(
     ResultJson json = new ResultJson(grounds.verdict().roster(), false);
     List<JsonNode> results = new ArrayList<>();
     List<JsonNode> overruled = new ArrayList<>();
+    List<JsonNode> denied = new ArrayList<>();
     for (Item item : terms.items()) {
       results.addAll(json.of(grounds.opened().shown(grounds.values(item))));
       if (!occasion.isFirstVersion()) {
-        json.of(grounds.overruled(item)).forEach(value -> overruled.addAll(reportsIn(value)));
+        for (Result row : grounds.overruled(item).results()) {
+          if (row instanceof Report) {
+            denied.add(json.of(row));
+          } else {
+            overruled.addAll(reportsIn(json.of(row)));
+          }
+        }
       }
     }
 
-    return new Ruling(decision, occasion.timeMillis(), grounds, results, overruled);
+    return new Ruling(decision, occasion.timeMillis(), grounds, results, overruled, denied);
   }
 
   /** Whether the authority has declared that saved records may have been lost. */
@@ -59,7 +71,7 @@ public record Ruling(
   }
 
   Ruling with(Decision other) {
-    return new Ruling(other, timeMillis, grounds, results, overruled);
+    return new Ruling(other, timeMillis, grounds, results, overruled, denied);
   }
 
   private static List<JsonNode> reportsIn(JsonNode value) {

@@ -1,19 +1,19 @@
 package muster.client.unit;
 
-import muster.proof.log.RecordId;
-import muster.proof.merge.Series;
-import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Series;
 import muster.proof.roster.Grants;
 import muster.proof.roster.Grants.Used;
 import muster.proof.roster.Roster;
@@ -55,7 +55,9 @@ public final class GrantCheck {
     Grants grants = roster.grants(unit);
     for (RecordId id : ids) {
       if (grants != null
-          && !grants.present().allowsEnding(series.op(), series.kind(), series.key(), id.unit() == unit)) {
+          && !grants
+              .present()
+              .allowsEnding(series.op(), series.kind(), series.key(), id.unit() == unit)) {
         throw refusal(
             "supersede a record of %s:%s (--supersedes)".formatted(series.kind(), series.key()),
             grants.present());

@@ -3,8 +3,6 @@ package muster.client.count;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import muster.proof.roster.KeyArea;
-import muster.proof.roster.WriteGrant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -20,6 +18,8 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.proof.roster.KeyArea;
+import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,7 +152,8 @@ class ResolverTest {
     List<KeyArea> upperCase = List.of(new KeyArea("road", "R"));
     cluster.grant(desk, new WriteGrant(upperCase, upperCase, List.of(), WriteGrant.NO_QUOTA));
 
-    assertThatThrownBy(() -> desk.resolve(R12, OPEN)).hasMessageContaining("road:r12 (--supersedes)");
+    assertThatThrownBy(() -> desk.resolve(R12, OPEN))
+        .hasMessageContaining("road:r12 (--supersedes)");
     assertThat(desk.log().size()).isZero();
   }
 
@@ -162,7 +163,8 @@ class ResolverTest {
     List<KeyArea> supply = List.of(new KeyArea("supply", ""));
     cluster.grant(desk, new WriteGrant(supply, List.of(), supply, WriteGrant.NO_QUOTA));
 
-    assertThatThrownBy(() -> desk.count(WATER, 50)).hasMessageContaining("supply:water (--supersedes)");
+    assertThatThrownBy(() -> desk.count(WATER, 50))
+        .hasMessageContaining("supply:water (--supersedes)");
     assertThat(desk.log().size()).isZero();
 
     cluster.grant(desk, new WriteGrant(supply, supply, supply, WriteGrant.NO_QUOTA));

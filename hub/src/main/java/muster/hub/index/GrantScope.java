@@ -1,11 +1,11 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -61,7 +61,10 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
                   cutOffs.getLast(),
                   span -> Math.min(span.end(), quotas.of(log, span, ended.grant().quotaBytes())))));
     }
-    return new GrantScope(reaches, cutOffs, !lacked.isEmpty() && grants.cutOffsOfWiderGrants().anyMatch(lacked::contains));
+    return new GrantScope(
+        reaches,
+        cutOffs,
+        !lacked.isEmpty() && grants.cutOffsOfWiderGrants().anyMatch(lacked::contains));
   }
 
   /** The group's records in the series are denied from this position on. */

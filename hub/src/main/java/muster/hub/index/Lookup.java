@@ -158,8 +158,8 @@ final class Lookup {
 
   private boolean wants(Op op) {
     return switch (query) {
-      case Query.Values _, Query.Doubts _, Query.Requested _ -> op != Op.SHEET;
-      case Query.Contested _, Query.Overruled _ -> op == Op.SET;
+      case Query.Values _, Query.Doubts _, Query.Requested _, Query.Overruled _ -> op != Op.SHEET;
+      case Query.Contested _ -> op == Op.SET;
       case Query.Newest _, Query.Counts _ -> op == Op.ADD;
       case Query.Sheets _ -> op == Op.SHEET;
       case Query.Select select -> select.reads(op);
@@ -187,6 +187,7 @@ final class Lookup {
       case Query.Counts _ ->
           lister.listBoth(open, new AwaitingCounts(), new SumReader(open).counts(), resume);
       case Query.Sheets _ -> listSheet(series);
+      case Query.Overruled _ -> addOverruled(open);
       default -> addValue(open, resume);
     }
     return !page.closed();
@@ -203,6 +204,17 @@ final class Lookup {
     for (Report candidate : choice.candidates()) {
       Spot spot = Objects.requireNonNull(source.spotOf(candidate.id()));
       page.add(source.report(spot, query.page().blobs()).marked(choice.statusOf(candidate), false));
+    }
+  }
+
+  private void addOverruled(OpenSeries open) {
+    if (open.series().op() == Op.SET) {
+      addValue(open, null);
+    }
+    if (source.scope().hasGrants()) {
+      open.selector().lastDeniedOfEachUnit().stream()
+          .takeWhile(_ -> !page.closed())
+          .forEach(spot -> page.addDenied(source.report(spot, query.page().blobs())));
     }
   }
 

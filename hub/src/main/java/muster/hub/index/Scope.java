@@ -134,6 +134,10 @@ final class Scope {
     return strand < standingEnds.length ? standingEnds[strand] : 0;
   }
 
+  boolean hasGrants() {
+    return !grants.isEmpty();
+  }
+
   /** Null if the unit was never limited, or has no record in the frontier. */
   @Nullable GrantScope grantsOf(long unit) {
     return grants.isEmpty() ? null : grants.get(unit);

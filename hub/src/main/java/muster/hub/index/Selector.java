@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sums up and searches a {@link Selection} of one series. It looks into a stretch only if that has
  * records to judge and no kept judgement, lies across an end of the range, or may hold what is
- * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width. It never
- * meets a denied record.
+ * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width. No
+ * selection meets a denied record.
  */
 final class Selector {
   /** Judging a record costs about as much as passing this many by their postings. */
@@ -152,6 +153,37 @@ final class Selector {
       }
     }
     return List.copyOf(lasts);
+  }
+
+  /**
+   * Each unit's denied record with the highest id, of those that no revocation cuts off, in order.
+   */
+  List<Spot> lastDeniedOfEachUnit() {
+    Map<Long, Spot> lasts = new HashMap<>();
+    stretches().forEach(stretch -> findDenied(stretch, _ -> true, lasts));
+    return lasts.values().stream().sorted(source.idOrder()).toList();
+  }
+
+  private void findDenied(SeriesStretch stretch, Predicate<Group> groups, Map<Long, Spot> lasts) {
+    Set<Group> opened = new HashSet<>();
+    for (Subtotal some : stretch.subtotals()) {
+      long from = scope.allowedEnd(series, some.group());
+      long to = scope.standingEnd(some.strand());
+      if (!groups.test(some.group()) || from >= to || some.last() < from || some.first() >= to) {
+        continue;
+      }
+      if (some.last() < to) {
+        lasts.merge(
+            scope.unitOf(some.strand()),
+            new Spot(some.strand(), some.last()),
+            BinaryOperator.maxBy(source.idOrder()));
+      } else {
+        opened.add(some.group());
+      }
+    }
+    if (!opened.isEmpty()) {
+      stretch.parts(opened).forEach(part -> findDenied(part, opened::contains, lasts));
+    }
   }
 
   /** The first selected records in id order from a slot on, at no more than so many slots. */

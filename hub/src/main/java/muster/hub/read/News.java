@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.proof.roster.Grants;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import muster.hub.index.QueryIndex;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Grants;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;

@@ -209,7 +209,8 @@ class ConfirmedDecisionsTest {
               .ruling();
       ObjectNode value = ApiJson.MAPPER.valueToTree(bare.decision());
       Decision claimed = ApiJson.MAPPER.convertValue(value.put("one_hub", false), Decision.class);
-      Ruling forged = new Ruling(claimed, bare.timeMillis(), bare.grounds(), List.of(), List.of());
+      Ruling forged =
+          new Ruling(claimed, bare.timeMillis(), bare.grounds(), List.of(), List.of(), List.of());
       unit.append(DecisionRecord.of(forged, desk.cluster(), desk.key()));
     }
 

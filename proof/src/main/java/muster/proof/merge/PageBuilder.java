@@ -82,6 +82,13 @@ public final class PageBuilder {
     }
   }
 
+  /** A row of a {@link Query.Overruled}. */
+  public void addDenied(Report report) {
+    if (sizeOf(report) <= Query.Overruled.MAX_DENIED_BYTES) {
+      add(report);
+    }
+  }
+
   public Answer build() {
     closeLog();
     return new Answer(results, more ? last : null);
@@ -99,9 +106,7 @@ public final class PageBuilder {
       return false;
     }
     if (unmeasured != null) {
-      Encoder encoded = new Encoder();
-      unmeasured.write(encoded);
-      bytes += encoded.size();
+      bytes += sizeOf(unmeasured);
       unmeasured = null;
     }
     if (rows == query.page().limit() || bytes >= Page.FULL_BYTES) {
@@ -112,6 +117,12 @@ public final class PageBuilder {
     rows++;
     last = place;
     return true;
+  }
+
+  private static long sizeOf(Result row) {
+    Encoder encoded = new Encoder();
+    row.write(encoded);
+    return encoded.size();
   }
 
   private void closeLog() {

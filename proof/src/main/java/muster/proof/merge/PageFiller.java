@@ -68,8 +68,9 @@ final class PageFiller implements RowSource {
     Op op = key.op();
     boolean wanted =
         switch (query) {
-          case Query.Values _, Query.Doubts _, Query.Requested _ -> op != Op.SHEET;
-          case Query.Contested _, Query.Overruled _ -> op == Op.SET;
+          case Query.Values _, Query.Doubts _, Query.Requested _, Query.Overruled _ ->
+              op != Op.SHEET;
+          case Query.Contested _ -> op == Op.SET;
           case Query.Newest _, Query.Counts _ -> op == Op.ADD;
           case Query.Sheets _ -> op == Op.SHEET;
           case Query.History _, Query.Unit _, Query.Select _ -> true;
@@ -79,7 +80,8 @@ final class PageFiller implements RowSource {
     }
     SeriesRecords series = new SeriesRecords(records, sheets, key);
     switch (query) {
-      case Query.Values _, Query.Contested _, Query.Overruled _ -> addValue(series);
+      case Query.Values _, Query.Contested _ -> addValue(series);
+      case Query.Overruled _ -> addOverruled(series);
       case Query.History _, Query.Unit _, Query.Select _ -> list(series, series.all());
       case Query.Requested asked -> list(series, series.standing().filter(one -> isOf(asked, one)));
       case Query.Newest asked -> addNewest(series, asked);
@@ -87,6 +89,26 @@ final class PageFiller implements RowSource {
       case Query.Sheets _ -> addSheet(series);
       case Query.Doubts asked -> addDoubts(series, new DoubtFinder(asked, series));
     }
+  }
+
+  private void addOverruled(SeriesRecords series) {
+    if (series.series().op() == Op.SET) {
+      addValue(series);
+    }
+    series
+        .all()
+        .filter(one -> records.unit(one.unit()).isDenied(one))
+        .filter(one -> !records.unit(one.unit()).branchesOf(one).isEmpty())
+        .collect(
+            Collectors.toMap(
+                PlacedRecord::unit,
+                PlacedRecord::id,
+                BinaryOperator.<RecordId>maxBy(Comparator.naturalOrder())))
+        .values()
+        .stream()
+        .sorted()
+        .takeWhile(_ -> !page.closed())
+        .forEach(id -> page.addDenied(reportOf(series, id)));
   }
 
   private void addValue(SeriesRecords series) {

@@ -53,9 +53,13 @@ public sealed interface Query {
 
   /**
    * For each {@code set} value, the latest words that would be candidates, had another unit not
-   * superseded them, as a {@link Result.Latest}.
+   * superseded them, as a {@link Result.Latest}. Then, for any value, each unit's last denied
+   * record within its revocation's cut-off, as a {@link Report}.
    */
   record Overruled(Keys keys, Page page) implements Query {
+    /** A larger row is left out, so that no unit can swell decisions on keys outside its grant. */
+    static final int MAX_DENIED_BYTES = 8192;
+
     @Override
     public Overruled with(Page other) {
       return new Overruled(keys, other);
