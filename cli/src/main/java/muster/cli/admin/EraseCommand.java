@@ -87,10 +87,7 @@ public final class EraseCommand extends SigningCommand {
     List<Expiry> expiries =
         keep == null
             ? List.of()
-            : List.of(
-                new Expiry(
-                    Objects.requireNonNull(named.kind),
-                    System.currentTimeMillis() - keep.toMillis()));
+            : List.of(sources.expiry(own.cluster(), Objects.requireNonNull(named.kind), keep));
     List<String> notes = new ArrayList<>();
     if (!keys.isEmpty()) {
       notes.add(

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.cli.CommandFailure;
 import muster.io.folder.NodeFolder;
-import muster.proof.roster.Expiry;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -111,8 +110,7 @@ final class RosterKind extends SigningCommand {
           own.erasures()
               .beyond(
                   new RosterChange.Erase(
-                      List.of(),
-                      List.of(new Expiry(kind, System.currentTimeMillis() - keep.toMillis())))));
+                      List.of(), List.of(sources.expiry(own.cluster(), kind, keep)))));
       notes.add("An expiry cannot be undone. It happens once, so sign one each day or week.");
     }
     return new Draft(own, changes, notes);

@@ -2,13 +2,16 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
 import muster.cli.read.ProofFiles;
+import muster.client.read.Evidence;
 import muster.client.read.HubClient;
+import muster.client.read.ReadOptions;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.check.Checker;
@@ -18,6 +21,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.ProofContents;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Expiry;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -82,6 +86,35 @@ final class Sources {
     }
     proofs(roster.cluster()).forEach(proof -> frontiers.add(proof.proof().parse().frontier()));
     return frontiers;
+  }
+
+  /**
+   * Expires what is older than {@code keep} both by this machine's clock and by the witnesses of a
+   * proof. A fast clock alone would erase today's records, and those of months to come.
+   */
+  Expiry expiry(Hash cluster, String kind, Duration keep) throws IOException {
+    List<ProofFile> proofs = proofs(cluster);
+    Evidence live =
+        hub == null
+            ? null
+            : Hubs.use(
+                    hub,
+                    client -> client.prove(ReadOptions.RECENT.withFresh(Duration.ofSeconds(5))))
+                .evidence();
+    if (live != null) {
+      proofs.add(Evidence.toFile(List.of(live)));
+    }
+    long provedMillis =
+        proofs.stream()
+            .flatMap(proof ->
+                Stream.ofNullable(
+                    new Checker(cluster).check(proof).orThrow().currency().asOfMillis()))
+            .max(Long::compare)
+            .orElseThrow(() ->
+                CommandFailure.badInput(
+                    "An expiry cannot be undone, so it must not rest on this machine's clock alone.",
+                    "Nothing was signed. Give --hub a hub that is complete, or --seen a recent file from `muster prove`."));
+    return new Expiry(kind, Math.min(provedMillis, System.currentTimeMillis()) - keep.toMillis());
   }
 
   /** Those of the files that are proofs, checked. */

@@ -168,6 +168,28 @@ class EraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void anExpiryGoesByNoLaterTimeThanHubsHaveProved() throws IOException {
+    Path proof = root.resolve("proof");
+    muster("query", site.dir("h0"), "--kind=casualty", "--fresh=60s", "-o", proof).exitedWith(0);
+    Written later = write("C-1", System.currentTimeMillis());
+
+    muster("erase", site.authority, "--kind=casualty", "--keep=1ms", "-o", site.change)
+        .exitedWith(2);
+    site.sign("kind", "casualty", "--keep=1ms").exitedWith(2);
+    muster(
+            "erase",
+            site.authority,
+            "--kind=casualty",
+            "--keep=1ms",
+            "--seen",
+            proof,
+            "-o",
+            site.change)
+        .exitedWith(0);
+    assertThat(NodeFolder.open(site.authority).roster().erasures().covers(later.record)).isFalse();
+  }
+
+  @Test
   void mistakesSignNothing() throws IOException {
     write("C-1", System.currentTimeMillis());
     site.total("h0");

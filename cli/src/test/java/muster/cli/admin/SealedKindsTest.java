@@ -168,7 +168,7 @@ class SealedKindsTest extends OnAFreshCluster {
         .exitedWith(0);
     log("new");
 
-    protect("--keep=30d");
+    protect("--keep=30d", "--hub", site.dir("h0"));
 
     assertThat(entries("u1")).containsExactly("", "new");
   }
