@@ -15,8 +15,8 @@ final class FeedTurns {
   private static final Duration SLOW = Duration.ofMillis(100);
   private static final int MAX_PASSED = 3;
 
-  private final ReadLimiter quickLine = ReadLimiter.ofFollowers();
-  private final ReadLimiter slowLine = ReadLimiter.ofFollowers();
+  private final ReadLimiter quickLine = ReadLimiter.ofFollowers(2);
+  private final ReadLimiter slowLine = ReadLimiter.ofFollowers(4);
   private final Semaphore passes = new Semaphore(MAX_PASSED);
 
   <T> T take(boolean slow, ReadLimiter.Read<T> read) throws IOException, InterruptedException {

@@ -66,12 +66,12 @@ public final class ReadLimiter {
   }
 
   /**
-   * For those who follow changes: half of the cores, up to two. Each connection has a place in
+   * For those who follow changes: one turn for so many cores, up to two. Each connection has a place in
    * line.
    */
-  static ReadLimiter ofFollowers() {
+  static ReadLimiter ofFollowers(int coresForATurn) {
     return new ReadLimiter(
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2), Integer.MAX_VALUE);
+        Math.clamp(Runtime.getRuntime().availableProcessors() / coresForATurn, 1, 2), Integer.MAX_VALUE);
   }
 
   /** Another line for the same turns. However long one of them is, the other moves. */
