@@ -66,12 +66,13 @@ public final class ReadLimiter {
   }
 
   /**
-   * For those who follow changes: one turn for so many cores, up to two. Each connection has a place in
-   * line.
+   * For those who follow changes: one turn for so many cores, up to two. Each connection has a
+   * place in line.
    */
   static ReadLimiter ofFollowers(int coresForATurn) {
     return new ReadLimiter(
-        Math.clamp(Runtime.getRuntime().availableProcessors() / coresForATurn, 1, 2), Integer.MAX_VALUE);
+        Math.clamp(Runtime.getRuntime().availableProcessors() / coresForATurn, 1, 2),
+        Integer.MAX_VALUE);
   }
 
   /** Another line for the same turns. However long one of them is, the other moves. */
