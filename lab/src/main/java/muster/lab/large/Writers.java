@@ -37,8 +37,10 @@ final class Writers {
 
   private static final int RECORDS_PER_TICK = 400;
 
+  /** A hub has memory for only a few large requests of one token at a time. */
+  private static final int LANES = 4;
+
   // A fill goes in rounds, which give the least busy unit about thirty records under one head.
-  private static final int LANES = 8;
   private static final int ROUND_RECORDS = 100_000;
   private static final int MAX_RUN_RECORDS = 500;
   private static final int REQUEST_RECORDS = 1_500;
