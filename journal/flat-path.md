@@ -108,7 +108,7 @@ about 6,000 checks, by arithmetic, whatever the period.
 | 4 ms | 4.7, 10.3, 4.9 | 15.7, 12.7, 15.2 | 190/281 |
 
 In the second run the disk was the limit. So 4 ms buys 4 ms for about 1.9 µs. We took 5 ms, which by interpolation buys 3.3 for 1.3, since the wait matters
-more than the CPU. A hub with one core keeps 20.
+more than the CPU. A hub with one core keeps 20. Commits have [since](cpu-in-a-crowd.md) gone back to 10 ms.
 
 Other ways to commit 90 kB, from C, taken in turn 400 times each:
 

@@ -108,6 +108,15 @@ My first try showed nothing for either: the record was in the file's last page, 
 write seems to have put back. The price is 4 MiB a second of real reads, and a good cached copy thrown away that
 could have mended the record.
 
+## A quicker fill
+
+A round of 4 MiB gave each unit six records under one head, and the lanes waited for each other after each. A round now has 100,000 records. The fill went from 68,000 to 76,000 records a second
+(eight quiet cores) to 169,000 (a shared machine, one run), and the hub's CPU from 25 µs a record to 12. At that rate 280 million take 28 minutes, where 20 were wanted. With eight lanes the hub turned
+requests away for want of memory, so there are still four.
+
+In that run, with 3 million records, a killed hub served after 3.4 s and answered after 3.7. So it is the start that misses 3 s, and not the index's catching up. We did not profile it.
+It replays up to 256 MiB, which a closer checkpoint would cut.
+
 ## Left
 
 - A cold key takes 2.5 times as long at full size when its files are not in memory, since a seek

@@ -22,6 +22,8 @@ The machine was busy, so compare each row with the last, which does the same wor
 
 ## Sizes
 
+This form has since given way to [blocks](sizes-in-blocks.md).
+
 | Option | Verdict |
 |---|---|
 | A persistent array in chunks | It suits one hub's snapshots, which share chunks by descent. A peer's chunks are equal to ours but not the same objects, so each comparison would read them all. In a crowd one report touches nearly every chunk. Not built |
