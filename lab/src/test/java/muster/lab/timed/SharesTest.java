@@ -37,14 +37,18 @@ class SharesTest {
     List<Integer> retired = small.roster.quorum().hubs();
     small.changeHubs(5, retired, 1, 1);
     small.serving().forEach(hub -> hub.capacityBytes = 0);
+    small.run(5);
+    assertThat(small.serving()).allMatch(hub -> hub.callsToRetiredHubs > 0);
     ShareCluster.Member asker = small.serving().getFirst();
     assertThat(small.<List<Integer>>await(asker.node()::neededRetiredHubs)).isEqualTo(retired);
 
     retired.forEach(hub -> small.hubs.get(hub).crash());
-    asker.callsToRetiredHubs = 0;
+    small.run(1);
+    small.serving().forEach(hub -> hub.callsToRetiredHubs = 0);
 
     assertThat(small.<List<Integer>>await(asker.node()::neededRetiredHubs)).isEqualTo(retired);
-    assertThat(asker.callsToRetiredHubs).isPositive();
+    small.run(1);
+    assertThat(small.serving()).allMatch(hub -> hub.callsToRetiredHubs > 0);
   }
 
   @Test

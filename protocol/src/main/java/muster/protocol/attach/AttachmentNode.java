@@ -116,6 +116,11 @@ public final class AttachmentNode {
   }
 
   public void fromHub(int hub, AttachmentMessage message) {
+    // A retired hub compares shares only until it has handed them over.
+    if (message instanceof AttachmentMessage.AskHandOver
+        || (message instanceof CompareShares && !context.serves(hub))) {
+      context.host.callRetiredHubs();
+    }
     switch (message) {
       case Response response -> context.answered(hub, response);
       case AttachmentMessage.AskHandOver _
@@ -238,8 +243,11 @@ public final class AttachmentNode {
   /** Up to {@code f} may have died before they were done. */
   private List<Integer> stillNeeded() {
     if (!handingOver.isEmpty()) {
-      // One whose link has lapsed could otherwise never say that it is done.
-      context.host.callRetiredHubs();
+      // It needs links with today's keepers, to see its files saved, and with this hub to say so.
+      context.hubsInReach().stream()
+          .filter(context::serves)
+          .forEach(hub ->
+              context.send(hub, new AttachmentMessage.AskHandOver(context.random.nextLong())));
     }
     List<Integer> inReach = handingOver.stream().filter(context::reaches).toList();
     return handingOver.size() - inReach.size() > context.roster.quorum().crashes()
