@@ -87,6 +87,27 @@ The units' gathering rule, which turned a little lag into a long wait, was the s
 | 2 | 276/491; 87 µs | 317/1,405; 88 µs |
 | 3 | 281/661; 86 µs | 305/1,335; 88 µs; datagrams dropped: flagged |
 
+## The crowd
+
+`crowd-short.json` gave no report in 400 s at a factor of 8, even with a quicker history checker. Its samples, comparisons and settling can each outlast its load. So `crowd-peak.json` has only the ramp and 7 s at the peak,
+with no samples and no faults.
+
+Its first run still read until second 31. The readers kept 64 proofs for 60 hubs, so a proof was dropped while its hub still cited it, and fetching it again dropped another. A model of that gives 3.3 times the
+checks in the crowd, and 1.9 times at peak. They now keep six for each hub. **That is a change of the generator, so compare no figure across it.**
+
+309d1ff1 then gave a checked report in 237 s: 60 to start, 150 to play and settle, 21 to audit and 4 to check. That is one run, at a factor of 7 with seven cores for the load.
+
+| From second 8 | |
+|---|---|
+| Verdict | **`not_saved`:** 248 records of the busiest unit were left after 6 s of settling. Nothing was lost, and every read was `complete` |
+| Report-to-proof; acknowledgment; query | 1,649/6,443; 1,290/6,243; 4.7/92 |
+| CPU a record, µs | 144: compilers 29, the loop 28, head checks 20, packets 16, the collector 9, the emulator 9, the prover 8, requests 5 |
+| Allocation; paused; stretch | 10.3 kB; 4.7%; 1.79 |
+| A check of a proof, with heads shared by all hubs' readers, whole run | 9/80 ms |
+
+It was `TOO LOADED`: the hubs' cores were full, and 13,123 dials waited for an open file. Each hub had 2.9 cores, about what a four-core machine's network leaves, but was under 15 s into its load. So the target of 700 ms is not shown.
+A factor of 9 should fit, by arithmetic, and was not run.
+
 ## Wrong guesses
 
 - That 60 µs a record meant a factor near 2.5. Cold hubs use 1.9 cores each from the first second, at a tenth of the rate. A cluster that falls behind then stays behind.
