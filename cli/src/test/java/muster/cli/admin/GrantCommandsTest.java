@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Grants on real hubs, through the commands. */
 class GrantCommandsTest extends OnAFreshCluster {
@@ -106,6 +108,29 @@ class GrantCommandsTest extends OnAFreshCluster {
     site.add("u0", "60s", 1).exitedWith(0);
     site.add("u0", "60s", 1).exitedWith(2);
     assertThat(site.total("h1")).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"29000, 2, 101", "1000, 0, 97"})
+  void aRestoredUnitLearnsWhatItHasUsedBeforeAGo(int missedBytes, int exit, long left)
+      throws IOException {
+    site.add("u1", "60s", 100).exitedWith(0);
+    site.append("u1", "60s", ROAD.formatted("open", "")).exitedWith(0);
+    grant("u0", "--quota=30000");
+    muster("flush", site.dir("u0")).exitedWith(0);
+    muster("backup", site.dir("u0"), "-o", root.resolve("copy")).exitedWith(0);
+    String note = "{'kind':'note','key':'n','op':'log','value':'%s'}";
+    site.append("u0", "60s", note.formatted("x".repeat(missedBytes))).exitedWith(0);
+    Files.move(site.dir("u0"), root.resolve("lost"));
+    Files.move(root.resolve("copy"), site.dir("u0"));
+    muster("flush", site.dir("u0")).exitedWith(0);
+    site.add("u0", "60s", 1).exitedWith(0);
+
+    Ran decided = decide().exitedWith(exit);
+
+    assertThat(decided.err().contains("would pass this unit's quota")).isEqualTo(exit != 0);
+    assertThat(site.total("h1")).isEqualTo(left);
+    site.append("u0", "60s", note.formatted("x".repeat(1000))).exitedWith(exit);
   }
 
   @Test

@@ -130,14 +130,19 @@ public final class Dispatcher {
     for (int reads = 1; ; reads++) {
       OwnKnowledge known = new OwnKnowledge(log, keysOf(terms));
       Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
-      boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
+      List<FieldRecord> records = records(terms, ruling, known.folder());
+      boolean go = ruling.decision().verdict().equals(Decision.GO);
+      if (go) {
+        QuotaCheck.requireRoom(records, known.folder(), log, hub, fresh);
+      }
+      boolean mayChange = reads < MAX_READS && go;
       // Under the lock, a take can only be that of a command which was killed while it wrote.
       Outbox.Span span =
           known.appendUnless(
               record ->
                   (mayChange && known.bearsOn(record))
                       || (!terms.takes().isEmpty() && Take.isPartOfOne(record)),
-              records(terms, ruling, known.folder()));
+              records);
       if (span != null) {
         return new Recorded(ruling, span.from(), span.to());
       }

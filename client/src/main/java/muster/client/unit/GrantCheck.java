@@ -2,40 +2,30 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
-import muster.proof.codec.Decoder;
-import muster.proof.codec.Encoder;
-import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Series;
 import muster.proof.roster.Grants;
-import muster.proof.roster.Grants.Used;
 import muster.proof.roster.Roster;
 import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the records of one append that hubs would show as denied. Not thread-safe. */
 public final class GrantCheck {
-  /** Only a unit with a quota has it. It is never synced, since the outbox has what came since. */
-  private static final String USED_FILE = "quota-used";
-
-  private final Path file;
+  private final UnitFolder folder;
   private final long unit;
   private final Outbox outbox;
 
   /** Before this append. It is worked out once a quota needs it. */
-  private @Nullable Used before;
+  private @Nullable QuotaUse before;
 
   private long addedBytes;
 
   GrantCheck(UnitFolder folder, Outbox outbox) {
-    this.file = folder.path().resolve(USED_FILE);
+    this.folder = folder;
     this.unit = folder.self().id();
     this.outbox = outbox;
   }
@@ -93,60 +83,29 @@ public final class GrantCheck {
     require(roster, unit, record);
     Grants grants = roster.grants(unit);
     if (grants != null && grants.present().hasQuota()) {
-      before = before == null ? countOnFrom(grants.used()) : before;
-      if (before.bytes() + addedBytes > grants.present().quotaBytes()) {
-        throw new RefusedException(
-            "That would pass this unit's quota of %d bytes, of which it has used %d."
-                .formatted(grants.present().quotaBytes(), before.bytes()),
-            "Nothing was written. The authority can raise it with `muster roster set --quota`.");
-      }
+      before = before == null ? count(grants) : before;
+      before.requireRoom(addedBytes, grants.present());
     }
     return record;
   }
 
   /** For an append that has brought the log to this size. */
   void commit(long size) {
-    if (before == null) {
-      return;
-    }
-    Encoder out = new Encoder();
-    new Used(size, before.bytes() + addedBytes).write(out);
-    try {
-      Files.write(file, out.toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    } catch (IOException _) {
-      // The records are written, and the next append counts them from the outbox.
+    if (before != null) {
+      before.plus(before.atLeast().records(), size, addedBytes).note(folder);
     }
   }
 
-  private Used countOnFrom(Used signed) {
-    Used noted = noted();
+  private QuotaUse count(Grants grants) {
+    QuotaUse noted = QuotaUse.noted(folder, grants);
     long size = outbox.appended().size();
-    Used used = noted.records() >= signed.records() ? noted : signed;
     try {
-      if (used.records() < size) {
+      if (noted.atLeast().records() < size) {
         outbox.syncUpTo(size);
       }
+      return noted.upTo(size, folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-    long bytes = used.bytes();
-    for (long next = used.records(); next < size; ) {
-      next = outbox.keptFrom(next);
-      var kept = outbox.read(next, size, FieldRecord.MAX_BYTES);
-      if (kept == null) {
-        break;
-      }
-      bytes += kept.records().stream().mapToLong(WriteGrant::bytesOf).sum();
-      next += kept.records().size();
-    }
-    return new Used(size, bytes);
-  }
-
-  private Used noted() {
-    try {
-      return Decoder.whole(Files.readAllBytes(file), Used::read);
-    } catch (IOException | MalformedException _) {
-      return Used.NOTHING;
     }
   }
 }
