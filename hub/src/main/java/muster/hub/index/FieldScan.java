@@ -2,15 +2,15 @@ package muster.hub.index;
 
 import java.util.HashSet;
 import java.util.Set;
-import muster.hub.index.column.FieldColumns;
 import muster.proof.field.FieldName;
 import muster.proof.field.ValueFields;
+import muster.proof.log.Op;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.RowReport;
-import muster.proof.merge.RowSource;
 import org.jspecify.annotations.Nullable;
 
 /** Finds which fields the records of a kind have. */
@@ -27,27 +27,49 @@ final class FieldScan {
 
   /** See {@link QueryIndex#fieldsOf}. */
   static @Nullable Set<String> of(String kind, Set<String> sought, QuerySource source) {
-    Set<String> ofTable =
-        source.tables().has(kind)
-            ? source
-                .withTable(kind, table -> table.caughtUp(source::pace).fields())
-                .map(FieldColumns::names)
-                .orElse(null)
-            : null;
-    Set<String> read = read(kind, ofTable == null ? sought : Set.of(), new IndexedRows(source));
-    return read == null || ofTable == null ? read : ofTable;
-  }
-
-  private static @Nullable Set<String> read(String kind, Set<String> sought, RowSource source) {
+    Query.Select all = new Query.Select(Keys.all(kind), true, Filter.NONE, null, Page.FIRST);
     FieldScan scan = new FieldScan(sought);
-    source.visit(
-        new Query.Select(Keys.all(kind), true, Filter.NONE, null, Page.FIRST),
-        (_, rows) -> rows.records().map(RowReport::of).noneMatch(scan::completes));
+    boolean done =
+        source.tables().has(kind)
+            && source
+                .withTable(kind, table -> scan.readTable(all, table.caughtUp(source::pace), source))
+                .orElse(false);
+    new IndexedRows(source)
+        .visit(all, (_, rows) -> rows.records().noneMatch(one -> scan.completes(one) || done));
     return scan.anyRecord ? scan.found : null;
   }
 
-  private boolean completes(RowReport record) {
+  /**
+   * Takes the names of the columns, and reads the series that they leave out. Returns false if the
+   * table cannot tell this kind's names.
+   */
+  private boolean readTable(Query.Select all, KindTable table, QuerySource source) {
+    Set<String> names = table.fields().names();
+    if (names == null || !table.hasOnly(IndexKeys.prefix(all.keys()))) {
+      return false;
+    }
+    found.addAll(names);
+    if (!found.containsAll(sought)) {
+      IndexedRows index = new IndexedRows(source);
+      try (StoreView view = source.store().view()) {
+        var _ =
+            table.incomplete().stream()
+                .mapToObj(number -> IndexKeys.parse(table.name(number)))
+                .filter(series -> all.reads(series.op()))
+                .map(series ->
+                    index.rowsOf(all, series, view, IndexedRows.DoubtSearch.NOWHERE, null))
+                .anyMatch(rows -> rows.records().anyMatch(this::completes));
+      }
+    }
+    return true;
+  }
+
+  private boolean completes(Report report) {
+    RowReport record = RowReport.of(report);
     anyRecord = true;
+    if (report.series().op() == Op.ADD) {
+      found.add(ValueFields.WHOLE);
+    }
     ValueFields.forEachName(
         record.value(),
         name -> {

@@ -197,6 +197,17 @@ final class KindTable implements ColumnRows {
     return numbered;
   }
 
+  /** The series that may have a record whose fields are in no column. */
+  BitSet incomplete() {
+    Extent within = extent;
+    BitSet numbered = opaque(within);
+    IntStream.range(0, within.rows)
+        .filter(this::hasEarlier)
+        .map(series::get)
+        .forEach(numbered::set);
+    return numbered;
+  }
+
   List<Origin> origins() {
     return List.copyOf(origins);
   }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +45,7 @@ import muster.protocol.replica.DamagedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -172,6 +174,42 @@ class KindTablesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "sums, value, true",
+    "sums, ward, false",
+    "bare, value, true",
+    "overtaken, old, true",
+    "overtaken, ward, false",
+    "alike, ward, false"
+  })
+  void aKindHasTheSameFieldsOnceItHasATable(String shape, String field, boolean has) {
+    IntFunction<FieldRecord> row =
+        i ->
+            switch (shape) {
+              case "sums" -> record(KIND.kind(), "c" + i, Op.ADD, i, "500");
+              case "bare" -> record(KIND.kind(), "c" + i, Op.SET, i, "'open'");
+              case "overtaken" ->
+                  record(KIND.kind(), "c", Op.SET, i, i == 100 ? "{'old':1}" : "{'age':1}");
+              default ->
+                  i == 0
+                      ? record("Casualty", "c", Op.LOG, i, "{'ward':1}")
+                      : record(KIND.kind(), "c" + i, Op.LOG, i, "{'age':1}");
+            };
+    RandomLogs.Cut at = logs.of(List.of(IntStream.range(0, ROWS).mapToObj(row).toList()));
+    Query count = new Query.Select(KIND, true, Filter.NONE, Grouping.COUNT, Page.FIRST);
+    try (QueryIndex index = QueryIndex.start(new MemoryHome())) {
+      index.follow(logs.holdings(at));
+      assertThat(index.reaches(at.frontier(), at.roster(), Duration.ofMinutes(1))).isTrue();
+
+      for (String when : List.of("before the table", "with the table")) {
+        Set<String> found = index.fieldsOf(KIND.kind(), Set.of(field), at.frontier(), at.roster());
+        assertThat(found.contains(field)).as(when).isEqualTo(has);
+        index.answer(count, at.frontier(), at.roster(), Duration.ofMinutes(1));
+      }
+    }
+  }
+
   @Test
   void aQuestionEndsWhenItsReaderLeavesAndHoldsUpNoOtherMeanwhile() throws Exception {
     Caller reader = new Caller();
@@ -209,13 +247,19 @@ class KindTablesTest {
 
   private RandomLogs.Cut rows(int count, Op op, IntFunction<String> moreFields) {
     IntFunction<FieldRecord> row =
-        i -> {
-          String value =
-              "{'age':%d,'ward':%d%s}".formatted(i, i % 7, moreFields.apply(i)).replace('\'', '"');
-          return FieldRecord.of(
-              KIND.kind(), "c" + i, op, i, "", List.of(), value.getBytes(UTF_8), new byte[0]);
-        };
+        i ->
+            record(
+                KIND.kind(),
+                "c" + i,
+                op,
+                i,
+                "{'age':%d,'ward':%d%s}".formatted(i, i % 7, moreFields.apply(i)));
     return logs.of(List.of(IntStream.range(0, count).mapToObj(row).toList()));
+  }
+
+  private static FieldRecord record(String kind, String key, Op op, long millis, String value) {
+    byte[] json = value.replace('\'', '"').getBytes(UTF_8);
+    return FieldRecord.of(kind, key, op, millis, "", List.of(), json, new byte[0]);
   }
 
   private static Filter where(String comparison) {
