@@ -70,6 +70,8 @@ class SharingProofsTest {
   /** Current as of {@link #between}, with a record from each of two units and {@link #NONCE}. */
   private static HubView after;
 
+  private static Moment afterSeenAt;
+
   private volatile Moment now = between;
   private volatile DiskTrouble trouble = DiskTrouble.NONE;
   private volatile long pausedMillis;
@@ -87,6 +89,7 @@ class SharingProofsTest {
     between = new Moment(System.nanoTime(), System.currentTimeMillis());
     assertThat(cluster.client(0).prove(FRESH.withChallenge(NONCE)).complete()).isTrue();
     after = eventually(cluster.hub(0)::view, view -> Prover.currentSince(view, between));
+    afterSeenAt = new Moment(System.nanoTime(), System.currentTimeMillis());
   }
 
   @AfterAll
@@ -300,7 +303,7 @@ class SharingProofsTest {
       waiting.add(
           waitingFor(() -> reads.prove(ReadOptions.RECENT.withFresh(PATIENCE).covering("u0", 1))));
     }
-    now = after.own().getLast().madeAt();
+    now = afterSeenAt;
     publish(after);
 
     for (FutureTask<Reading> task : waiting) {
