@@ -69,6 +69,30 @@ Nothing that is signed, indexed or cached is open, so old frontiers give the sam
 `casualty:C-1:name=Asha` with a go gives the name away, so such a decision is sealed to that kind. Its reasons quote values and would outlive an erasure, so they are shown and not recorded.
 It lists the reports that it opened. Without that, an honest no-go of a dispatcher who is no reader would fail at an auditor who is.
 
+## Measured
+
+`bench/sealing 100000`, once, with three hubs on a machine of 32 cores that other work kept at a load of 40 to 90. Each time includes starting Java with no class archive. The noise is tens of percent, as the plain single appends show.
+
+| Seconds | Plain | Erasable | Sealed |
+|---|---|---|---|
+| Append one | 2.3 | 2.4 | 2.4 |
+| Query one | 1.7 | 1.6 | 1.9 |
+| Append a file of 50 MB | 8.8 | 8.6 | 9.2 |
+| Fetch it | 2.9 | 2.9 | 3.2 |
+| Append 100,000 | 5.9 | 9.2 | 10.9 |
+| Query them as JSON | 8.4 | 12.4 | 16.2 |
+| As CSV | 7.1 | 10.1 | 16.0 |
+| Import 100,000 | 8.7 | 10.9 | 12.5 |
+| Append 10,000 one by one, over HTTP | 44.9 | 32.1 | 31.5 |
+| Query those | 2.5 | 2.6 | 5.0 |
+
+Long reads are the worst gap, at about twice the plain time. A profile of the first version had 64% of the reader's samples in opening, and only 12% in cryptography. The rest was parsing and hashing, with each
+winner sent and parsed twice. "Open each report once, and agree keys on all cores" removed that, but the ratio moved only from 2.1 (on 200,000) to 1.9, which is within the noise. **The gap is not closed.**
+What is left is a second request for each page's keys, a second read of each record at the hub, and a ciphertext that travels in both the JSON and the signed answer. Sending the keys beside the page would remove the first two.
+
+Records that were appended one by one cost a key agreement each. Reading 10,000 took 5.1, 5.2 and 4.3 s on one thread, and 5.0, 4.4 and 4.1 s on four, alternately and on the same busy machine.
+What the encrypted scratch files cost a plain kind was not measured.
+
 ## What was wrong at first
 
 - A list of contested keys has two reports of each. The first version let the hub and `verify` end a contest when those two agreed, though a third might differ. Reading the code again found it; `SealedKindsTest` has the case.
@@ -77,3 +101,5 @@ It lists the reports that it opened. Without that, an honest no-go of a dispatch
 - `carry` encrypted a plain record of a kind that had since been protected, and sent its photo in the clear, since a copy's files may be saved and gone. An independent review found it with `grep`. Each file that is still at hand is now
   encrypted. A successor's copy also had the unkeyed digest of its value, which only a copy in the same log needs.
 - Questions keep a digest of what each report says, written beside this work. It left out the ciphertext, so keys that only sealed fields contested were not counted as contested. `QuestionsTwinTest` caught it once its records were protected.
+- A unit notes no protected value of a phone's form, so it wrote each such `set` again when a photo came late, which put its key in doubt. The same submission has the same answers, so those records now stay. A real edit must still write them again:
+  a short hash would now and then drop a change, and a long one would confirm guesses.

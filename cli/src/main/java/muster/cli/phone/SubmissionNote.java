@@ -57,6 +57,9 @@ record SubmissionNote(
       String value,
       String requestId,
       String id) {
+    /** In place of a protected value. It is no JSON, so it equals none. */
+    private static final String HIDDEN = "?";
+
     static Written of(FieldRecord record, RecordId id, boolean hidden) {
       return new Written(
           record.kind(),
@@ -64,8 +67,8 @@ record SubmissionNote(
           record.op(),
           record.details().name(),
           record.timeMillis(),
-          record.op() == Op.SET && record.details().attachments().isEmpty() && !hidden
-              ? record.valueText()
+          record.op() == Op.SET && record.details().attachments().isEmpty()
+              ? (hidden ? HIDDEN : record.valueText())
               : "",
           record.requestId(),
           id.text());
@@ -96,7 +99,9 @@ record SubmissionNote(
     }
     List<Written> kept =
         unchanged(
-            facts.stream().map(fact -> original.dated(fact, given.clockMillis)).toList(), replaced);
+            facts.stream().map(fact -> original.dated(fact, given.clockMillis)).toList(),
+            replaced,
+            !versions.isEmpty() && versions.getLast().id.equals(id));
     replaced.removeAll(kept);
     return new SubmissionNote(id, original, xmlHash, files, replaced, kept, new ArrayList<>());
   }
@@ -105,7 +110,8 @@ record SubmissionNote(
    * The earlier {@code set} records that a new version leaves as they are. Written again, they
    * would contest what has since replaced or settled them.
    */
-  private static List<Written> unchanged(List<FormRules.Fact> facts, List<Written> earlier) {
+  private static List<Written> unchanged(
+      List<FormRules.Fact> facts, List<Written> earlier, boolean sameAnswers) {
     Map<FormRules.Target, List<FormRules.Fact>> byTarget =
         facts.stream().collect(Collectors.groupingBy(FormRules.Fact::target));
     List<Written> same = new ArrayList<>();
@@ -113,7 +119,8 @@ record SubmissionNote(
         .filter(old -> old.op() == Op.SET)
         .collect(Collectors.groupingBy(Written::target))
         .forEach((target, old) -> {
-          if (old.stream().map(Written::fact).toList().equals(byTarget.get(target))) {
+          if (old.stream().map(Written::fact).toList().equals(byTarget.get(target))
+              || (sameAnswers && old.stream().allMatch(one -> one.value.equals(Written.HIDDEN)))) {
             same.addAll(old);
           }
         });

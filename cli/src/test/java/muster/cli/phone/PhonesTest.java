@@ -254,6 +254,25 @@ class PhonesTest {
   }
 
   @Test
+  void aLatePhotoLeavesASealedValueOfItsFormAsItIs() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path rules = temp.resolve("forms/casualty.json");
+    String state =
+        "{'kind': 'casualty', 'key': '{tag}', 'op': 'set', 'value': '{triage}'},"
+            .replace('\'', '"');
+    Files.writeString(rules, Files.readString(rules).replace("{\"kind", state + "{\"kind"));
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml = fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg").xml();
+
+    phone.send(xml, Map.of()).is(422, "without 1 file");
+    phone.send(xml, Map.of("1.jpg", photo(1, 9000))).is(201, "Saved");
+
+    assertThat(value("casualty", "1").asText()).isEqualTo("minor");
+    assertThat(written(0)).isEqualTo(3);
+  }
+
+  @Test
   void aFormThatAsksForASealIsRefusedWithoutOne() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path rules = temp.resolve("forms/casualty.json");
