@@ -27,15 +27,18 @@ export function select(records, query) {
   const { keys, history, filter } = query;
   const matches = (report) => verdictsOn(report, filter).every(Boolean);
   const doubts = new Map();
-  for (const key of new Set(history ? [] : rowsOf(records, { type: 'history', keys }).map(({ series }) => series.key))) {
+  const present = (type) => rowsOf(records, { type, keys }).filter(({ candidates }) => candidates?.length !== 0);
+  const keysOf = (type) => new Set(history ? [] : keys.exact ? [keys.key] : present(type).map(({ series }) => series.key));
+  const valued = keysOf('values');
+  for (const key of keysOf('history')) {
     const rows = rowsOf(records, { type: 'doubts', keys: { kind: keys.kind, key, exact: true } });
-    const own = rows.filter(({ record, series }) => record && series.kind === keys.kind && series.key === key);
-    if (rows.length > 0) doubts.set(key, own.map(({ record }) => record).filter((record) => matches(reportOf(record))));
+    const behind = rows.filter(({ record, series }) => (series.kind === keys.kind && series.key === key ? record : valued.has(key)));
+    if (rows.length > 0) doubts.set(key, behind.filter((row) => ownReports(row).some((report) => matches({ ...report, key }))));
   }
   const [rows, lacked] = [[], []];
   for (const row of rowsOf(records, { type: history ? 'history' : 'values', keys }).filter((one) => !filter.contested || isContested(one))) {
     const reports = row.inLog && row.record.superseded ? [] : ownReports(row);
-    const standsForAMatch = doubts.get(row.series.key)?.some((one) => one.series === row.series && (!row.inLog || areOneFact(one, row.record)));
+    const standsForAMatch = doubts.get(row.series.key)?.some((one) => one.series.op === row.series.op && (!row.inLog || areOneFact(one.record, row.record)));
     const matching = reports.some(matches) ? reports.filter(matches) : reports.slice(0, standsForAMatch ? 1 : 0);
     if (matching.length > 0) rows.push({ ...row, matching, inDoubt: doubts.has(row.series.key) });
     else lacked.push(reports.map((report) => verdictsOn(report, filter)).filter((verdicts) => !verdicts.includes(false)));

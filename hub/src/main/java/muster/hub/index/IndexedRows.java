@@ -73,6 +73,13 @@ final class IndexedRows implements RowSource {
         });
   }
 
+  @Override
+  public boolean test(Query.Select query, Series series, Predicate<Rows> test) {
+    try (StoreView view = source.store().view()) {
+      return test.test(rowsOf(query, series, view, DoubtSearch.ALL_SPELLINGS, null));
+    }
+  }
+
   /** If {@code listed} is given, only the records that it offers are read. */
   Rows rowsOf(
       Query.Select query,
@@ -135,6 +142,7 @@ final class IndexedRows implements RowSource {
     @Override
     public Answer doubts(Query.Doubts asked) {
       if (search == DoubtSearch.ALL_SPELLINGS) {
+        source.pace();
         return new Lookup(asked, source).answer();
       }
       PageBuilder page = new PageBuilder(asked);

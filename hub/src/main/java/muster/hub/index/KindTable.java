@@ -23,6 +23,7 @@ import muster.proof.log.Op;
 import muster.proof.merge.Content;
 import muster.proof.merge.Keys;
 import muster.proof.merge.RowReport;
+import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ final class KindTable implements ColumnRows {
   /** Another series has its key, or one like it. */
   private static final int ALIKE = 8;
 
+  /** Of the first series of a fold: another is spelt otherwise, and not just of another op. */
+  private static final int SPELT_OTHERWISE = 16;
+
   /** What many rows share. */
   record Origin(long unit, Group group, @Nullable ImportBatch batch) {}
 
@@ -71,6 +75,7 @@ final class KindTable implements ColumnRows {
   // By series.
   private final IntColumn lastPlusOne;
   private final IntColumn seriesFlags;
+  private final IntColumn firstOfFold;
 
   /** By zone, with the sign bit turned, so that 0 stands for no time yet. */
   private final LongColumn newest;
@@ -80,21 +85,21 @@ final class KindTable implements ColumnRows {
 
   private final IntColumn opaque;
   private int opaqueCount;
+  private final IntColumn alike;
+  private int alikeCount;
   private int added;
   private volatile byte @Nullable [] onlyKind;
-  private volatile Extent extent = new Extent(0, 0);
+  private volatile Extent extent = new Extent(0, 0, 0);
 
-  /** How many rows, and how many opaque series, may be read. */
-  record Extent(int rows, int opaque) {}
+  /** How many rows, opaque series and series that share a fold may be read. */
+  record Extent(int rows, int opaque, int alike) {}
 
   KindTable(ColumnSpace space, Map<Long, IndexedLog> logs) {
     this.logs = logs;
     seriesFlags = new IntColumn(space);
     numbers =
         new SeriesNumbers(
-            space,
-            name -> Spelling.fold(IndexKeys.parse(name).key()),
-            number -> seriesFlags.flag(number, MARKED | ALIKE));
+            space, name -> Spelling.fold(IndexKeys.parse(name).key()), this::noteAlike);
     fields = new FieldColumns(space);
     series = new IntColumn(space);
     originNumbers = new IntColumn(space);
@@ -106,6 +111,32 @@ final class KindTable implements ColumnRows {
     lastPlusOne = new IntColumn(space);
     newest = new LongColumn(space);
     opaque = new IntColumn(space);
+    alike = new IntColumn(space);
+    firstOfFold = new IntColumn(space);
+  }
+
+  private void noteAlike(int first, int other) {
+    if (seriesFlags.has(other, ALIKE)) {
+      return;
+    }
+    for (int number : new int[] {first, other}) {
+      if (!seriesFlags.has(number, ALIKE)) {
+        seriesFlags.flag(number, MARKED | ALIKE);
+        firstOfFold.set(number, first);
+        alike.set(alikeCount++, number);
+      }
+    }
+    Series one = IndexKeys.parse(name(first));
+    if (!Keys.one(one.kind(), one.key()).contains(IndexKeys.parse(name(other)))) {
+      seriesFlags.flag(first, SPELT_OTHERWISE);
+    }
+  }
+
+  /** The series that may match a filter by a look-alike's report, whatever their own rows say. */
+  IntStream withLookAlikes(Extent within) {
+    return IntStream.range(0, within.alike)
+        .map(alike::get)
+        .filter(number -> seriesFlags.has(firstOfFold.get(number), SPELT_OTHERWISE));
   }
 
   /** The number of a series, by its key in the index. Only for the thread that adds. */
@@ -180,7 +211,7 @@ final class KindTable implements ColumnRows {
 
   /** Lets readers see all rows, which must be filled. */
   void publish() {
-    extent = new Extent(added, opaqueCount);
+    extent = new Extent(added, opaqueCount, alikeCount);
   }
 
   Extent extent() {

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.merge.Answer;
@@ -78,6 +79,11 @@ final class QuestionReader implements RowSource {
           visitor.accept(series, rows);
           return true;
         });
+  }
+
+  @Override
+  public boolean test(Query.Select query, Series series, Predicate<Rows> test) {
+    return index.test(query, series, test);
   }
 
   private void open(Query.Select query, IntStream numbers, BiPredicate<Series, Rows> visitor) {

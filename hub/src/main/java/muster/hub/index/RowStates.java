@@ -110,6 +110,11 @@ final class RowStates {
     return opaque;
   }
 
+  /** See {@link KindTable#withLookAlikes}. */
+  IntStream withLookAlikes() {
+    return table.withLookAlikes(extent);
+  }
+
   IntStream rowsOf(int series) {
     return IntStream.iterate(
         table.last(series, extent), row -> row != KindTable.NO_ROW, table::previous);

@@ -104,7 +104,7 @@ final class TableLoader {
         }
       }
     }
-    KindTable.Extent all = new KindTable.Extent(table.added(), 0);
+    KindTable.Extent all = new KindTable.Extent(table.added(), 0, 0);
     marks.forEach((number, slots) -> {
       table.markSeries(number);
       mark(

@@ -5,12 +5,12 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import muster.hub.index.column.ColumnCounter;
 import muster.hub.index.column.ColumnFilter;
 import muster.proof.log.Op;
 import muster.proof.merge.DoubtedKey;
 import muster.proof.merge.Filter;
-import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
 import muster.proof.merge.RowCounter;
 import muster.proof.merge.RowSource;
@@ -59,6 +59,11 @@ final class TableScan {
   }
 
   void run() {
+    IntStream.concat(
+            states.opaque().stream(), query.history() ? IntStream.empty() : states.withLookAlikes())
+        .filter(this::isWanted)
+        .filter(series -> query.reads(IndexKeys.opOf(table.name(series))))
+        .forEach(undecided::set);
     for (int start = 0; start < states.rows(); start += KindTable.ZONE_ROWS) {
       if (table.newestIn(start / KindTable.ZONE_ROWS) >= afterMillis) {
         source.pace();
@@ -68,10 +73,6 @@ final class TableScan {
     try (StoreView view = source.store().view()) {
       whole.stream().forEach(series -> judgeWhole(series, view));
     }
-    states.opaque().stream()
-        .filter(this::isWanted)
-        .filter(series -> query.reads(IndexKeys.opOf(table.name(series))))
-        .forEach(undecided::set);
     matching.or(undecided);
   }
 
@@ -110,7 +111,7 @@ final class TableScan {
       return;
     }
     int series = table.seriesOf(row);
-    if (whole.get(series) || states.opaque().get(series) || !isWanted(series)) {
+    if (whole.get(series) || undecided.get(series) || !isWanted(series)) {
       return;
     }
     if (table.isSet(row) ? states.isOnlyRow(row, series) && isPlain(series) : isPlain(series)) {
@@ -146,10 +147,9 @@ final class TableScan {
   }
 
   private boolean countLog(int series, Series name, StoreView view) {
-    RowSource.Rows rows =
-        new IndexedRows(source).rowsOf(query, name, view, table.doubtSearch(series), null);
-    DoubtedKey doubts =
-        new DoubtedKey(Keys.one(name.kind(), name.key()), query.filter(), rows::doubts);
+    IndexedRows index = new IndexedRows(source);
+    RowSource.Rows rows = index.rowsOf(query, name, view, table.doubtSearch(series), null);
+    DoubtedKey doubts = new DoubtedKey(query, name, rows, index);
     if (doubts.hasMatch(Op.LOG)) {
       return false;
     }

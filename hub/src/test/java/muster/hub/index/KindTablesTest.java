@@ -210,6 +210,29 @@ class KindTablesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"SET, SET, 1", "ADD, ADD, 1", "LOG, LOG, 0", "SET, LOG, 0"})
+  void aFilterShowsAKeyWhoseLookAlikeMatches(Op own, Op alike, int rows) {
+    List<FieldRecord> records = new ArrayList<>();
+    IntStream.range(0, 600).forEach(i -> records.add(record(KIND.kind(), "c" + i, own, i, "500")));
+    records.add(record("Casualty", "c1", alike, 0, "5"));
+    records.add(record("Casualty", "c2", alike, 0, "400"));
+    records.add(record("Casualty", "absent", alike, 0, "5"));
+    RandomLogs.Cut at = logs.of(List.of(records));
+    try (Index index = new Index(new MemoryHome())) {
+      IndexTest.catchUp(index, logs.holdings(at));
+
+      for (Keys keys :
+          List.of(Keys.one(KIND.kind(), "c1"), KIND, Keys.one(KIND.kind(), "absent"))) {
+        Query query = new Query.Select(keys, false, where("value<100"), null, Page.FIRST);
+        boolean absent = keys.text().equals("absent");
+        assertThat(at.merge(query).summary().doubted()).containsExactly(absent ? "absent" : "c1");
+        assertThat(at.merge(query).results()).hasSize(absent ? 0 : rows);
+        IndexTest.assertPagesMatch(index, query, at, "");
+      }
+    }
+  }
+
   @Test
   void aQuestionEndsWhenItsReaderLeavesAndHoldsUpNoOtherMeanwhile() throws Exception {
     Caller reader = new Caller();

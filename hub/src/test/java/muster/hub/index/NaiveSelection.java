@@ -36,10 +36,11 @@ import muster.proof.scratch.Scratch;
 final class NaiveSelection {
   /** {@code reports} has the highest first. */
   private record Row(
-      Result shown, List<RowReport> reports, boolean contested, List<Report> behind) {}
+      Result shown, List<RowReport> reports, boolean contested, List<Result> behind) {}
 
   private final Query.Select query;
   private final Map<String, List<Result>> doubts = new TreeMap<>();
+  private final Set<String> valued = new HashSet<>();
   private final List<Row> rows = new ArrayList<>();
 
   NaiveSelection(Query.Select query, RandomLogs.Cut at) {
@@ -47,10 +48,11 @@ final class NaiveSelection {
     Page all = new Page(Page.MAX_LIMIT, query.page().blobs(), null);
     List<Result> history = at.merge(new Query.History(query.keys(), all)).results();
     List<Query> asked =
-        history.stream()
+        Stream.concat(
+                history.stream().map(one -> one.series().key()),
+                Stream.of(query.keys()).filter(Keys::exact).map(Keys::text))
             .filter(_ -> !query.history())
-            .<Query>map(
-                one -> new Query.Doubts(Keys.one(query.keys().kind(), one.series().key()), all))
+            .<Query>map(key -> new Query.Doubts(Keys.one(query.keys().kind(), key), all))
             .distinct()
             .toList();
     HeldRecords held = new HeldRecords(asked, Scratch.HEAP);
@@ -94,7 +96,9 @@ final class NaiveSelection {
                 matching.stream().anyMatch(row -> keyOf(row).equals(key))
                     || behind(key)
                         .filter(_ -> !query.filter().contested())
-                        .map(RowReport::of)
+                        .filter(
+                            one -> isOwn(key, one) || query.keys().exact() || valued.contains(key))
+                        .flatMap(one -> reportsAs(key, one))
                         .anyMatch(query.filter()::matches))
             .limit(RowSummary.MAX_DOUBTED)
             .toList());
@@ -120,7 +124,9 @@ final class NaiveSelection {
 
   private void add(Result value) {
     Series series = value.series();
-    List<Report> behind = behind(series.key()).filter(one -> one.series().equals(series)).toList();
+    valued.add(series.key());
+    List<Result> behind =
+        behind(series.key()).filter(one -> one.series().op() == series.op()).toList();
     switch (value) {
       case Result.Sum sum -> rows.add(new Row(sum, List.of(RowReport.of(sum)), false, behind));
       case Result.Latest set ->
@@ -141,7 +147,7 @@ final class NaiveSelection {
                   record,
                   List.of(RowReport.of(record)),
                   false,
-                  behind.stream().filter(one -> areOneFact(one, record)).toList()));
+                  behind.stream().filter(one -> areOneFact((Report) one, record)).toList()));
       case Result.Doubt _ -> throw new AssertionError(value);
     }
   }
@@ -151,16 +157,31 @@ final class NaiveSelection {
     return one.sharesRequestId(other) || (!name.isEmpty() && name.equals(other.details().name()));
   }
 
-  private Stream<Report> behind(String key) {
+  private Stream<Result> behind(String key) {
     return doubts.getOrDefault(key, List.of()).stream()
         .map(doubt -> ((Result.Doubt) doubt).subject())
-        .filter(one ->
-            one instanceof Report && Keys.one(query.keys().kind(), key).contains(one.series()))
-        .map(Report.class::cast);
+        .filter(one -> one instanceof Report || !isOwn(key, one));
+  }
+
+  private boolean isOwn(String key, Result one) {
+    return Keys.one(query.keys().kind(), key).contains(one.series());
+  }
+
+  private static Stream<RowReport> reportsAs(String key, Result subject) {
+    Stream<RowReport> reports =
+        switch (subject) {
+          case Result.Sum sum -> Stream.of(RowReport.of(sum));
+          case Result.Latest set ->
+              set.candidates().stream()
+                  .map(one -> RowReport.of(set.series(), one.timeMillis(), one.content()));
+          default -> Stream.of(RowReport.of((Report) subject));
+        };
+    return reports.map(one -> new RowReport(key, one.timeMillis(), one.value()));
   }
 
   private boolean matches(Row row) {
-    return Stream.concat(row.reports.stream(), row.behind.stream().map(RowReport::of))
+    return Stream.concat(
+            row.reports.stream(), row.behind.stream().flatMap(one -> reportsAs(keyOf(row), one)))
         .anyMatch(query.filter()::matches);
   }
 

@@ -2,9 +2,7 @@ package muster.proof.merge;
 
 import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import muster.proof.log.Op;
 
 /**
@@ -19,26 +17,38 @@ public final class DoubtedKey {
   private final Set<Op> ops = EnumSet.noneOf(Op.class);
   private final Set<String> logNames = new HashSet<>();
   private final Set<Request> logRequests = new HashSet<>();
+  private final Query.Select query;
+  private final Keys key;
   private final boolean inDoubt;
+  private boolean hasOwnMatch;
 
-  public DoubtedKey(Keys key, Filter filter, Function<Query.Doubts, Answer> doubts) {
-    inDoubt = !doubts.apply(new Query.Doubts(key, Page.first(1).abridging())).results().isEmpty();
-    Place after = inDoubt ? new Place(new Series(key.kind(), key.text(), Op.SET), null) : null;
-    while (after != null && key.contains(Objects.requireNonNull(after.series()))) {
-      Answer page = doubts.apply(new Query.Doubts(key, FIRST_ROWS.startingAfter(after)));
+  /** The key is that of the series, whose rows are given. */
+  public DoubtedKey(Query.Select query, Series series, RowSource.Rows rows, RowSource source) {
+    this.query = query;
+    key = Keys.one(series.kind(), series.key());
+    inDoubt = !rows.doubts(new Query.Doubts(key, Page.first(1).abridging())).results().isEmpty();
+    for (Page wanted = inDoubt ? FIRST_ROWS : null; wanted != null; ) {
+      Answer page = rows.doubts(new Query.Doubts(key, wanted));
       for (Result row : page.results()) {
-        if (row instanceof Result.Doubt(_, Report record)
-            && key.contains(record.series())
-            && filter.matches(RowReport.of(record))) {
-          note(record);
+        if (row instanceof Result.Doubt(_, Result subject) && matches(subject, source)) {
+          note(subject);
         }
       }
-      after = page.next();
+      wanted = page.next() == null ? null : FIRST_ROWS.startingAfter(page.next());
     }
   }
 
   public boolean inDoubt() {
     return inDoubt;
+  }
+
+  /** Whether a record of the key itself matches, and not just one of a look-alike. */
+  boolean hasOwnMatch() {
+    return hasOwnMatch;
+  }
+
+  boolean hasMatch() {
+    return !ops.isEmpty();
   }
 
   public boolean hasMatch(Op op) {
@@ -51,13 +61,41 @@ public final class DoubtedKey {
         || logRequests.contains(new Request(entry.id().unit(), entry.requestId()));
   }
 
-  private void note(Report record) {
-    ops.add(record.series().op());
-    if (record.series().op() == Op.LOG && !record.details().name().isEmpty()) {
-      logNames.add(record.details().name());
+  /** The key's own value is a row, and is judged as one. */
+  private boolean matches(Result subject, RowSource source) {
+    Series series = subject.series();
+    if (subject instanceof Report record) {
+      return matches(RowReport.of(record));
     }
-    if (record.series().op() == Op.LOG && !record.requestId().isEmpty()) {
-      logRequests.add(new Request(record.id().unit(), record.requestId()));
+    if (key.contains(series)) {
+      return false;
+    }
+    return subject instanceof Result.Sum sum
+        ? matches(RowReport.of(sum))
+        : source.test(
+            query,
+            series,
+            set ->
+                set.candidates()
+                    .anyMatch(
+                        one -> matches(RowReport.of(series, one.timeMillis(), one.content()))));
+  }
+
+  /** A look-alike's report is judged as if it had been made on this key. */
+  private boolean matches(RowReport report) {
+    return query.filter().matches(new RowReport(key.text(), report.timeMillis(), report.value()));
+  }
+
+  private void note(Result subject) {
+    ops.add(subject.series().op());
+    hasOwnMatch |= key.contains(subject.series());
+    if (subject instanceof Report record && record.series().op() == Op.LOG) {
+      if (!record.details().name().isEmpty()) {
+        logNames.add(record.details().name());
+      }
+      if (!record.requestId().isEmpty()) {
+        logRequests.add(new Request(record.id().unit(), record.requestId()));
+      }
     }
   }
 }

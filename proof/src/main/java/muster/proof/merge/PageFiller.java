@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
@@ -51,6 +52,11 @@ final class PageFiller implements RowSource {
     var _ =
         rowsOf(select, records.seriesFor(select))
             .allMatch(rows -> visitor.test(rows.series().series(), rows));
+  }
+
+  @Override
+  public boolean test(Query.Select select, Series series, Predicate<Rows> test) {
+    return test.test(new MergedRows(select, new SeriesRecords(records, sheets, series)));
   }
 
   @Override

@@ -36,4 +36,7 @@ public interface RowSource {
 
   /** Opens those that are to be counted, in any order. */
   void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor);
+
+  /** Opens one series, which may be empty, of the query's keys or of a look-alike. */
+  boolean test(Query.Select query, Series series, Predicate<Rows> test);
 }

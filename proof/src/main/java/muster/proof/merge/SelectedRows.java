@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.List;
+import muster.proof.log.Op;
 
 /** The definition of the answer to a {@link Query.Select}. It visits every series of its keys. */
 public final class SelectedRows {
@@ -25,7 +26,7 @@ public final class SelectedRows {
     source.visit(
         query,
         (series, rows) -> {
-          SelectedSeries selected = new SelectedSeries(query, series, rows);
+          SelectedSeries selected = new SelectedSeries(query, series, rows, source);
           int before = page.rows();
           selected.list(page);
           if (page.rows() > before && selected.inDoubt()) {
@@ -45,6 +46,14 @@ public final class SelectedRows {
   /** Adds all of the query's rows to a count. */
   public static void count(Query.Select query, RowSource source, RowCounter counter) {
     source.visitAll(
-        query, (series, rows) -> new SelectedSeries(query, series, rows).count(counter));
+        query, (series, rows) -> new SelectedSeries(query, series, rows, source).count(counter));
+    Keys keys = query.keys();
+    if (keys.exact() && !query.history() && !query.filter().contested()) {
+      // The key may have no series, and yet a look-alike.
+      Series any = new Series(keys.kind(), keys.text(), Op.SET);
+      if (source.test(query, any, rows -> new DoubtedKey(query, any, rows, source).hasMatch())) {
+        counter.noteDoubted(keys.text());
+      }
+    }
   }
 }

@@ -12,13 +12,15 @@ final class SelectedSeries {
   private final Filter filter;
   private final Series series;
   private final RowSource.Rows rows;
+  private final RowSource source;
   private @Nullable DoubtedKey doubts;
 
-  SelectedSeries(Query.Select query, Series series, RowSource.Rows rows) {
+  SelectedSeries(Query.Select query, Series series, RowSource.Rows rows, RowSource source) {
     this.query = query;
     this.filter = query.filter();
     this.series = series;
     this.rows = rows;
+    this.source = source;
   }
 
   /** A history hides nothing, so it has no doubts. */
@@ -30,7 +32,9 @@ final class SelectedSeries {
     if (filter.contested() && !isContested()) {
       return;
     }
-    if (hasDoubtedMatch()) {
+    if (!filter.contested()
+        && inDoubt()
+        && (doubts().hasOwnMatch() || (doubts().hasMatch() && hasValue()))) {
       counter.noteDoubted(series.key());
     }
     if (query.history() || series.op() == Op.LOG) {
@@ -103,6 +107,12 @@ final class SelectedSeries {
     }
   }
 
+  private boolean hasValue() {
+    return series.op() == Op.ADD
+        ? !rows.sum().parts().isEmpty()
+        : (series.op() == Op.SET ? rows.candidates() : rows.records()).findAny().isPresent();
+  }
+
   private boolean isContested() {
     Candidate first = series.op() == Op.SET ? rows.candidates().findFirst().orElse(null) : null;
     return first != null
@@ -111,7 +121,7 @@ final class SelectedSeries {
 
   private DoubtedKey doubts() {
     if (doubts == null) {
-      doubts = new DoubtedKey(Keys.one(series.kind(), series.key()), filter, rows::doubts);
+      doubts = new DoubtedKey(query, series, rows, source);
     }
     return doubts;
   }

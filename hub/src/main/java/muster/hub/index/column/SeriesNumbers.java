@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -18,7 +18,7 @@ public final class SeriesNumbers {
 
   private final ColumnSpace space;
   private final Function<byte[], String> foldOf;
-  private final IntConsumer onAlike;
+  private final BiConsumer<Integer, Integer> onAlike;
   private final BytePool pool;
   private final IntColumn addresses;
 
@@ -31,8 +31,9 @@ public final class SeriesNumbers {
   private int capacity = 1 << 10;
   private int count;
 
-  /** {@code onAlike} is told of each series that shares its fold with another. */
-  public SeriesNumbers(ColumnSpace space, Function<byte[], String> foldOf, IntConsumer onAlike) {
+  /** {@code onAlike} is given the first series of a fold, and each later one. */
+  public SeriesNumbers(
+      ColumnSpace space, Function<byte[], String> foldOf, BiConsumer<Integer, Integer> onAlike) {
     this.space = space;
     this.foldOf = foldOf;
     this.onAlike = onAlike;
@@ -60,8 +61,7 @@ public final class SeriesNumbers {
       return first;
     }
     int own = findOrAdd(~hash(name), name, other -> Arrays.equals(other, name));
-    onAlike.accept(first);
-    onAlike.accept(own);
+    onAlike.accept(first, own);
     return own;
   }
 
