@@ -72,5 +72,4 @@ A plain record has the same bytes as before on the wire and on disk, and costs a
 ## The simulator
 
 Of the seeds 1 to 998 with `--erasing`, all pass but 626. There a unit is enrolled on a branch that is abandoned as 0.1 did it, and is enrolled again by a later fork's resolution.
-Hubs go on asking it to fill a gap, and it saves nothing more. No unit shows its roster in that run, so it looks like a [gap after a forced change](../docs/administration.md#a-gap-in-a-log),
-whose `carry` the simulator does not play, and not like a fault of erasure. That was not traced further.
+That was [a fault of `resolve-fork`](bugs/resolve-fork-revives-dropped-unit.md), not of erasure.

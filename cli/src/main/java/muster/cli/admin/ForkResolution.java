@@ -44,12 +44,8 @@ public final class ForkResolution {
       tip.orders().forEach(order -> carry(carrying.erasures().beyond(order)));
       // A revocation frees a name for the next enrolment, and an enrolment may bring one more.
       carryCutOffs(tip);
-      for (FieldRecord record :
-          tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
-        if (RosterChange.from(record) instanceof EnrolUnits units && keepsIds(units, tip)) {
-          carry(units);
-          carryCutOffs(tip);
-        }
+      if (!wasResolvedBefore(tip)) {
+        carryEnrolments(tip);
       }
       if (!tip.isAbandonedByAny(tips)) {
         carryGrants(tip);
@@ -121,6 +117,20 @@ public final class ForkResolution {
     if (carrying.objection(change) == null) {
       carried.add(change);
       carrying = carrying.apply(change.toRecord(0));
+    }
+  }
+
+  /** Whether an earlier choice has carried each of its units, or dropped it by force. */
+  private boolean wasResolvedBefore(Roster tip) {
+    return tip.isAbandonedByAny(tips.stream().filter(other -> !other.undoes(tip)).toList());
+  }
+
+  private void carryEnrolments(Roster tip) {
+    for (FieldRecord record : tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
+      if (RosterChange.from(record) instanceof EnrolUnits units && keepsIds(units, tip)) {
+        carry(units);
+        carryCutOffs(tip);
+      }
     }
   }
 

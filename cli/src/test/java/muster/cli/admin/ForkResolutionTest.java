@@ -118,6 +118,40 @@ class ForkResolutionTest {
     assertThat(cutOff(new ForkResolution(tips.getFirst(), tips))).isEqualTo(7);
   }
 
+  @Test
+  void aUnitThatAnEarlierChoiceDroppedIsNotEnrolledAgain() {
+    Roster fork = first();
+    var pair = new RosterChange.EnrolUnits(List.of(newUnit("a"), newUnit("b")));
+    Roster old = sign(sign(fork, pair), enrolment("dropped"));
+    Roster keep = sign(fork, enrolment("c"));
+    var earlier = new ForkResolution(keep, List.of(keep, old));
+    assertThat(earlier.carried()).isEmpty();
+    var forced = new RosterChange.ChangeHubs(List.of(), List.of(), 0, 0, true);
+    Roster resolved = sign(sign(keep, forced), earlier.choice());
+    // The next free id is now that of the dropped unit.
+    Roster second = sign(resolved, enrolment("a"));
+    List<Roster> tips = List.of(after(second, "edit"), after(second, "edit"), old);
+
+    var resolution = new ForkResolution(tips.getFirst(), tips);
+
+    assertThat(resolution.carried()).isEmpty();
+    assertThat(resolution.losesRecords()).isFalse();
+  }
+
+  @Test
+  void aUnitThatWasDroppedWithNoLossDeclaredIsEnrolledAgain() {
+    Roster fork = first();
+    RosterChange enrolment = enrolment("dropped");
+    Roster old = sign(fork, enrolment);
+    Roster second = sign(after(fork, "edit"), new RosterChange.ResolveFork(List.of(old.entry())));
+    List<Roster> tips = List.of(after(second, "edit"), after(second, "edit"), old);
+
+    var resolution = new ForkResolution(tips.getFirst(), tips);
+
+    assertThat(resolution.carried()).containsExactly(enrolment);
+    assertThat(resolution.losesRecords()).isFalse();
+  }
+
   private static long cutOff(ForkResolution resolution) {
     return resolution.carrying().units().getFirst().cutOff().size();
   }
@@ -150,8 +184,11 @@ class ForkResolutionTest {
   }
 
   private RosterChange enrolment(String name) {
-    return new RosterChange.EnrolUnits(
-        List.of(new RosterChange.NewUnit(name, "", newKey(), List.of())));
+    return new RosterChange.EnrolUnits(List.of(newUnit(name)));
+  }
+
+  private RosterChange.NewUnit newUnit(String name) {
+    return new RosterChange.NewUnit(name, "", newKey(), List.of());
   }
 
   private VerifyingKey newKey() {
