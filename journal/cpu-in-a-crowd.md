@@ -39,7 +39,7 @@ With the hub short of cores, four things cost more the further it was behind.
 |---|---|---|
 | Past 24,576 unchecked runs, the protocol's thread checked the log of each new run. In a crowd a log then has two or three, so that was a check for every few runs | It checks a log only once that has 16 | In two runs that collapsed, that thread took 32 and 38 µs a record, not 20, while the checking threads took less. In one pair with spinning programs on its cores, a bound four times as high gave 18.7 µs for 24.9 |
 | A fresh read that had waited three round trips got whole rounds with no pause | They are half its wait apart, and what its witnesses list is still checked at once | By reading. Not measured alone |
-| Planning pulls costs peers times lacking logs, every 25 ms | Chores are as far apart as the hub lags, up to 200 ms | Chores were a third of that thread in a profile of a hub that was seconds behind. The change was not measured alone |
+| Planning pulls costs peers times lacking logs, every 25 ms | **Not mended.** 620a5849 spaced chores by the hub's lag, and was taken out since `SheddingTest` failed. Lag is measured by how late those same timers fire, so the rule fed on its own input | Chores were a third of that thread in a profile of a hub that was seconds behind. The change was not measured alone |
 | Sampling sorted the holders of each lacking log, to see whether it was withheld | It stops at the first holder that gives. Its chores also keep to 0.03 core, unless they would be over 4 s apart | 3.7 µs a record in that profile. The change was not measured alone |
 
 We first raised the bound to 98,304. That lets a liar spoil four times as many runs of one log, so it was dropped. The rule that replaced it keeps at most 15 more for each log. If a hub's checks were that far behind,

@@ -456,10 +456,7 @@ public final class HubNode implements Node {
       slowChores();
     }
     boolean busy = now < busyUntilMillis || puller.isBusy() || desk.isHolding() || release.isBusy();
-    // The further a hub is behind, the more its chores cost, so they must not also come as often.
-    long busyMillis =
-        Math.clamp(monitor.links().own().lagMillis(), BUSY_CHORES_MILLIS, IDLE_CHORES_MILLIS);
-    choresAtMillis = now + (busy ? busyMillis : IDLE_CHORES_MILLIS);
+    choresAtMillis = now + (busy ? BUSY_CHORES_MILLIS : IDLE_CHORES_MILLIS);
   }
 
   private void slowChores() {
