@@ -140,7 +140,7 @@ final class Story {
     Path report =
         file(
             "casualty.jsonl",
-            "{\"kind\": \"casualty\", \"key\": \"C-17\", \"op\": \"set\", \"value\": {\"name\": \"Jane Doe\"}}");
+            "{\"kind\": \"casualty\", \"key\": \"C-17\", \"op\": \"set\", \"value\": {\"name\": \"A NAME\"}}");
     say(
         "7. SEALED. A unit encrypts a casualty's name. Hubs save and prove it, and only a reader's key opens it.");
     show(Exit.DONE, "append", folder.unit(0), report, "--wait", PATIENCE);
