@@ -1,0 +1,12 @@
+# A protected key with a number and a sum is not in doubt
+
+Status: open
+
+**Found by** [an independent check](../independent-check-of-questions-and-privacy.md), with two hubs.
+
+**How it shows.** In a sealed or erasable kind, add 50 to a key, and `set` it to 5. A plain kind gives the doubt `two_ops`. Here there is
+none, and `--total` gives 50 with no row in doubt. A query of the key still lists both values, and `decide --take` is still a no-go.
+
+**Cause.** The rule asks whether the `set` value is a whole number, and hubs see only its clear fields.
+
+**Test.** None yet.
