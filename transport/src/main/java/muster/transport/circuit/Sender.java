@@ -35,6 +35,9 @@ final class Sender {
   /** A busy hub often leaves packets unread for this long. */
   private static final int HUB_PAUSE_MILLIS = 60;
 
+  /** The round trip of a local network, without its queues. */
+  private static final int NEAR_MILLIS = 2;
+
   final RttEstimator rtt = new RttEstimator();
   final BulkWindow bulk = new BulkWindow();
   final QueueDelay outward = new QueueDelay();
@@ -53,6 +56,12 @@ final class Sender {
 
   /** When the other hub was last known to be filling its own downlink. */
   long pulledFullAtMicros = Long.MIN_VALUE / 2;
+
+  /**
+   * Such a unit has bytes to spare for longer parity, so it fills its packets. Only full ones show
+   * that the path has shrunk.
+   */
+  private boolean nearItsHub;
 
   private long lastNumber;
   private long statusAtMicros;
@@ -150,7 +159,7 @@ final class Sender {
       while (end - out.position() >= MIN_PIECE_BYTES
           && takesPart(queue, turn, flags == Packet.URGENT)) {
         boolean again = queue.hasLost();
-        if (first == null && queue.bytes() > end - from) {
+        if (first == null && !nearItsHub && queue.bytes() > end - from) {
           end = from + queue.evenBytes(end - from);
         }
         Piece piece = queue.take(end - out.position());
@@ -236,6 +245,7 @@ final class Sender {
     int roundTripMillis = Math.max(0, Packet.wrap((long) ack.delayMillis() + inwardMillis));
     RoundTrip roundTrip =
         new RoundTrip(roundTripMillis, bothWays.sample(roundTripMillis, null, nowMicros));
+    nearItsHub = endpoint.isUnit && roundTripMillis - roundTrip.queueMillis() <= NEAR_MILLIS;
     int queueMillis = outward.sample(ack.delayMillis(), roundTrip, nowMicros);
     long roundTripMicros = 1000L * roundTripMillis;
     rtt.sample(roundTripMicros);
