@@ -34,6 +34,7 @@ Commit e4d57403 is before any fix, c002cf1b has five, and b0c92860 has them all.
 | b0c92860 | Privacy, seed 10 | 14,813 records, 18 orders, 18 faults, 4,297 keys | Held |
 | e4d57403 | Questions, seed 1, and seed 7 with erasure and a cloned unit | 2,082 counts, 694 lists, 20 grants, 5 revocations | All equal. Six more counts got no answer, which led to a find |
 | b0c92860 | Questions, seed 9 | 576 counts, 192 lists, 6 grants | It first failed, since the model had the old rule for look-alikes and dropped part of a log that spans two pages. With those mended, the same seed held |
+| 1bd2a64b | Checker, seed 906, 7 hubs, and privacy, seed 11 | 31,530 records and 18 faults; 8,822 records, 8 orders and 10 faults | Held |
 | e4d57403 | Phones | 300 stories | 246 held. The other 54 met a 409, and were not judged |
 | e4d57403 | By hand: rotted keys, a restored unit, an old export ingested, an order and a rotation on the losing branch of a roster, dropped readers, a thief who forks beneath a grant's cut-off, units of 0.3, narrow and expired tokens, and a frozen hub | One case each | Held, but for the finds |
 
@@ -70,3 +71,4 @@ The lines that were removed from tests between 9c3a2b68 and b0c92860 were read. 
 
 Power cuts, full disks or lying hubs with protected records. A store of several segments under erasure. Peak load, more than 9 hubs, or enough units to be sure that standby links were in use.
 The Java client by itself, the console, geometries other than points, and filters at old frontiers. A filtered feed was tried by hand only.
+No run had the code of 987cf57b or later.
