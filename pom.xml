@@ -3,12 +3,13 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>muster</groupId>
   <artifactId>muster</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A leaderless field record store with completeness proofs</description>
 
   <modules>
     <module>proof</module>
+    <module>merge</module>
     <module>transport</module>
     <module>protocol</module>
     <module>io</module>
@@ -115,7 +116,7 @@
         <configuration>
           <forkCount>${test.forks}</forkCount>
           <!-- Some thirty of these JVMs run at once, and each would take a quarter of the memory. -->
-          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.module=ALL-UNNAMED</argLine>
           <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
           <properties>
             <configurationParameters>

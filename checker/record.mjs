@@ -68,12 +68,14 @@ function device(r) {
   return found;
 }
 
-/** The merge opens nothing. It needs only these bytes, and the digest that retries share. */
+/** The merge opens nothing. It needs only these bytes, the digest that retries share, and whether the value is a whole number. */
 const protection = (r) => r.keeping(() => {
   r.hash();
   r.optional(() => r.raw(8 + 32));
-  const retryDigest = r.optional(() => hex(r.raw(8)));
-  return { retryDigest, length: r.bytes().length };
+  const flags = r.u8();
+  demand(flags <= 3, 'a protection has unknown flags');
+  const retryDigest = flags & 1 ? hex(r.raw(8)) : null;
+  return { retryDigest, isWhole: Boolean(flags & 2), length: r.bytes().length };
 });
 
 /** By tag. */

@@ -100,6 +100,12 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has not heard from a quarter of the units. They may have news.'
 
+      - alert: MusterRecordsDenied
+        expr: muster_denied_records > min_over_time(muster_denied_records[1h])
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} has new records that their units may not write, so they do not count. `muster status` names the units. Widen their grants, or revoke them.'
+
       - alert: MusterRecordsInTheClear
         expr: delta(muster_records_in_the_clear[1h]) > 0
         labels: {severity: page}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>hub</artifactId>
   <name>muster-hub</name>
@@ -14,11 +14,6 @@
     <dependency>
       <groupId>muster</groupId>
       <artifactId>api</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>muster</groupId>
-      <artifactId>client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -68,6 +63,12 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-pkitesting</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>muster</groupId>
+      <artifactId>client</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

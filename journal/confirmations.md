@@ -35,7 +35,7 @@ The dispatcher's own later records are worked into the confirmed answers, and go
 unit used, an id at two units, a count. So for an addition it also reads the key's history, confirmed like the rest. If that is longer than a page, an addition with a name or an id waits.
 One without is taken to be new if it is dated after the sum's newest report, which [no count can then follow](bugs/liar-hides-crossed-count.md). A take that is so dated needs no history,
 which would put up to 1 MiB into each decision of a busy depot. What is left to the asked hub's word is a count that has such a record and yet is dated before it.
-That is [still open](bugs/liar-hides-count-of-unsaved-record.md). Sending the records to the peer would close that, but a log has no holes, so its index cannot take them before the backlog.
+That was [fixed later](bugs/liar-hides-count-of-unsaved-record.md). Sending the records to the peer would close that, but a log has no holes, so its index cannot take them before the backlog.
 
 The search for a ref that has already taken stock is now in the file too. It was a read that a go rested on, and nobody had checked which query the hub had signed.
 Peers confirm whatever query they are given, so a liar's best move is a true answer to an easier question. The dispatcher therefore also checks [each reply's question](bugs/liar-swaps-questions.md) and its page's length: with a limit of one row,

@@ -44,15 +44,35 @@ The second row was our mistake. Pulls that a withholder keeps refusing look like
 
 ## The whole scenario, simulated again
 
-It now passes its check. `R` sound hubs hear each other only before second 30 and after 215. There, the worst second's p99 is 1.5 and 1.2 s, which is what it costs a unit to leave a liar.
+It then passed its check. `R` sound hubs hear each other only before second 30 and after 215. There, the worst second's p99 is 1.5 and 1.2 s, which is what it costs a unit to leave a liar.
 From 52 to about 129 no proof is made, since the simulator has no sampling to drain the withholders.
 
 The eclipsed hub could stop pushing to peers that seem to withhold. They would then list nothing new that others lack, and would stay witnesses. We did not build that. Its units' records would rest on
 one disk, and a peer behind a bad link looks the same.
 
+## Simulated for 0.4: it fails again
+
+One run of `muster sim eclipse.json`, on a build shortly before the release's, gave one `refused_in_partition`. Nothing was lost. **This is not mended.**
+
+A unit moved to a hub that took its bytes and never answered, and it dialled no other for 25 s. Its first batch there had 4,330 bytes. Above 4 kB, `SendWindow` lets the next
+32 kB that move count as that batch's progress, since later batches pass a lost packet. The unit also gathers for longer while answers lag. So its own ever rarer batches
+passed for a crawling link, and each about doubled its patience. A cure must notice that the link was empty between them. The transport's count of moved bytes is too coarse to show that reliably.
+
+| In that run | Records | Acknowledgment, p50 / p99 |
+|---|---|---|
+| All that count | 389,581 | 238 / 14,639 ms |
+| The eclipsed hub's units, during the eclipse | 5,738 | 11.7 / 48 s |
+| The other units, in the worst of the eclipse's three phases | 36,219 | 237 / 1,241 ms |
+| Seconds 142 to 150, as units return with backlogs | 27,598 | 324 / 19,189 ms |
+| Seconds 150 to 180, as more return | 66,235 | 272 / 10,442 ms |
+| With `R` sound hubs: seconds 22 to 30; from 215 | 8,660; 23,209 | 223 / 1,381; 220 / 328 ms |
+
+The eclipsed hub's units make 1.5% of the records, which is enough to set the p99. Without them it is 7.0 s, mostly from units whose new records wait behind their own backlogs.
+Of the 5,017 cover, query and author reads that were not `complete`, 1,912 were at the eclipsed hub, which is 5.1% of all such reads. The others came while fewer than `R` hubs were sound.
+
 ## What is left
 
-The eclipsed hub still proves late or never. Nor does it drain quickly, since a hub whose pulls fail everywhere must suspect its own link. The scenario of 60 hubs has not been
-run again on real machines. There, 70 samples a second share the withholders' sampling budget with the rebuilds. Draining a hub that only ignores pulls has no test.
+The eclipsed hub still proves late or never. Nor does it drain quickly, since a hub whose pulls fail everywhere must suspect its own link. In the scenario of 60 hubs,
+70 samples a second share the withholders' sampling budget with the rebuilds. Draining a hub that only ignores pulls has no test.
 
 **Test.** `SamplingTest.whatOnlyKnownWithholdersAreGivenReachesEveryOtherHubWithinTwoSeconds`.

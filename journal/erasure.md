@@ -53,6 +53,20 @@ segment's times of creation and last change. The first alone was tried, and woul
 | A batch that the disk refuses is written again in a new segment, and its first copy stayed in the old one, at no address (found by 16 of 599 seeds) | A wipe cuts that off first |
 | Rot in a record's header hides whose key follows it (3 of 938 seeds) | An order is not done until that record is mended. If no log needs it, its slot is wiped whoever it was for |
 
+## Why stripes cannot restore a protected record
+
+Whatever can rebuild a key can undo its erasure. These ways to give stripes the keys were argued, and none was built.
+
+| Option | Why not |
+|---|---|
+| Code the keys with the records | Each order would change a stripe, and so its certificate. Until `b + 1` hubs had coded it again, and for good in any third of the hubs' backups, the old columns would give the key back. A hub that has wiped could not make the column that a hub which has not heard expects |
+| Code the keys apart, with no certificate | The same, less the certificate. A hub cannot take one key out of a parity column once it has lost the others |
+| A second whole copy of the keys beside each column | It helps only a hub that loses its segments and keeps `columns/`, on the same disk. It doubles the places that a wipe must find, and a missed one is a broken promise |
+| Store the rebuilt record with no key | It would be a withheld record that passes for an erased one, under a `complete` label |
+
+No promise rests on this. A hub makes its column from its own whole copy, and signs no receipt without the keys, so a saved record has as many keys as copies.
+Stripes matter only after every one of those is lost or withheld. It is in [the limits](../docs/limits.md).
+
 ## What it costs a hub
 
 `scenario one-hub` played `peak.json` for 70 s, as it is and with `"sealed": true` on casualties, which are 30% of its records. Those then have the keys and sizes of sealed

@@ -33,7 +33,7 @@ That design was: a status after `excluded` and `repeat`, a right to supersede ju
 | Publish an empty version of another's sheet | A sheet record needs `supersedes` on its name |
 
 Denying a record for its *target's* key would make its status depend on whether the target has arrived, and an audit would have to keep every record that any other lists. So status depends on the record alone,
-and a supersession past the right is without effect. The cost is that such a record shows as `counted`. `resolve` and `count` know their targets' keys, so they refuse.
+and a supersession past the right is without effect. The cost is that such a record is signed as `counted`. `resolve` and `count` know their targets' keys, so they refuse.
 
 A successor has no right over its predecessor's records. That would make "foreign" depend on the roster, and it could no longer be a trait of a posting.
 
@@ -48,7 +48,7 @@ An honest unit that was away can have a closure denied, and `decide` said go wit
 | A new query | One more round trip for each key, and hubs of 0.3 lack it |
 | **More rows in the query of overruled reports (chosen)** | `decide` already has it signed, confirmed and audited. No old frontier has grants, so no old answer changes |
 
-A unit gets one row for each series, so its flood hides no other's report. A row over 8 KiB is left out, or a thief could add megabytes to every decision's proof. The cost is that an honest report of that size is not named.
+A unit gets one row for each series, so its flood hides no other's report. A row over 8 KiB loses its content, or a thief could add megabytes to every decision's proof. [Telling the writer and the operators](telling-of-denied-records.md) came later.
 
 ## The index
 

@@ -51,8 +51,8 @@ Each was run again on b0c92860.
 | [`--where 'value<100'` was refused](bugs/sums-have-no-field-value.md) on a large kind of sums, if none matched | Fixed |
 | [A filter hid a look-alike key](bugs/filter-hides-look-alike.md) that matched it | Fixed |
 | A phone's late photo put a protected `set` key in doubt | Fixed |
-| [An unchanged edit contests a protected key](bugs/unchanged-edit-contests-protected-key.md) | Open |
-| [A protected key has no doubt `two_ops`](bugs/protected-key-lacks-two-ops.md) | Open |
+| [An unchanged edit contests a protected key](bugs/unchanged-edit-contests-protected-key.md) | Fixed later |
+| [A protected key has no doubt `two_ops`](bugs/protected-key-lacks-two-ops.md) | Fixed later |
 | [Nobody is told of denied records](bugs/nobody-is-told-of-denied-records.md), and a dispatcher of 0.3 prints `Taken` for one | Open, and not run again |
 
 ## Changed tests

@@ -117,6 +117,42 @@ requests away for want of memory, so there are still four.
 In that run, with 3 million records, a killed hub served after 3.4 s and answered after 3.7. So it is the start that misses 3 s, and not the index's catching up. We did not profile it.
 It replays up to 256 MiB, which a closer checkpoint would cut.
 
+## The full 200 GB, for release 0.4
+
+[The manual](../docs/performance.md#a-store-of-200-gb) has the command and the figures. The fill ran at 145,000 to 148,000 records a second.
+The hub stopped storing columns at 2.35 GB, as its disk was nearly full, so it coded nothing while it was measured at full size. That flatters its CPU
+against the smaller size. The load of the machine also differed, so 55 µs against 44 to 67 shows only that there is no large growth. Scrubbing and a rebuild were not timed.
+
+The first run ended with a timeout in `muster query --contested`. The kind's table had been saved at 28 million records, and had to take in the rest.
+`large-store` now asks once with a long timeout, and reports that wait apart. That changes the method only: a user's first command can still time out.
+With the table made, the command took over eight minutes. Unlike 0.3 it asks for every report of each key. That is the likely
+cause, since the same keys with two reports each take a quarter of a second, but it was not profiled.
+
+The third run, at a load average over 100, was stopped by a time limit near the end of its questions. They took up to twice as long as in the second: 266 ms for the count, and 34 and 48 ms
+for the latest reports and the roads.
+
+To seed a hub, we ran `keygen`, `roster add` and `join --roster`, put a btrfs snapshot of the stopped hub's `data/` in the new folder, started both and
+submitted the change. The new hub held all 282,762,427 records, gave the same sum as the old one, and its proof verified. This was one run.
+
+These changes went in before the runs, and **have no measurement of their own**. The figures beside them are from different stores and days.
+
+| Change | Before | In these runs |
+|---|---|---|
+| Tables are kept over a restart (`cea4894a`): the first count | 10.7 s | 2.8 s |
+| A start does not wait for threads of low priority, or for a first scrub (`f0cf7469`) | 5.1 s | 1.7, 2.2 and 4.4 s |
+| Prefetched records are handed to their reader (`80ff4ea4`), with the prefetching itself: a page, p99 | 1.7 s | 161, 258 and 398 ms |
+
+Three more were built and left out. One build had all three, and each run began on a new snapshot of the full store, with nothing cached.
+
+| Tried | Without | With | Verdict |
+|---|---|---|---|
+| Read one cold key's reports side by side, and keep more index files open: p99 of 500 keys, in turn | 39, 29, 28 ms | 33, 31, 33 ms | No gain. Such a key has about two reports |
+| Read side by side what a crash cost the index: first answer, in turn | 2.4, 1.5, 1.4 s | 2.4, 1.9, 1.6 s | No gain |
+| Read long `set` series side by side: the first contested list, with no table | 29 s | 19 s | One pair, run at the same time |
+| The same, from the table of 28 million records | 42 s | 31 s | One pair, with 170 MB more memory |
+
+The last is worth measuring properly. It also shows that going on from a very old table is slower than making a new one, which can use the index's folds.
+
 ## Left
 
 - A cold key takes 2.5 times as long at full size when its files are not in memory, since a seek

@@ -28,3 +28,42 @@ Older entries of this journal use the old names; `git show -M --stat f423b46` gi
 - **`MemoryHome`, `FreePorts` and `StoreLimits.SMALL` stay in the product,** though only the lab and tests use them. The first two serve tests of modules
   below the lab, and a jar of test classes would cost more than their 60 lines.
 - **No design that lost its race has a switch left.** Their entries name the commits that had them.
+
+## A second pass, for 0.4
+
+A review of 0.3 found that two fifths of `proof` was the merge, that `api` had no package of its own, and that private words were back.
+
+**The merge is a module.** `proof` had 19,800 lines, and now has 9,900. It brings only Bouncy Castle, where it also brought Jackson. `Audit` went with the merge, since
+a full audit recomputes answers. `NativeTls` moved after all, to lie beside the cipher in `transport`. A program that only checks proofs is unchanged.
+One that decodes answers changes its imports. Keeping the package `muster.proof.merge` would have spared it that, at the price of a second module whose package is named for another.
+
+The move broke the JavaScript checker for twenty minutes. It reaches the table of folds through a symbolic link, and a search of the files' text does not look into links.
+
+**`api` has its own package only in part.**
+
+| Option | Verdict |
+|---|---|
+| Move everything to `muster.api` | No. Two of the three example programs of 0.3 import `HubClient`, and would stop compiling. Their authors would gain nothing |
+| Move everything, and leave forwarding classes | No. `Question` and `Reading` are records, which cannot be extended, so each would be written twice |
+| Move `HubClient` up into `client` | No. The hub itself uses `Question`, `ReadOptions` and `Reading`, so those would still have to change their package |
+| **Keep `muster.client.read` for `HubClient`, its helpers and the types in its signatures. Move the rest** | Chosen. The examples of 0.3 compile unchanged. `ArchitectureTest` counts that package as part of `api`, and so can now forbid `hub` to use `client` |
+
+**Names.** The test was whether a programmer who is new here could guess a class's job.
+
+| Was | Is |
+|---|---|
+| `Spot`, `Strand`, `Hindsight` | `RecordAddress`, `BranchSegment`, `Lookback` |
+| `Tracer`, `Seeker`, `Touches`, `Judgements`, `OnTop`, `TableNews` | `LinkResolver`, `SkippingCursor`, `LastAffected`, `VerdictCache`, `AddsAfterCount`, `TableUpdate` |
+| `Salvage`, `Donations`, `Handouts`, `PullPatience` | `UnrepairableDamage`, `PullServer`, `RecentlyServed`, `PullTimeout` |
+| `UnitDesk`, `UploadDesk`, `Patience`, `Kinship`, `Splice` | `UnitService`, `UploadService`, `FailoverTimeouts`, `BranchRelation`, `JoinPoint` |
+| `RollCall`, `Floor`, `Forest`, `Strangers`, `Lowest` | `WitnessTally`, `MinimumFrontier`, `LogBranches`, `UnauthenticatedConnections`, `MinHashSample` |
+| `Judge`, `Calm`, `Setbacks`, `Agenda`, `Conduit`, `Surroundings`, `Dials` | `PromiseChecker`, `Convergence`, `Disasters`, `SimScheduler`, `VirtualConnection`, `HubEnvironment`, `UnitDialler` |
+
+"Mark" had seven meanings. It keeps the store's count of writes, which inventories carry. The others are now a *flag* in the index, a row's *fingerprint* in a sample, a *tag* on a
+carried record, the outbox's *watermarks*, the history's `ShortHash`, and the simulator's `RarePaths`. Stored formats, metrics and options keep their names.
+
+**What was left.**
+
+- `Outbox` lost only the methods that look at it from outside. It is still long, but its other parts share three locks, whose order keeps records safe. Splitting it would have put that order in several files.
+- Of the 200 longest runs of alike lines, those in the product are options, constructors, `equals` and parameter lists. The nearest to logic is that `OwnLog`, `ImportingUnit` and `UnitHandle` each pass
+  the same two calls on to a unit. They append in three different ways, and users' programs name the first two.

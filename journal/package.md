@@ -32,3 +32,21 @@ elsewhere the launcher lets unknown flags pass, or `sim` and the message would n
 
 **Skipped tests.** Published vectors and sample files are kept outside the repository, and without them the tests passed quietly. Each now
 warns, and `./check` ends with the count for each missing file. Failing would stop everyone who has only the repository.
+
+## Tried again for 0.4
+
+**The README's commands** passed for a user who is not root, with an empty home and no Maven cache: in a clone from a `file://` URL, and in the archive after that clone was moved away. The demo ran from the archive.
+Two of the manual's links were dead there, so the archive now has the table of folds and the transcripts.
+
+The demo and the quick start passed again at `deb7d27e`, in the same way and in a plain clone. Until that commit the archive's Maven artifacts still said 0.3.0, so CI now compares their version with the program's.
+
+**arm64,** cross-built as above, on Debian's OpenJDK 25.0.5 under QEMU 7.2 in user mode, as a Neoverse N1. No real arm64 machine was used, and nothing was timed.
+
+| What | Result |
+|---|---|
+| The four native libraries | Each is built for arm64, and the hub loaded each |
+| The constants for `open`, `fcntl`, `posix_fadvise`, `sync_file_range` and `sched_setattr` | They match Linux's headers for arm64 |
+| A hub beside one on x86-64, with 300 units enrolled | It saved 5,000 records and an attachment, filled an empty disk, answered a total, and passed a sample and full audits from both sides. A second hub on its folder was refused |
+| `append` and `verify` | Both worked |
+| `FieldLanesTest`, `LaneVerifierTest` and `TimeSliceTest` | They passed |
+| Not run there | Maven itself, the start-up archive, phones, sealed kinds and the other tests |

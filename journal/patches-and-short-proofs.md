@@ -38,3 +38,15 @@ A short proof answers no challenge. Its bare inventories could not bear that out
 
 On those four hubs, a short proof of a key with no records was 1,825 bytes. With 60 hubs it is about 16 kB, by arithmetic, or 0.13 s at 1 Mbit/s. The request took 1.0 to 1.5 s after a first of
 2.4, with 200 runnable threads on 32 cores, and the JavaScript checker took 0.2 s of CPU. It has not been timed on a quiet machine or a thin link. Each signer still walks every unit for each witness.
+
+## Measured again for 0.4
+
+One run of each, on a nearly idle AMD EPYC, with 15,000 units enrolled. Patches are from `/v1/prove` with `have`, eight of them, a second apart, 34 s into `muster scenario one-hub scenarios/crowd.json`.
+
+| | Measured | Target |
+|---|---|---|
+| A patch at 1,000 records a second | 89 to 109 kB, for a proof of 1,532 | 150 kB |
+| A patch at 20,000 | 677 to 735 kB, for a proof of 1,868 | Missed at that rate |
+| `bench/outsider`: fetching and checking a short proof | 0.29 to 0.31 s, after a first of 0.67. The full proof took 7.5 | 2 s |
+
+The last has four hubs and one unit that has written, and works out the time on a link of 1 Mbit/s from the bytes.

@@ -85,3 +85,27 @@ unit is. With the 20 Mbit/s of `peak.json`, the busiest writer could send 60 rec
 makes 6.5% of all records, so BookKeeper would stop near 900 a second. That is arithmetic, not a run. Not
 tried: a broker at each hub that writes for its units, as Pulsar would, and Kafka without each writer's
 order.
+
+## The races for 0.4
+
+[The manual](../docs/performance.md#beside-bookkeeper-and-hypercore) has the commands. Each of three rounds ran Hypercore, BookKeeper and then Muster at `1f1c964d`, on a virtual
+machine that ran nothing else. That build lacks the release's last changes, such as those to [the planning of pulls](planning-pulls.md). Every run passed its read-back or audit.
+
+Pairs are p50 / p99 in ms. CPU is a server's for each record offered, so it is too low where a rate was not held.
+
+| System, records a second | First | Second | Third | CPU, µs |
+|---|---|---|---|---|
+| Muster, 40,000: acknowledgment | 373 / 1,770 | 351 / 1,235 | 334 / 869 | 23.7 to 24.2 |
+| Its report-to-proof | 380 / 1,549 | 355 / 1,172 | 352 / 881 | |
+| Muster, 50,000: acknowledgment | 785 / 9,775 | 686 / 9,596 | 633 / 6,286 | 20.1 to 21.0 |
+| Its report-to-proof | 787 / 10,692 | 671 / 9,570 | 651 / 6,618 | |
+| BookKeeper, 60,000 | 119 / 217 | 114 / 208 | 113 / 208 | 9.9 to 13.6 |
+| BookKeeper, 70,000 | 162 / 5,714 | 158 / 4,973 | 155 / 2,206 | 8.3 to 9.0 |
+| Muster's catch-up | 7.9 s | 7.6 s | 7.8 s | |
+| Hypercore's catch-up | 10.1 s | 6.9 s | 6.6 s | |
+
+The host took 9% of the cores' time in BookKeeper's first run, and under 2% in every other. BookKeeper was tried only with a linger of 200 ms, and might hold 70,000 with a longer one.
+
+**Both targets are missed, and Muster's rate is lower than the 50,000 of 0.2.** We had expected it to hold that. Release 0.2 was not run beside it, and
+no profile was taken, so we do not know whether the code or this machine is the cause. BookKeeper also held a step less than
+[at its best](past-measurements.md#one-machine-15-replicas). Kafka, and the race over lossy links, were not run again.

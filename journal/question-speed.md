@@ -50,3 +50,4 @@ These are from a busy machine, with a million rows.
 
 Sums, and `set` keys with a superseded report or with several from phones, are still judged one by one. A kind that is mostly such keys counts many times more slowly.
 The figures above are from before the columns got [checksums](bugs/rotten-column-gives-a-wrong-count.md).
+Tables have since been kept over a restart. [The large store](large-store.md#the-full-200-gb-for-release-04) has the later runs.

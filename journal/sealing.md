@@ -39,17 +39,39 @@ Whatever lets a unit see that two secrets are equal also lets its thief test gue
 | For retries | Result |
 |---|---|
 | Leave the body out of the digest | Nothing leaks. But a different report under a used id is dropped as a repeat, with no refusal and no doubt: a silent loss |
-| A keyed hash of 64 bits | Exact, but a stolen tablet confirms a guessed name, even after an erasure |
-| **16 bits of a keyed hash** | One misused id in 65,536 goes unnoticed. A thief with a million guesses is left with 15 |
+| **A keyed hash of 64 bits** | As exact as in a plain kind, but a stolen tablet confirms a guessed name, even after an erasure |
+| 16 bits of a keyed hash, which was built first | One misused id in 65,536 goes unnoticed. A thief with a million guesses is left with 15 |
+
+No design escapes this, since a thief can run whatever the unit can: each bit that halves the losses also halves the thief's list. Sixteen bits gave the worst of both.
+They already confirmed any one guess, and read off a value with few choices. They lost reports silently. And they were too few to trust with a phone's edit, which was therefore written again and [contested newer reports](bugs/unchanged-edit-contests-protected-key.md).
+
+Three ways round were argued and not built. A key that is forgotten after a while fails the usual retry, which follows a restart. Leaving the comparison to readers puts each honest retry in doubt for everyone else.
+A phone's random `instanceID` could key the hash if records had only a hash of it, but users trace submissions by that id, and it would do nothing for apps.
 
 The record states its whole digest, so a retry is known across a rotation, a change of clear fields, and the moment when its kind was first protected.
-The same 16 bits stand in a phone's note of a submission, and in the name of an imported log entry.
+The same keyed hash stands in a phone's note of a submission, and in the name of an imported log entry.
 
 Between units there is no shared secret, and any public tag would let a looted hub test guesses. So hubs call equal reports contested, which is the safe side, and readers compare again.
 
 An import leaked more than expected: hashes of 16 single rows, a name for each log entry made from its value, and a *sum* of row hashes, so that two versions differed by the hash of the added row.
 A protected import has none of the first, keyed names, and a hash of the sum. It also cannot read its earlier rows, so it takes any two values for possibly the same when it looks for an overlap,
 and never keeps a part of the last version. With clear fields it would otherwise have kept a row whose hidden column had been deleted.
+
+## Rules that look at a value
+
+Two wrong answers came from rules that compared values and were given ciphertexts. So each such rule was listed. Where equality raises a doubt, a protected record must pass for equal. Where a difference does, it must pass for different.
+
+| Rule | In a protected kind |
+|---|---|
+| Sums, counts, takes, and the doubts on amounts, with an import's samples | Exact, since amounts are in the clear |
+| `reused_id`, and a unit's refusal of a used id | Exact, by the retry digest. It missed one in 65,536 |
+| `two_ops`, and the number that a `count` supersedes | Exact, by one bit from the writer. Both were missed. Doubting every protected value beside a sum would have let a count supersede a depot's address |
+| `name_conflict` of adds | Exact. One waybill at two units was always in doubt, though its ciphertext hides nothing |
+| A phone's edit or late photo | Exact, by a keyed hash in the unit's note |
+| A revived report | A doubt if the times are equal. It was missed |
+| Contested values, `hidden_report`, `rival_versions`, `name_conflict` of entries | A doubt, even if the values are equal |
+| Filters and groups | A hidden field is lacking, and such rows are counted apart |
+| `decide` | It opens what it needs, or says no. It waits for its own queued protected records. The kinds of decisions and cancellations cannot be protected |
 
 ## Before the disk
 

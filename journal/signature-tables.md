@@ -1,5 +1,7 @@
 # Making signature checks cheaper
 
+Tables have since come back, [in vector lanes](signatures-in-lanes.md).
+
 ## The problem
 
 At peak a hub checks about 12,000 heads a second. On real machines that was 0.48 of a core, out of a

@@ -28,7 +28,7 @@ On real processes, beside a unit that added 360 records a second with a clock th
 
 ## Limits
 
-- A delivery that the count included passes for a new one if it is dated after the count. That is [an open bug](bugs/counted-delivery-dated-later.md).
+- A delivery that the count included passes for a new one if it is dated after the count. That is [a limit](bugs/counted-delivery-dated-later.md).
 - What moves while `resolve` runs [is added to the count](bugs/resolve-absorbs-later-take.md), unless [its clock is slow](bugs/slow-take-during-resolve.md), which is open.
 - A unit whose clock is slow, or a sheet whose rows are dated before the count, brings a right sum into doubt. Each `resolve` ends that
   until the next such record. Sums that nobody has resolved are not touched.

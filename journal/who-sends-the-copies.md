@@ -42,8 +42,7 @@ The mean of the thirty hubs with 2,500 kB a second, in `crowd.json` at 22,000 re
 The simulator has no sampling. On real machines bulk traffic, which includes it, was 66 kB a second.
 
 - A hub beside far wider ones now sends about three copies, not six. A wide relay passes on a small bundle to twenty hubs in a millisecond.
-- Parity is as long as the longest packet of its group, and receipts take a packet and a tenth. A guarded message now goes in equal parts,
-  except from [a unit near its hub](bugs/equal-parts-hide-a-shrunken-path.md).
+- Parity is as long as the longest packet of its group, and receipts take a packet and a tenth. A guarded message now goes in equal parts.
 - A relay with less room than most is drawn by the square of its room. On real machines lag had shrunk every hub's room, and thin hubs sent 790 kB a second of live records and waited 195 ms.
   We suppose that they were drawn to relay: one chunk for 58 hubs takes such a link 450 ms.
 

@@ -4,13 +4,18 @@
   <parent>
     <groupId>muster</groupId>
     <artifactId>muster</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>protocol</artifactId>
   <name>muster-protocol</name>
   <description>Saving, sync and currency as state machines with no I/O</description>
 
   <dependencies>
+    <dependency>
+      <groupId>muster</groupId>
+      <artifactId>merge</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>muster</groupId>
       <artifactId>transport</artifactId>

@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import muster.client.read.ApiAccess;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.client.read.ChangeFilter;
 import muster.client.read.ChangeStream;
 import muster.client.read.HubClient;

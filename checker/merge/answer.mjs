@@ -51,6 +51,9 @@ function reportBytes(record, blobs) {
   return join(mentionBytes(record), bytes(requestId), list(listed.map(idBytes)), contentBytes(record, blobs), flags, details);
 }
 
+const placeholder = ({ id, time, status, superseded }) =>
+  ({ id, time, status, superseded, version: 1, requestId: '', listed: [], value: '"(too long to show)"', blob: [] });
+
 function partBytes({ unit, sum, count, position, time }) {
   let length = 1;
   while (BigInt.asIntN(8 * length, sum) !== sum) length++;
@@ -71,7 +74,11 @@ function setBytes({ series, candidates }, { blobs, abridged }) {
 function rowBytes(row, query) {
   const { cause, series, record, parts } = row;
   const start = cause === undefined ? [] : [3, cause];
-  if (record) return join(start, [1], seriesBytes(series), reportBytes(record, query.blobs));
+  if (record) {
+    const whole = join(start, [1], seriesBytes(series), reportBytes(record, query.blobs));
+    const isTooLong = query.type === 'overruled' && whole.length > MAX_DENIED_BYTES;
+    return isTooLong ? join([1], seriesBytes(series), reportBytes(placeholder(record), false)) : whole;
+  }
   return join(start, parts ? join([0], seriesBytes(series), list(parts.map(partBytes))) : setBytes(row, query));
 }
 
@@ -85,7 +92,6 @@ export function pageOf(records, query) {
   const selected = query.type === 'select' ? select(records, query) : null;
   const rows = (query.grouping ? [] : selected?.rows ?? rowsOf(records, query))
     .map((row) => ({ ...row, place: { series: query.type === 'unit' ? null : row.series, id: row.record?.id } }))
-    .filter((row) => query.type !== 'overruled' || !row.record || rowBytes(row, query).length <= MAX_DENIED_BYTES)
     .filter(({ place }) => !query.after || placeOrder(place, query.after) > 0)
     .sort((a, b) => placeOrder(a.place, b.place));
   let taken = 0;

@@ -162,7 +162,8 @@ const overdrawn = ({ series, sum }) => (sum.total < 0n && series.standing.some((
 
 function twoOps({ records, series, set }) {
   const beside = records.series.get(seriesName(series.kind, series.key, 'add'));
-  const isWhole = /^-?[0-9]+$/.test(highest(set.candidates)?.value.toString('latin1'));
+  const winner = highest(set.candidates);
+  const isWhole = winner?.protection?.isWhole ?? /^-?[0-9]+$/.test(winner?.value.toString('latin1'));
   return isWhole && beside && sumOf(records, beside).total !== 0n ? [VALUE] : [];
 }
 
@@ -185,7 +186,7 @@ function hiddenReport({ records, series, set, isTheKey }) {
   const winner = highest(set.candidates);
   const isRevivedFrom = (settled) =>
     settled && winner?.id.unit === settled.id.unit && winner.requestId === '' && winner.supersedes.length === 0 &&
-    winner.time === settled.time && sameContent(winner, settled);
+    winner.time === settled.time && (winner.protection || settled.protection || sameContent(winner, settled));
   return records.branches.flatMap((branch) => {
     const own = series.counted.filter(({ branches, device }) => branches.has(branch) && !device);
     const isSettled = (record) => records.isSettled(record);
@@ -224,6 +225,9 @@ function excludedRow({ records, series, sum }) {
     .filter((record) => !(series.op === 'add' ? sum.isCovered(record) : record.superseded));
 }
 
+const deniedTake = ({ series, sum }) =>
+  series.records.filter((record) => record.status === 'denied' && record.isTake && record.branches.size > 0 && !sum.isCovered(record));
+
 /** By the number of each. */
 export const CAUSES = [
   ['reused_id', reusedId],
@@ -242,6 +246,7 @@ export const CAUSES = [
   ['look_alike'],
   ['still_counted', either(addStillCounted, reportStillCounted, sheetStillCounted)],
   ['excluded_row', excludedRow],
+  ['denied_take', deniedTake],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 

@@ -59,7 +59,8 @@ function history(seed) {
       `${maybe(3, () => `records=${labels()}`)} ${maybe(3, () => `checked=${labels()}`)} ${any([row(), supersedes(), id(), ''])}`,
     () => `add ${key()} ${any([`-5 role=take ${maybe(2, () => `id=${TAKE}:0`)}`, `0 role=cancel supersedes=${label()}`])}`,
     () => `copy ${label()}`,
-    () => `${any(['set', 'log'])} ${key()} ${value()} ${name()} ${id()} ${supersedes()} sealed=${any(['x', 'y'])}${maybe(2, () => `,${below(2)}`)}`,
+    () => `${any(['set', 'log'])} ${key()} ${value()} ${name()} ${id()} ${supersedes()} sealed=${any(['x', 'y'])}${maybe(2, () => `,${below(2)}`)} ${maybe(2, () => 'number')}`,
+    () => `add ${key()} ${below(3)} ${name()} ${id()} sealed=${any(['x', 'y'])}`,
     () => `set ${key()} ${value()} ${name()} ${id()} ${supersedes()} device=${1 + below(2)},${below(4)}${maybe(3, () => `,${below(6)}`)}`,
     () => `add ${key()} ${any([5, 7])} v1 id=import:${any(OLD)}:${below(3)} ${maybe(2, () => `blob=010000000${below(2)}`)}`,
     () => `add ${key()} ${any([-5, -7])} v1 id=${any([`import:${any(OLD)}:undo:${below(2)}`, `resolve:${OLD[0]}:0`, `${TAKE}:1`])}`,
@@ -129,7 +130,7 @@ test('both merges give the same bytes', () => {
     return { ...made, records, queries: queriesOn(made, records) };
   });
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
-  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../proof/src/test/java/muster/proof/merge/JavaMerge.java')];
+  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/merge/JavaMerge.java')];
   const answers = execFileSync(JAVA, command, { ...HANG_GUARD, input, maxBuffer: 2 ** 30 }).toString().split('\n').values();
 
   const causes = new Set();

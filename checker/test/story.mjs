@@ -1,4 +1,4 @@
-// Turns the lines of a transcript into logs. proof/src/test/resources/transcripts/README.md has the language.
+// Turns the lines of a transcript into logs. merge/src/test/resources/transcripts/README.md has the language.
 import { MAX_VARINT, bytes, i64, join, list, parse, sha256, varint } from '../codec.mjs';
 import { Records } from '../merge/records.mjs';
 import { idBytes, OPS, ROLES, record } from '../record.mjs';
@@ -105,7 +105,7 @@ export class Story {
       op === 'count' && ofCount(),
       null,
       device && join(varint(device), i64(clock), edited ? join([1], i64(edited)) : [0]),
-      cipher && join(sha256(cipher), [1], i64(7), sha256(cipher), digest ? join([1], i64(digest)) : [0], bytes(cipher)),
+      cipher && join(sha256(cipher), [1], i64(7), sha256(cipher), [(digest ? 1 : 0) + ('number' in more ? 2 : 0)], digest ? i64(digest) : [], bytes(cipher)),
     ];
     return join(...byTag.flatMap((content, i) => (content ? [[i + 1], content] : [])), [0]);
   }

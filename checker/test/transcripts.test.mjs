@@ -6,7 +6,7 @@ import { CAUSES } from '../merge/doubts.mjs';
 import { rowsOf } from '../merge/rows.mjs';
 import { Story } from './story.mjs';
 
-const FOLDER = new URL('../../proof/src/test/resources/transcripts/', import.meta.url);
+const FOLDER = new URL('../../merge/src/test/resources/transcripts/', import.meta.url);
 
 /** What the merge gives for a line that expects something. */
 function found(story, what, subject) {

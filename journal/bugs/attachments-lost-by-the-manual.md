@@ -1,5 +1,7 @@
 # Three procedures of the manual lost attachments
 
+Status: fixed
+
 Found by a review that followed the manual on real hubs, before any release. All three are fixed, and `AttachmentsTest` has each.
 
 | What happened | Cause | Fix |

@@ -22,7 +22,7 @@ of a page within one. `ChannelFile` splits long writes at the ends of pages, so 
 | Never believe the marks at the end of a page | That is where file systems cut files, so real loss would pass |
 
 **Cost.** Headers have version 4, and 8 bytes more. Each sync asks for the file's time. A cut at the end of a page goes unnoticed in a copy that no unit has
-opened yet, and on a file system that keeps no time of creation, which is part of [the open bug](outbox-end-lost-unnoticed.md). A backup with newer marks is still refused if it is written into the old file, which the
+opened yet, and on a file system that keeps no time of creation, which is part of [a limit](outbox-end-lost-unnoticed.md). A backup with newer marks is still refused if it is written into the old file, which the
 manual forbids, or if its size was taken during an append that was then undone.
 
 **Test.** `OutboxTest.aSizeThatABackupMayHaveTakenIsDamageOnlyInTheFileThatWasWritten`, seen to fail without the fix. All 5 real backups now open.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The unit counted the records that it had skipped as no bytes, and forgot that it had.
 
-**Fix.** Its note also says how far the count is exact. Before a go, an inexact count is made good from the hub's listing, or the decision is refused.
-Refusing every append meanwhile would stop reports from a unit that has no hub to read. The listing is one hub's signed word.
+**Fix.** Its note also says how far the count is exact. While it is not, the unit [asks its hub](../telling-of-denied-records.md) before it writes, and with no answer it refuses a go or an override.
+Refusing every append meanwhile would stop reports from a unit that has no hub.
 
-**Test.** `GrantCommandsTest.aRestoredUnitLearnsWhatItHasUsedBeforeAGo`.
+**Test.** `GrantCommandsTest.aRestoredUnitLearnsWhatItHasUsedBeforeItWrites`.

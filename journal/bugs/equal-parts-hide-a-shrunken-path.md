@@ -1,6 +1,6 @@
 # A unit that sends equal parts does not notice that its path has shrunk
 
-Status: fixed
+Status: fixed, in the test
 
 **Found by** `UnitLineTest.aPathThatStartsToDropLargeDatagramsGoesOnWithSmallerOnes`, which timed out in CI.
 
@@ -8,13 +8,10 @@ Status: fixed
 after 16 s. Messages kept arriving, whole and in order: our first guess, a stalled circuit, was wrong.
 
 **Cause.** A guarded message that waits alone goes in equal parts, to shorten its parity
-([who sends the copies](../who-sends-the-copies.md)). The test's parts all fitted the shrunken path. Two of the six units
-never learnt of the change, and the other four took the smaller size but hardly ever filled a packet.
+([who sends the copies](../who-sends-the-copies.md)). The parts of the test's 3 kB messages all fitted the shrunken path.
+That harms nobody. They are as many packets as full ones would be, and a sender falls back as soon as it has a packet that does not fit.
 
-**Fix.** A unit whose round trip without queues is 2 ms or less fills its packets. A local network has the bytes to spare.
+**A wrong fix.** 987cf57b had units within 2 ms of their hub fill their packets. That is the test's loopback and hardly any real unit,
+so the test no longer ran what units in the field run.
 
-**What stays.** Hubs and farther units still send equal parts, and learn of a shrunken path only when packets are too large
-for it. They then fall back as before. Filling the packets of every unit passes the test too, but lengthens parity
-on thin links and changes the traffic of the timed simulator. We have not measured that cost.
-
-**Test.** The same test, unchanged: 134 runs of 134 passed, six at once, the slowest in 3.4 s.
+**Fix.** Every sender uses equal parts again. [The test](../changed-tests-packets.md) now goes on to messages whose parts cannot fit.

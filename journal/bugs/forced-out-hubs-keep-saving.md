@@ -10,7 +10,7 @@ hubs' `complete` answers lacked.
 **Cause.** A present hub refuses a retired hub's link, and told it nothing.
 
 **Fix.** A hub that is refused, and believes itself in service, asks the refusing hub for its roster as a joining
-node would (`RosterEnquiry`), and stores it. Letting retired hubs link instead would have given a stolen key the new
+node would (`RosterExchange`), and stores it. Letting retired hubs link instead would have given a stolen key the new
 records, and sending the roster with each refusal would have repeated it every ten seconds for ever. Retired hubs
 that know no present hub are [called by the present ones](retired-hubs-that-know-no-present-hub.md).
 

@@ -16,7 +16,7 @@ submitted it or a peer listed it. And a roster had no effect until it was durabl
   in the room that the hub holds back, so it outlasts a restart, and full hubs pass it on to each other.
 - While a change of hubs or a rival branch is written and not yet durable, the hub's standing counts for nothing, so it neither proves, nor witnesses, nor gives
   receipts. It looks twice a second, and its answers name the cause.
-- `RosterEnquiry` hands over all records before it waits for any. Once the disk has stalled for 10 s, whoever waits for the roster is told that it is not stored.
+- `RosterCalls` hands over all records before it waits for any. Once the disk has stalled for 10 s, whoever waits for the roster is told that it is not stored.
 
 | Option | Why not |
 |---|---|

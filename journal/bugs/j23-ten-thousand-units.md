@@ -26,4 +26,9 @@ The simulator leaves out TLS, HTTP and the checking of proofs, which are about 1
 A later trace of the fourth row showed that dialling feeds the overload. Units that get no timely answer dial again, so each hub takes 300 to 800 hellos a second, and hardly a bundle
 gets through until they stop. A hub that is behind should put off new connections. That is not built.
 
+**One real hub now.** Among stand-ins, on four cores, `growth-10000-units.json` takes a hub 0.44 to 0.47 core from its thirtieth second, and about 825 MB. In three runs from a cold start,
+all 72 fresh reads were `complete`. That does not show that sixty hubs with two slower cores each would keep up.
+
+At twenty times that rate, hubs that fell behind stayed behind for another reason, [which is mended](../planning-pulls.md).
+
 **Test.** `ManyUnitsTest`, expected to fail. It is the fourth row.

@@ -18,4 +18,4 @@ and settling them would empty the key that was just chosen.
 blob that `resolve` writes, and the two tests after it. Each fails without the fix.
 
 **Cost.** About 10 bytes in a correction for each unit in the sum. Two corrections that 0.2 wrote are still paired
-only in the old ways, which is part of [an open bug](late-record-beside-old-resolve.md).
+only in the old ways, which is part of [another bug, since fixed](late-record-beside-old-resolve.md).

@@ -1,6 +1,6 @@
 # A protected key with a number and a sum is not in doubt
 
-Status: open
+Status: fixed
 
 **Found by** [an independent check](../independent-check-of-questions-and-privacy.md), with two hubs.
 
@@ -9,4 +9,7 @@ none, and `--total` gives 50 with no row in doubt. A query of the key still list
 
 **Cause.** The rule asks whether the `set` value is a whole number, and hubs see only its clear fields.
 
-**Test.** None yet.
+**Fix.** The writer says in the record's `protection` whether it hides a whole number. The rule, and `count` when it supersedes that number, go by that.
+[Every other rule that looks at a value](../sealing.md#rules-that-look-at-a-value) was checked too.
+
+**Test.** The transcripts of `protected.txt`, in Java and JavaScript; `EncrypterTest`; the index's twin tests.

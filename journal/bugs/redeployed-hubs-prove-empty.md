@@ -12,7 +12,7 @@ counted at once.
 **Fix.** Such a hub is settled in no epoch until `W - 1` peers have greeted it (`Newcomer`). A greeting shows the
 last inventory seen of it, which makes a redeployed hub lost. The state is a note in the store, so a restart does
 not end it. Asking for all peers would stop a new cluster with one hub down. A hub that none of those `W - 1` has
-ever heard is [a rollback that no peer notices](j11-rollback-that-no-peer-notices.md), which stays open.
+ever heard is [a rollback that no peer notices](j11-rollback-that-no-peer-notices.md), which is a limit.
 
 **Test.** `StandingTest.hubsThatAreSetUpAgainFromTheirFirstFoldersDoNotVouchForEachOther`. The script
 `redeployed-hubs-prove-empty` now exits with 0.

@@ -27,6 +27,6 @@ The story now gives 40. Beside a unit that added about 20 records a second, 8 re
 
 **Cost.** One more query for each sum, and a read of its history if it has a record that is dated after the start. For a busy sum of 300,000 records `resolve` then took 5 to 7 s on a crowded machine,
 and the resolving unit must not write to the key for that long. A record that was counted, and that a clock which is ahead has dated within
-the run of the command, is now added again, as it [already was](counted-delivery-dated-later.md) if it came late. A take by a slow clock is [an open bug](slow-take-during-resolve.md).
+the run of the command, is now added again, as it [already was](counted-delivery-dated-later.md) if it came late. A take by a slow clock is [another case](slow-take-during-resolve.md).
 
 **Test.** `OwnRecordsTest.whatMovesWhileAResolutionWaitsForItsHubIsAddedToTheCount` and `butAnImportOfThatTimeStopsItSinceItMayOnlyReplaceAnother`, both seen to fail without the fix. `butNotARetryThatCountsInPlaceOfAnOlderDelivery` guards a case that was right before.

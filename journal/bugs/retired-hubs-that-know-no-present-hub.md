@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A hub asks for the roster only where it is refused, and dials only hubs on its own roster. Present hubs did
 not dial retired ones.
 
-**Fix.** Every 5 s a present hub dials one former hub (`RosterPush`), under the new ALPN name `muster/1/roster`, and
+**Fix.** Every 5 s a present hub dials one former hub (`RosterExchange`), under the new ALPN name `muster/1/roster`, and
 leaves one that answers alone for a minute. The caller is a stranger there, so it first shows the authority's head. Only
 if the hub lacks that does it take records, each checked against the head as it comes (`RosterInbox`). It stores them
 only if the caller serves on that roster. Without that last check, anyone with a change that was signed and never

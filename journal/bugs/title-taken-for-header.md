@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** If a later row also has them and has more cells, the file is refused with both lines. A row with an amount is taken for data, unless the first has only one cell.
 The first version wanted the later row to be wider than all above it, and the test of that fix got past it with a subtitle (`title-with-subtitle-taken-for-header`).
 
-A title that is as wide as its header [stays open](title-as-wide-as-header.md).
+A title that is as wide as its header [was fixed later](title-as-wide-as-header.md).
 
 | Option | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # An unchanged edit contests a protected key
 
-Status: open
+Status: fixed
 
 **Found by** [an independent check](../independent-check-of-questions-and-privacy.md), with two hubs and curl.
 
@@ -9,4 +9,8 @@ The key is now contested until someone resolves it. In a plain kind it stays clo
 
 **Cause.** The unit cannot read its earlier protected record, so it cannot see that the edit changes nothing, and writes the value again.
 
-**Test.** None yet.
+A plain kind had the same fault if the `set` had a file, or if the form made no other record.
+
+**Fix.** The unit's note of a submission has a keyed hash of what each `set` said, with its files, in every kind. An edit that changes nothing writes no record.
+
+**Test.** `PhonesTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne`.

@@ -15,7 +15,7 @@ It showed in three runs of three, and the control passed.
 
 **Fix.** A unit [notes how far its other copies wrote](../other-copies.md), and an import treats that as it does a hole: the
 undo asks for `--hub`. With a hub, an import is withdrawn only once none of its counted rows stands, so a second undo mends one
-that missed. One case [stays open](undo-misses-branch-that-no-hub-has-shown.md).
+that missed. One case [was fixed later](undo-misses-branch-that-no-hub-has-shown.md).
 
 **Test.** `ImportHistoryTest.anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches` was seen to fail without either half.
 `RestoreTest.itNotesHowFarItsOtherCopyWrote` was seen to fail without the note.

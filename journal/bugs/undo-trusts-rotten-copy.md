@@ -12,4 +12,4 @@ Status: fixed
 [the log as the truth about imports](../imports-and-the-log.md).
 
 **Test.** `ImportHistoryTest.anOppositeIsAsOldAsItsRowAndIsNotMadeFromARottenCopy`. The script
-`undo-trusts-rotten-copy` now exits with 0.
+`undo-trusts-rotten-copy` then exited with 0. Since 0.4 no such copy is kept, and both were [replaced](../changed-tests-imports.md).

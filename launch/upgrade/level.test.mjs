@@ -97,3 +97,21 @@ test('old units, readers and checkers work in a new cluster', async (t) => {
   site.run(OLD, `${decide} --ref=PLAIN`);
   assert.match(site.run(OLD, `${decide} --ref=NAMED --take=supply:water=1`, { exits: [1] }).text, /Upgrade it/);
 });
+
+test('an old dispatcher with a grant takes nothing on a go, and its override is not silent', async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=3 --crashes=0 --liars=0', NEW);
+  await site.start(NEW, 'hub', hub(0));
+  append(site, OLD, unit(0), water(100), road('open'));
+  assert.match(change(site, NEW, `set c/authority u0 --writes=decision --hub=${hub(0)}`), /u0 runs release 0\.3/);
+  site.run(OLD, `flush ${unit(0)} --wait=60s`);
+  const decide = (i) => `decide ${unit(i)} --hub=${hub(0)} --fresh=60s --require=road:R12:state=open --take=supply:water=40`;
+  site.run(OLD, `${decide(1)} --ref=UNLIMITED`);
+
+  assert.match(site.run(OLD, `${decide(0)} --ref=LIMITED`, { exits: [1] }).text, /NO-GO.*cannot check/s);
+  site.run(OLD, `${decide(0)} --ref=URGENT --override=urgent`, { exits: [4] });
+
+  assert.equal(waterAt(site, NEW, hub(0)), 60);
+  assert.match(site.run(OLD, `${decide(1)} --ref=SECOND`, { exits: [1] }).text, /NO-GO/);
+  assert.match(site.run(NEW, `${decide(2)} --ref=THIRD`, { exits: [1] }).text, /a take outside its dispatcher's grant/);
+  await eventually(async () => assert.equal((await site.status(hub(0))).denied.units[0].unit, 'u0'));
+});

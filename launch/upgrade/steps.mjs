@@ -17,9 +17,11 @@ export const queue = (site, release, node, ...records) => site.run(release, `app
 export const waterAt = (site, release, node) =>
   Number(site.json(release, `query ${node} --kind=supply --key=water --fresh=60s`).results[0].value);
 
+/** Returns what the signing printed. */
 export function change(site, release, command) {
-  site.run(release, `roster ${command} -o change`);
+  const { text } = site.run(release, `roster ${command} -o change`);
   site.run(release, `roster submit ${hub(0)} change --wait=60s`);
+  return text;
 }
 
 /** Has two copies of the authority sign, and keeps the first one's branch. */

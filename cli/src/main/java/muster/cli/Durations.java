@@ -1,7 +1,7 @@
 package muster.cli;
 
 import java.time.Duration;
-import muster.client.input.DurationText;
+import muster.api.DurationText;
 import picocli.CommandLine.TypeConversionException;
 
 /** Durations as users type them. Every option of type {@link Duration} is read this way. */

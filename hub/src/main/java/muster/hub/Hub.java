@@ -40,7 +40,6 @@ import muster.hub.transfer.Introducer;
 import muster.hub.transfer.TransferRoutes;
 import muster.io.address.AddressBook;
 import muster.io.folder.NodeFolder;
-import muster.proof.crypto.NativeTls;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -50,6 +49,7 @@ import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
 import muster.protocol.save.RoomRule;
 import muster.protocol.view.HubView;
+import muster.transport.circuit.NativeTls;
 import org.jspecify.annotations.Nullable;
 
 /** One running hub. It opens its parts in the order of their needs, and closes them in reverse. */
@@ -73,9 +73,10 @@ public final class Hub implements AutoCloseable {
   private final ReadService reads;
   private final Sampler sampler;
   private final AttachmentLoop attachments;
+  private final DenialWatch denials;
   private final NodeLoop loop;
   private final Network network;
-  private final RosterPush rosterPush;
+  private final RosterCalls rosterCalls;
   private final ApiAccess access;
   private volatile @Nullable HubView view;
 
@@ -112,9 +113,9 @@ public final class Hub implements AutoCloseable {
     index = own(QueryIndex.start(folder.index(), ReadLimiter::lend));
     sampler = own(new Sampler(parts.clock()));
     attachments = own(new AttachmentLoop(parts.clock(), () -> view));
+    denials = own(new DenialWatch(folder.denials()));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
-    RosterEnquiry enquiry = new RosterEnquiry(node.key(), node.cluster(), () -> view, loop::ingest);
-    rosterPush = new RosterPush(node.key(), parts.clock().get().millis());
+    rosterCalls = new RosterCalls(node.key(), node.cluster(), parts.clock(), loop::ingest);
     network =
         new Network(
             threads,
@@ -122,14 +123,11 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            attachments.before(sampler.before(loop::accept)),
+            attachments.before(sampler.before(denials.before(loop::accept))),
             pull -> donor.join().answer(pull),
             key -> Introducer.introduce(key, view, store),
-            peer -> {
-              enquiry.refusedBy(peer);
-              rosterPush.tell(peer, view);
-            },
-            enquiry::broughtBy);
+            peer -> rosterCalls.refusedBy(peer, view),
+            rosterCalls::broughtBy);
     reads =
         own(
             new ReadService(
@@ -182,6 +180,7 @@ public final class Hub implements AutoCloseable {
             () -> store.status().diskBytes(),
             store::wiped,
             failure::complete));
+    denials.start(network::toUnitFromAnyThread, failure::complete);
     List<Route> more =
         new ArrayList<>(
             new TransferRoutes(() -> view, loop::ingest, attachments::neededRetiredHubs).routes());
@@ -296,9 +295,10 @@ public final class Hub implements AutoCloseable {
     index.giveWay(rushed);
     sampler.giveWay(rushed);
     index.follow(next.holdings());
+    denials.follow(next.holdings());
     reads.publish(next);
     sampler.publish(next);
-    rosterPush.follow(next, nowMillis);
+    rosterCalls.follow(next, nowMillis);
     firstView.complete(null);
   }
 
@@ -319,7 +319,8 @@ public final class Hub implements AutoCloseable {
         store.status().diskBytes(),
         freeBytes,
         store.trouble(),
-        attachments.isHandingOver());
+        attachments.isHandingOver(),
+        denials.found());
   }
 
   private static void closeAll(Deque<AutoCloseable> opened) {

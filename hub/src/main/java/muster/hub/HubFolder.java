@@ -44,6 +44,11 @@ public record HubFolder(NodeFolder node, HubInfo enrolled) {
     return data().resolve("shares");
   }
 
+  /** The count of denied records. It is made again when it is lost. */
+  Path denials() {
+    return path().resolve("denials");
+  }
+
   /** The query index. It is derived, and is built again when it is lost. */
   public Path index() {
     return data().resolve("index");

@@ -7,6 +7,7 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Replica;
@@ -47,6 +48,7 @@ final class LastWrite implements Closeable {
   private volatile boolean lost = true;
   private volatile long losses;
   private @Nullable RandomAccessFile file;
+  private @Nullable Standing followed;
   private boolean warned;
 
   /** The store must just have been opened. */
@@ -82,7 +84,12 @@ final class LastWrite implements Closeable {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Nearly every view has the same standing as the last.
   void follow(HubView view) {
+    if (view.standing() == followed) {
+      return;
+    }
+    followed = view.standing();
     losses = view.standing().notices().stream().filter(each -> each.hub() == view.hub()).count();
     if (lost != view.standing().lost()) {
       lost = !lost;

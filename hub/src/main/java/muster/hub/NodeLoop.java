@@ -149,8 +149,15 @@ final class NodeLoop {
     handling = true;
     try {
       while (!stopped && !waiting.isEmpty()) {
-        for (Effect effect : node.handle(waiting.remove(), clock.get())) {
-          carryOut(effect, Objects.requireNonNull(network));
+        Network links = Objects.requireNonNull(network);
+        Event event = waiting.remove();
+        boolean urgent = false;
+        for (Effect effect : node.handle(event, clock.get())) {
+          carryOut(effect, links);
+          urgent |= effect.isUrgentAfter(event);
+        }
+        if (urgent) {
+          links.flush();
         }
       }
     } catch (RuntimeException | Error e) {

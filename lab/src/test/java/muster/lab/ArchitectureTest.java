@@ -1,5 +1,6 @@
 package muster.lab;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -23,9 +25,20 @@ import org.junit.jupiter.api.Test;
 /** The rules that let the simulator run the real protocol, and keep the checker small. */
 class ArchitectureTest {
   private static final List<String> MODULES_UPWARD =
-      List.of("proof", "transport", "protocol", "io", "client", "hub", "cli", "testkit", "lab");
+      List.of(
+          "proof",
+          "merge",
+          "transport",
+          "protocol",
+          "io",
+          "api",
+          "client",
+          "hub",
+          "cli",
+          "testkit",
+          "lab");
   private static final String[] PURE = {
-    "muster.proof..", "muster.transport..", "muster.protocol.."
+    "muster.proof..", "muster.merge..", "muster.transport..", "muster.protocol.."
   };
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
@@ -34,20 +47,16 @@ class ArchitectureTest {
 
   @Test
   void modulesDependOnlyDownward() {
-    for (int i = 0; i < MODULES_UPWARD.size() - 1; i++) {
-      String[] above =
-          MODULES_UPWARD.stream()
-              .skip(i + 1)
-              .map(name -> "muster." + name + "..")
-              .toArray(String[]::new);
-      noClasses()
-          .that()
-          .resideInAPackage("muster." + MODULES_UPWARD.get(i) + "..")
-          .should()
-          .dependOnClassesThat()
-          .resideInAnyPackage(above)
-          .check(SOURCE);
+    for (int lower = 0; lower < MODULES_UPWARD.size(); lower++) {
+      for (String higher : MODULES_UPWARD.subList(lower + 1, MODULES_UPWARD.size())) {
+        forbidDependency(MODULES_UPWARD.get(lower), higher);
+      }
     }
+  }
+
+  @Test
+  void aHubUsesNoCodeOfUnits() {
+    forbidDependency("hub", "client");
   }
 
   @Test
@@ -75,12 +84,29 @@ class ArchitectureTest {
   void onlyAFullAuditCallsTheRulesOfEarlierReleases() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("muster.proof.legacy")
+        .resideOutsideOfPackage("muster.merge.legacy")
         .and()
-        .doNotHaveFullyQualifiedName("muster.proof.check.Recount")
+        .doNotHaveFullyQualifiedName("muster.merge.audit.Recount")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("muster.proof.legacy")
+        .resideInAPackage("muster.merge.legacy")
+        .check(SOURCE);
+  }
+
+  @Test
+  void theCheckerNeedsNoLibraryButThoseForCryptography() {
+    classes()
+        .that()
+        .resideInAPackage("muster.proof..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "muster.proof..",
+            "java..",
+            "javax.crypto..",
+            "org.jspecify..",
+            "org.bouncycastle..",
+            "com.amazon.corretto..")
         .check(SOURCE);
   }
 
@@ -140,11 +166,22 @@ class ArchitectureTest {
         .check(SOURCE);
     noClasses()
         .that()
-        .resideInAnyPackage("muster.proof..", "muster.io..", "muster.client..")
+        .resideInAnyPackage("muster.proof..", "muster.merge..", "muster.io..", "muster.client..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "org.rocksdb..", "picocli..")
         .check(SOURCE);
+  }
+
+  private static void forbidDependency(String from, String to) {
+    noClasses().that(inModule(from)).should().dependOnClassesThat(inModule(to)).check(SOURCE);
+  }
+
+  /** The reader is in {@code api}, under the name that users' programs import. */
+  private static DescribedPredicate<JavaClass> inModule(String name) {
+    DescribedPredicate<JavaClass> named = resideInAPackage("muster." + name + "..");
+    DescribedPredicate<JavaClass> reader = resideInAPackage("muster.client.read");
+    return name.equals("api") ? named.or(reader) : named.and(DescribedPredicate.not(reader));
   }
 
   private static void forbidInPureCode(String... targets) {

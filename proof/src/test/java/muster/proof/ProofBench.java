@@ -33,16 +33,17 @@ import muster.proof.tree.Peaks;
 import muster.proof.tree.TreeNodes;
 
 /**
- * Measures proofs under load. Units write with Zipf skew, and 41 of 60 hubs are witnesses, each 50
- * to 150 ms behind the frontier in each log.
+ * Measures proofs under load. Units write with Zipf skew, and 41 of 60 hubs are witnesses, each at
+ * least 50 ms behind the frontier in each log.
  *
  * <p>Arguments: a {@link Load}, and how many proofs to time.
  */
 public final class ProofBench {
   private enum Load {
-    PEAK(900, 900, 1, 20_000, 200, 40_000_000),
-    QUIET_CROWD(15_000, 10_000, 0.8, 1_000, 1_000, 2_000_000),
-    CROWD(15_000, 10_000, 0.8, 22_000, 600, 2_000_000);
+    PEAK(900, 900, 1, 20_000, 200, 40_000_000, 150),
+    QUIET_CROWD(15_000, 10_000, 0.8, 1_000, 1_000, 2_000_000, 150),
+    CROWD(15_000, 10_000, 0.8, 22_000, 600, 2_000_000, 150),
+    LAGGING_CROWD(15_000, 10_000, 0.8, 22_000, 600, 2_000_000, 1_000);
 
     final int enrolled;
     final int active;
@@ -50,6 +51,7 @@ public final class ProofBench {
     final int recordsPerSecond;
     final int proofGapMillis;
     final long storedRecords;
+    final int maxLagMillis;
 
     Load(
         int enrolled,
@@ -57,13 +59,15 @@ public final class ProofBench {
         double skew,
         int recordsPerSecond,
         int proofGapMillis,
-        long storedRecords) {
+        long storedRecords,
+        int maxLagMillis) {
       this.enrolled = enrolled;
       this.active = active;
       this.skew = skew;
       this.recordsPerSecond = recordsPerSecond;
       this.proofGapMillis = proofGapMillis;
       this.storedRecords = storedRecords;
+      this.maxLagMillis = maxLagMillis;
     }
   }
 
@@ -111,6 +115,7 @@ public final class ProofBench {
     }
   }
 
+  private final Load load;
   private final TestCluster cluster;
   private final Random random = new Random(1);
   private final List<Log> logs = new ArrayList<>();
@@ -119,6 +124,7 @@ public final class ProofBench {
   private Proof last;
 
   private ProofBench(Load load, int rounds) {
+    this.load = load;
     cluster = new TestCluster("peak", 60, load.enrolled, 18, 1);
     double weights =
         IntStream.rangeClosed(1, load.active).mapToDouble(rank -> Math.pow(rank, -load.skew)).sum();
@@ -184,7 +190,8 @@ public final class ProofBench {
 
   private SizedWitness witness(int hub, int millis) {
     List<Entry> entries = new ArrayList<>(List.of(cluster.roster.entry()));
-    logs.forEach(log -> entries.add(log.entryAt(millis - random.nextDouble(50, 150))));
+    logs.forEach(
+        log -> entries.add(log.entryAt(millis - random.nextDouble(50, load.maxLagMillis))));
     Witness whole =
         cluster.witness(hub, millis, Standing.sound(cluster.roster), Frontier.of(entries));
     long[] sizes = entries.stream().mapToLong(Entry::size).toArray();

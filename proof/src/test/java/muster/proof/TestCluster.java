@@ -24,8 +24,6 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Query;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -148,10 +146,10 @@ public final class TestCluster {
     return ProofFile.of(proof, Attestation.sign(id, key("h0"), 0, proof, label, 140, 2_000));
   }
 
-  public Attested answer(Proof proof, Label label, Query query, Answer answer) {
+  public Attested answer(Proof proof, Label label, byte[] query, byte[] answer) {
     Attestation attestation =
         Attestation.sign(
-            id, key("h0"), 0, proof, label, 140, 2_000, Bytes.of(query.encode()), answer.hash());
-    return new Attested(attestation, Bytes.of(answer.encode()));
+            id, key("h0"), 0, proof, label, 140, 2_000, Bytes.of(query), Hash.of(answer));
+    return new Attested(attestation, Bytes.of(answer));
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import muster.api.ApiJson;
 import muster.io.disk.BoundedFile;
 import org.jspecify.annotations.Nullable;
 

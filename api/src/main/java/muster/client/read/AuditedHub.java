@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.io.transfer.SignedRoster;
-import muster.proof.check.AuditSource;
+import muster.merge.audit.AuditSource;
 import muster.proof.check.RecordProof;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
@@ -47,13 +47,13 @@ public final class AuditedHub implements AuditSource, Closeable {
   @Override
   public @Nullable RecordProof sample(Entry entry, long position) throws IOException {
     InputStream reply = open("sample", entry, Map.of("position", position));
-    return reply == null ? null : Decoder.whole(HubClient.whole(reply), RecordProof::read);
+    return reply == null ? null : Decoder.whole(HubReplies.whole(reply), RecordProof::read);
   }
 
   @Override
   public @Nullable Peaks peaks(Entry entry, long size) throws IOException {
     InputStream reply = open("peaks", entry, Map.of("size", size));
-    return reply == null ? null : Decoder.whole(HubClient.whole(reply), Peaks::read);
+    return reply == null ? null : Decoder.whole(HubReplies.whole(reply), Peaks::read);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.api.Words;
 import org.jspecify.annotations.Nullable;
 
 /**

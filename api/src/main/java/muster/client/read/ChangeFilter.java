@@ -1,7 +1,8 @@
 package muster.client.read;
 
 import java.util.Map;
-import muster.proof.merge.Filter;
+import muster.api.SelectParameters;
+import muster.merge.Filter;
 import org.jspecify.annotations.Nullable;
 
 /**

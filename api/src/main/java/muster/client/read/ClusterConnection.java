@@ -211,7 +211,7 @@ final class ClusterConnection implements ReadConnection {
     Evidence evidence = page.evidence();
     return page.cursor() == null || evidence == null || evidence.proof() != null
         ? page
-        : page.withProof(HubClient.proofAt(hub, evidence.proofHash()));
+        : page.withProof(ReadRequests.proofAt(hub, evidence.proofHash()));
   }
 
   private Reading nextPage(Paging last, ReadOptions options, Read<Reading> read)
@@ -325,13 +325,13 @@ final class ClusterConnection implements ReadConnection {
   }
 
   private static boolean serves(HubConnection hub) throws IOException {
-    HubClient.whole(hub.open("/health", Map.of(), null, Duration.ZERO));
+    HubReplies.whole(hub.open("/health", Map.of(), null, Duration.ZERO));
     return true;
   }
 
   /** The list of kinds is the least that a hub answers with a label and without its proof. */
   private static boolean proves(HubConnection hub, ReadOptions wanted) throws IOException {
     var fresh = new ReadOptions(null, PROBE_WAIT, wanted.covers(), null, null, null, false);
-    return HubClient.kindsAt(hub, null, fresh).complete();
+    return ReadRequests.kindsAt(hub, null, fresh).complete();
   }
 }

@@ -1,13 +1,14 @@
 package muster.client.read;
 
+import muster.api.Names;
 import muster.io.json.CanonicalJson;
+import muster.merge.Content;
+import muster.merge.Keys;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.log.Details;
 import muster.proof.log.Op;
-import muster.proof.merge.Content;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 
 /** Says in words what a signed doubt is, and what settles it. */
 final class DoubtText {
@@ -84,6 +85,9 @@ final class DoubtText {
       case EXCLUDED_ROW ->
           "%s is a row of the sheet %s, and a cut-off excludes it while the rest counts. Import the file again with --hub."
               .formatted(it, sheet(details));
+      case DENIED_TAKE ->
+          "%s is a take outside its dispatcher's grant. It is not subtracted, though the goods may have left. %s"
+              .formatted(it, settle);
       case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
     };
   }

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.HashMap;
 import java.util.Map;
+import muster.api.ApiJson;
 
 /** A hub's server-sent events, as pages of changes. */
 final class HubChangeStream implements ChangeStream {

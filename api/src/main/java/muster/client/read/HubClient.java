@@ -1,11 +1,10 @@
 package muster.client.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.client.read.HubReplies.NOT_A_HUB;
+import static muster.client.read.HubReplies.json;
+import static muster.client.read.HubReplies.whole;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,13 +15,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import muster.client.secret.HiddenFile;
-import muster.client.secret.Keyring;
-import muster.client.secret.ProtectedJson;
-import muster.client.secret.RecordOpener;
+import muster.api.ApiJson;
+import muster.api.ClusterToken;
+import muster.api.TokenGrant;
+import muster.api.secret.HiddenFile;
+import muster.api.secret.Keyring;
+import muster.api.secret.ProtectedJson;
+import muster.api.secret.RecordOpener;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.claim.ErasureReport;
@@ -33,10 +34,8 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Answers;
-import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
-import muster.proof.file.ProofPatch;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
@@ -55,32 +54,11 @@ import org.jspecify.annotations.Nullable;
 public final class HubClient implements HubReads {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** No reply but an audit stream or an export may be larger. */
-  private static final int MAX_REPLY_BYTES = 256 << 20;
-
-  private static final String NOT_A_HUB =
-      "The reply is not from a Muster hub. Check the url in api.json.";
-
-  /**
-   * A hub whose clock falls so far behind the reader's may have been paused, and takes its evidence
-   * for younger than it is. A fresh read depends on no clock, so it is asked for one of those.
-   */
-  private static final long MAX_NEW_LAG_MILLIS = 10_000;
-
-  private static final Duration LAG_WAIT = Duration.ofSeconds(5);
-
   private final ReadConnection connection;
   private final @Nullable ClusterToken token;
-
-  /** How far behind the hub's clock was when it last proved itself current. */
-  private volatile long knownLagMillis;
-
-  private volatile @Nullable HeldProof lastProof;
+  private final ReadRequests reads = new ReadRequests();
 
   private volatile RecordOpener opener = opener(null);
-
-  /** A hub of 0.3 sends none. */
-  private volatile boolean sendsPatches = true;
 
   /** {@code timeout} bounds connecting and each silence, beyond any wait that a read asks for. */
   public HubClient(ApiAccess access, Duration timeout) throws IOException {
@@ -117,6 +95,18 @@ public final class HubClient implements HubReads {
     return open(hub, false);
   }
 
+  /**
+   * Has another thread get ready to parse replies, for a command with other work to do before its
+   * first read. In a new JVM that takes a tenth of a second.
+   */
+  public static void prepare() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("prepare-json")
+        .start(() ->
+            Stream.of(Reading.class, ConfirmationReply.class).forEach(ApiJson.MAPPER::readerFor));
+  }
+
   /** From now on it also opens the kinds that are sealed to this key. Erasable ones need none. */
   public HubClient readAs(@Nullable SigningKey reader) {
     opener = opener(reader);
@@ -149,45 +139,19 @@ public final class HubClient implements HubReads {
    * A client does that by itself with its own last proof.
    */
   public void startFrom(Proof proof) {
-    lastProof = new HeldProof(proof.hash(), proof.bytes());
+    reads.startFrom(proof);
   }
 
   @Override
   public Reading query(Question question, ReadOptions options) throws IOException {
     Reading page =
-        connection.read(options, question.cursor(), (hub, asked) -> query(hub, question, asked));
+        connection.read(
+            options, question.cursor(), (hub, asked) -> reads.query(hub, question, asked));
     ProtectedJson.open(page.results(), opener);
     ProtectedJson.compareAgain(page.results(), question);
     return question.subject() instanceof Question.Keyed keyed && keyed.history()
         ? page
         : SharedNames.settle(page, this);
-  }
-
-  private Reading query(HubConnection hub, Question question, ReadOptions options)
-      throws IOException {
-    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
-    question.addTo(parameters);
-    try {
-      return read(hub, "/v1/query", parameters, options);
-    } catch (ApiException e) {
-      if (String.valueOf(e.getMessage()).contains("Unknown parameter causes.")) {
-        // A hub of release 0.3 has only its own rules, and signs which those are.
-        parameters.remove("causes");
-        return read(hub, "/v1/query", parameters, options);
-      }
-      if (question.subject() instanceof Question.Selected
-          && String.valueOf(e.getMessage()).contains("Unknown parameter")) {
-        throw new ApiException(
-            e.httpStatus(),
-            "This hub runs release 0.3, which cannot filter or count. Ask a newer hub.");
-      }
-      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE) {
-        throw e;
-      }
-      // Only now, since a hub that does not ask for this parameter may not know it.
-      parameters.put("abridged", true);
-      return read(hub, "/v1/query", parameters, options);
-    }
   }
 
   /**
@@ -201,7 +165,9 @@ public final class HubClient implements HubReads {
         connection.changes(
             options,
             (hub, asked) ->
-                json(openChanges(hub, "/v1/changes", filter, since, asked), Changes.class)));
+                json(
+                    ReadRequests.openChanges(hub, "/v1/changes", filter, since, asked),
+                    Changes.class)));
   }
 
   private Changes opened(Changes page) throws IOException {
@@ -230,14 +196,8 @@ public final class HubClient implements HubReads {
    * One page of the kinds that the token may read, each as a result with the field {@code kind}.
    */
   public Reading kinds(@Nullable String cursor, ReadOptions options) throws IOException {
-    return connection.read(options, cursor, (hub, asked) -> kindsAt(hub, cursor, asked));
-  }
-
-  static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)
-      throws IOException {
-    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
-    parameters.put("cursor", cursor);
-    return json(openCurrent(hub, "/v1/kinds", parameters, null, options), Reading.class);
+    return connection.read(
+        options, cursor, (hub, asked) -> ReadRequests.kindsAt(hub, cursor, asked));
   }
 
   /** The kinds of this page and of all that follow it. */
@@ -261,39 +221,9 @@ public final class HubClient implements HubReads {
     status();
   }
 
-  static InputStream openChanges(
-      HubConnection hub,
-      String path,
-      ChangeFilter filter,
-      @Nullable FeedCursor since,
-      ReadOptions options)
-      throws IOException {
-    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
-    filter.addTo(parameters);
-    return openCurrent(
-        hub, path, parameters, since == null ? null : since.text().getBytes(UTF_8), options);
-  }
-
-  private static InputStream openCurrent(
-      HubConnection hub,
-      String path,
-      Map<String, @Nullable Object> parameters,
-      byte @Nullable [] body,
-      ReadOptions options)
-      throws IOException {
-    if (options.at() != null) {
-      throw new IllegalArgumentException(path + " reads only at the hub's current frontier");
-    }
-    options.addTo(parameters);
-    parameters.remove("include_proof");
-    return hub.open(
-        path, parameters, body, Objects.requireNonNullElse(options.fresh(), Duration.ZERO));
-  }
-
   @Override
   public Reading prove(ReadOptions options) throws IOException {
-    return connection.read(
-        options, null, (hub, asked) -> read(hub, "/v1/prove", new LinkedHashMap<>(), asked));
+    return connection.read(options, null, reads::prove);
   }
 
   /**
@@ -354,7 +284,7 @@ public final class HubClient implements HubReads {
    * use {@link ReadOptions#withProof()}.
    */
   public byte[] proof(Hash hash) throws IOException {
-    return connection.atMakerOf(hash.hex(), hub -> proofAt(hub, hash.hex()));
+    return connection.atMakerOf(hash.hex(), hub -> ReadRequests.proofAt(hub, hash.hex()));
   }
 
   /** Has the hub that gave this proof print a whole answer at it. A hub of 0.3 refuses. */
@@ -366,10 +296,6 @@ public final class HubClient implements HubReads {
     return connection.atMakerOf(
         proof.hex(),
         hub -> LabelledCsv.read(hub.open("/v1/query", parameters, null, ReadOptions.MAX_FRESH)));
-  }
-
-  static byte[] proofAt(HubConnection hub, String hash) throws IOException {
-    return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ZERO));
   }
 
   /** Whether enough hubs sign, now, for their shares of an attachment of that kind or of any. */
@@ -511,151 +437,12 @@ public final class HubClient implements HubReads {
 
   /** A transfer file of the hub's records, or those beyond a frontier. It needs the role audit. */
   public InputStream export(@Nullable Frontier since) throws IOException {
-    return connection.open("/v1/export", Map.of(), encoded(since), Duration.ZERO);
+    return connection.open("/v1/export", Map.of(), ReadRequests.encoded(since), Duration.ZERO);
   }
 
   /** Gives the hub runs, within the limits in {@link Ingested}. It needs the role admin. */
   public Ingested ingest(List<Run> runs) throws IOException {
     byte[] body = new Encoder().list(runs, Run::write).toByteArray();
     return json(connection.open("/v1/ingest", Map.of(), body, Duration.ZERO), Ingested.class);
-  }
-
-  private static byte @Nullable [] encoded(@Nullable Frontier frontier) {
-    if (frontier == null) {
-      return null;
-    }
-    var out = new Encoder();
-    frontier.write(out);
-    return out.toByteArray();
-  }
-
-  private Reading read(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
-      throws IOException {
-    long askedMillis = System.currentTimeMillis();
-    Reading reading = readAtAnyRelease(hub, path, parameters, options);
-    boolean named = options.proof() != null || parameters.get("cursor") != null;
-    if (named || !reading.complete() || reading.evidence() == null) {
-      return reading;
-    }
-    long lagMillis = askedMillis - hubMillis(reading.evidence(), askedMillis);
-    if (options.fresh() != null) {
-      knownLagMillis = Math.max(0, lagMillis);
-    } else if (lagMillis - knownLagMillis > MAX_NEW_LAG_MILLIS) {
-      return unlessPaused(read(hub, path, parameters, options.withFresh(LAG_WAIT)), lagMillis);
-    } else {
-      knownLagMillis = Math.clamp(lagMillis, 0, knownLagMillis);
-    }
-    return reading;
-  }
-
-  private static long hubMillis(Evidence evidence, long otherwise) {
-    try {
-      return Decoder.whole(evidence.attestation(), Attestation::read).timeMillis();
-    } catch (MalformedException _) {
-      // That is for a checker to report.
-      return otherwise;
-    }
-  }
-
-  private static Reading unlessPaused(Reading fresh, long lagMillis) {
-    String why =
-        "This hub's clock is %s behind this machine's, so it may have been paused, and only a fresh proof will do."
-            .formatted(Words.duration(lagMillis));
-    return fresh.complete()
-        ? fresh
-        : fresh.withReasons(Stream.concat(fresh.reasons().stream(), Stream.of(why)).toList());
-  }
-
-  private Reading readAtAnyRelease(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
-      throws IOException {
-    try {
-      return readOnce(hub, path, parameters, options);
-    } catch (ApiException e) {
-      if (parameters.get("have") != null
-          && String.valueOf(e.getMessage()).contains("Unknown parameter have.")) {
-        sendsPatches = false;
-        return readAtAnyRelease(hub, path, parameters, options);
-      }
-      // A hub of 0.3 refuses the parameter.
-      if (!options.confirmable() || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
-        throw e;
-      }
-      return readOnce(hub, path, parameters, options.withConfirmable(false));
-    }
-  }
-
-  private Reading readOnce(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
-      throws IOException {
-    options.addTo(parameters);
-    byte[] body = encoded(options.at());
-    Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
-    parameters.put("format", "split");
-    if (path.equals("/v1/prove")) {
-      parameters.remove("include_proof");
-    }
-    boolean getsProof = options.includeProof() || path.equals("/v1/prove");
-    HeldProof base = getsProof && sendsPatches ? lastProof : null;
-    parameters.put("have", base == null ? null : base.hash().hex());
-    try (var reply = new DataInputStream(hub.open(path, parameters, body, wait))) {
-      int jsonBytes = length(reply, MAX_REPLY_BYTES);
-      int proofBytes = length(reply, Proof.MAX_BYTES);
-      byte[] json = part(reply, jsonBytes);
-      byte[] proof = part(reply, proofBytes);
-      Reading reading = json(json, Reading.class);
-      Evidence evidence = reading.evidence();
-      if (proof.length == 0 || evidence == null) {
-        return reading;
-      }
-      HeldProof whole =
-          base != null && ProofPatch.isPatch(proof)
-              ? base.patched(proof, evidence.proofHash())
-              : HeldProof.of(proof);
-      lastProof = whole;
-      return reading.withProof(whole.bytes().clone());
-    } catch (EOFException e) {
-      throw new IOException("The hub's reply ends too early. Try again, or ask another hub.", e);
-    }
-  }
-
-  private static int length(DataInputStream reply, int maxBytes) throws IOException {
-    int length = reply.readInt();
-    if (length < 0 || length > maxBytes) {
-      throw new IOException(NOT_A_HUB);
-    }
-    return length;
-  }
-
-  /** Takes memory as the bytes come, since the length is only the hub's word. */
-  private static byte[] part(InputStream reply, int length) throws IOException {
-    byte[] bytes = reply.readNBytes(length);
-    if (bytes.length < length) {
-      throw new EOFException();
-    }
-    return bytes;
-  }
-
-  static <T> T json(InputStream reply, Class<T> type) throws IOException {
-    return json(whole(reply), type);
-  }
-
-  private static <T> T json(byte[] reply, Class<T> type) throws IOException {
-    try {
-      return ApiJson.MAPPER.readValue(reply, type);
-    } catch (JsonProcessingException e) {
-      throw new IOException(NOT_A_HUB, e);
-    }
-  }
-
-  static byte[] whole(InputStream reply) throws IOException {
-    try (reply) {
-      byte[] bytes = reply.readNBytes(MAX_REPLY_BYTES + 1);
-      if (bytes.length > MAX_REPLY_BYTES) {
-        throw new IOException("The hub's reply is over 256 MiB. Ask for a smaller page.");
-      }
-      return bytes;
-    }
   }
 }

@@ -30,6 +30,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
+import muster.api.ApiJson;
+import muster.api.ClusterToken;
 import muster.io.address.AddressBook;
 import muster.io.tls.Tls;
 import muster.proof.crypto.SigningKey;
@@ -59,9 +61,11 @@ final class HubConnection implements ReadConnection {
   private final ApiAccess access;
   private final Duration timeout;
   private final Supplier<OkHttpClient> setUp;
+  private final ClockLag clockLag = new ClockLag();
   private @Nullable OkHttpClient http;
   private volatile long heardNanos = System.nanoTime();
   private volatile @Nullable String hubsDigest;
+  private volatile boolean sendsPatches = true;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
     this(access, timeout, ADDRESSES);
@@ -104,6 +108,19 @@ final class HubConnection implements ReadConnection {
     return System.nanoTime() - heardNanos;
   }
 
+  ClockLag clockLag() {
+    return clockLag;
+  }
+
+  /** Whether it can send a proof as the changes from an earlier one. A hub of 0.3 cannot. */
+  boolean sendsPatches() {
+    return sendsPatches;
+  }
+
+  void noteNoPatches() {
+    sendsPatches = false;
+  }
+
   /** See {@link ClusterHubs#HEADER}. */
   @Nullable String hubsDigest() {
     return hubsDigest;
@@ -139,7 +156,7 @@ final class HubConnection implements ReadConnection {
   public ChangeStream follow(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
       throws IOException {
     return new HubChangeStream(
-        HubClient.openChanges(this, "/v1/changes/stream", filter, since, options));
+        ReadRequests.openChanges(this, "/v1/changes/stream", filter, since, options));
   }
 
   private OkHttpClient.Builder builder(AddressBook addresses) {

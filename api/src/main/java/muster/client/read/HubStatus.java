@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param needUpgrade hubs and units that were last refused because their release is too old
  * @param onPreviousRelease hubs and units that ran the release before this hub's when last seen
  * @param inTheClear null unless records of a protected kind have come unencrypted
+ * @param denied null unless a unit has written outside its grant
  * @param units the roll call; null unless it was asked for
  */
 public record HubStatus(
@@ -62,6 +63,7 @@ public record HubStatus(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> needUpgrade,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> onPreviousRelease,
     @Nullable InTheClear inTheClear,
+    @Nullable Denied denied,
     Disk disk,
     Counters counters,
     @Nullable Sampling sampling,
@@ -96,6 +98,7 @@ public record HubStatus(
         needUpgrade,
         onPreviousRelease,
         inTheClear,
+        denied,
         disk,
         counters,
         found,
@@ -116,6 +119,16 @@ public record HubStatus(
    * @param latest the last such record of each of some units, newest first
    */
   public record InTheClear(long records, List<String> latest) {}
+
+  /**
+   * Records that their units' grants deny, wholly or in what they supersede.
+   *
+   * @param units the hundred with the most
+   */
+  public record Denied(long records, List<DeniedUnit> units) {}
+
+  /** {@code lastSeq} is the position of the last such record. */
+  public record DeniedUnit(String unit, long records, long lastSeq) {}
 
   /** This hub and the peers that it can reach. */
   public long hubsInReach() {

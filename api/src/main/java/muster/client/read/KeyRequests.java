@@ -30,7 +30,7 @@ record KeyRequests(HubConnection hub) {
       byte[] body =
           some.stream().map(RecordId::text).collect(Collectors.joining("\n")).getBytes(UTF_8);
       List<RecordKeys.Said> said =
-          HubClient.json(hub.open("/v1/keys", Map.of(), body, Duration.ZERO), RecordKeys.class)
+          HubReplies.json(hub.open("/v1/keys", Map.of(), body, Duration.ZERO), RecordKeys.class)
               .keys();
       if (said == null || said.size() != some.size() || said.stream().anyMatch(Objects::isNull)) {
         throw new IOException("The hub did not answer for each record's key. Ask another hub.");

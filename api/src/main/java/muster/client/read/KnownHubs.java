@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import muster.api.ClusterToken;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;

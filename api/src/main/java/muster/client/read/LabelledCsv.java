@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import muster.api.ApiJson;
 
 /**
  * A whole answer as CSV, which starts with a line of JSON that says what a reader should be told.

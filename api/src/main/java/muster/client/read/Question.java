@@ -1,13 +1,14 @@
 package muster.client.read;
 
 import java.util.Map;
+import muster.api.SelectParameters;
+import muster.merge.Filter;
+import muster.merge.Grouping;
+import muster.merge.Keys;
+import muster.merge.NewestReport;
+import muster.merge.Page;
+import muster.merge.Query;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Grouping;
-import muster.proof.merge.Keys;
-import muster.proof.merge.NewestReport;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,9 @@ public record Question(
    */
   public record RequestedOn(String kind, @Nullable String key, String unit, String requestId)
       implements Subject {}
+
+  /** The same as a dispatcher of release 0.3 asks it, before each take. */
+  public record FormerRequestedOn(RequestedOn asked) implements Subject {}
 
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
@@ -178,7 +182,8 @@ public record Question(
         parameters.put("doubts", "true");
         parameters.put("causes", "true");
       }
-      case FormerDoubtsOn _ -> throw new IllegalArgumentException("only release 0.3 asks that");
+      case FormerDoubtsOn _, FormerRequestedOn _ ->
+          throw new IllegalArgumentException("only release 0.3 asks that");
       case SheetsOf(String kind, String text, boolean exact) -> {
         parameters.put("kind", kind);
         parameters.put(exact ? "key" : "prefix", text);
@@ -200,6 +205,7 @@ public record Question(
         parameters.put("key", key);
         parameters.put("request_unit", unit);
         parameters.put("request_id", requestId);
+        parameters.put("causes", "true");
       }
       case OneCandidate(String kind, String key, RecordId id) -> {
         parameters.put("kind", kind);

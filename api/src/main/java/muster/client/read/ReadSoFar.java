@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import muster.api.Words;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import muster.client.secret.Keyring;
-import muster.client.secret.RecordOpener;
+import muster.api.secret.Keyring;
+import muster.api.secret.RecordOpener;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.SigningKey;
 

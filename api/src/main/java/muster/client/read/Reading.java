@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param unoffered records that a signed head promises and no hub offers
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param refusals says that hubs are refusing reports, so that units may have news; else null
+ * @param warning says that no record has the kind that was asked for; else null
  * @param doubts on rendered values and changes, what they leave out or count twice; else null
  * @param summary on the first page of a filtered or counted answer; else null
  * @param cursor asks for the next page, at the same frontier; null on the last
@@ -47,6 +48,7 @@ public record Reading(
     List<Range> unoffered,
     @Nullable String declaredLoss,
     @Nullable List<String> refusals,
+    @Nullable String warning,
     @Nullable List<KeyDoubt> doubts,
     @Nullable RowTotals summary,
     List<JsonNode> results,
@@ -139,6 +141,7 @@ public record Reading(
         unoffered,
         declaredLoss,
         refusals,
+        warning,
         doubts,
         summary,
         results,

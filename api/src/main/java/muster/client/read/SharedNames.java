@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import muster.client.secret.ProtectedJson;
+import muster.api.secret.ProtectedJson;
+import muster.merge.Page;
 import muster.proof.crypto.Hash;
-import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,14 +8,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import muster.api.Words;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecordKeys;
-import muster.client.read.Words;
+import muster.merge.Spelling;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Spelling;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(

@@ -3,10 +3,12 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
+import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.proof.log.Entry;
 import muster.proof.roster.Grants;
@@ -14,6 +16,7 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.proof.roster.WriteGrant;
+import muster.protocol.wire.PreviousRelease;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -108,8 +111,19 @@ final class GrantChange {
     }
     GrantPreview preview = new GrantPreview(records, before, after);
     Grants signed = new Grants(next, after.ended(), preview.used());
+    List<String> notes = new ArrayList<>(preview.lines());
+    if (narrows && runsPreviousRelease(unit, sources.hub())) {
+      notes.add(
+          "%s runs release %s, which says only \"saved\" of a record that hubs deny, and can take no stock under a grant. Upgrade it."
+              .formatted(unit.name(), PreviousRelease.LEVEL.text()));
+    }
     return new SigningCommand.Draft(
-        own, List.of(new RosterChange.SetGrants(List.of(unit.id()), signed)), preview.lines());
+        own, List.of(new RosterChange.SetGrants(List.of(unit.id()), signed)), notes);
+  }
+
+  private static boolean runsPreviousRelease(UnitInfo unit, @Nullable Path hub) throws IOException {
+    return hub != null
+        && Hubs.use(hub, HubClient::status).onPreviousRelease().contains(unit.name());
   }
 
   /** No ended grant reaches past the cut-off, and the last may be taken up to it. */

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.api.Words;
 import muster.cli.CommandFailure;
-import muster.client.read.Words;
+import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
 
 /** Lists the records that a change of grants would deny, and those that it would bring to life. */

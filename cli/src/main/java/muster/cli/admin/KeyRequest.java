@@ -8,8 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import muster.api.ApiJson;
 import muster.cli.CommandFailure;
-import muster.client.read.ApiJson;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 

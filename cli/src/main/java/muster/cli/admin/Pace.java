@@ -1,8 +1,8 @@
 package muster.cli.admin;
 
 import java.time.Duration;
+import muster.api.Words;
 import muster.cli.Output;
-import muster.client.read.Words;
 
 /** Says every two seconds how far a long transfer has got. */
 final class Pace {

@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import muster.hub.api.Strangers;
+import muster.hub.api.UnauthenticatedConnections;
 
 /** Serves HTTP, with a virtual thread for each connection. */
 public final class UnitServer implements Closeable {
@@ -42,7 +42,7 @@ public final class UnitServer implements Closeable {
   private final AtomicInteger connections = new AtomicInteger();
   private final ReadWriteLock answering = new ReentrantReadWriteLock();
   private final Routes routes;
-  private final Strangers strangers;
+  private final UnauthenticatedConnections strangers;
   private final Channel listener;
 
   /** What a server does with its requests. */
@@ -63,7 +63,7 @@ public final class UnitServer implements Closeable {
   public UnitServer(Routes routes, InetSocketAddress address, Consumer<Channel> belowHttp)
       throws BindException {
     this.routes = routes;
-    this.strangers = new Strangers(routes::hasToken);
+    this.strangers = new UnauthenticatedConnections(routes::hasToken);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)

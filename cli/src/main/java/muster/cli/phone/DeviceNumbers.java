@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.hub.api.PrivateJson;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Device;

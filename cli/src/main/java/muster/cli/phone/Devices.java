@@ -11,7 +11,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.hub.api.PrivateJson;
 import muster.io.disk.FolderDisk;
 import muster.proof.crypto.Hash;

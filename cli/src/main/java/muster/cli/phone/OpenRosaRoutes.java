@@ -115,6 +115,9 @@ record OpenRosaRoutes(
           send(app, 204, XML, InputStream::nullInputStream);
       case "POST /submission" -> {
         Submissions.Outcome outcome = submissions.take(phone, request, app.body(), saveWait);
+        if (outcome.status() == 403) {
+          log.accept("warning: Phone " + phone + ": " + outcome.message());
+        }
         tell(app, outcome.status(), outcome.message());
       }
       default ->

@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Base64;
 import java.util.zip.DeflaterOutputStream;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 
 /** The QR code that sets up Collect: its settings as JSON, compressed, in base64. */
 final class SettingsCode {

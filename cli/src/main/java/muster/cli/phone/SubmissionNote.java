@@ -1,9 +1,12 @@
 package muster.cli.phone;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import muster.api.secret.Encrypter;
+import muster.proof.codec.Encoder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -13,8 +16,8 @@ import muster.proof.log.RecordId;
  * What a unit wrote for one version of a submission, so that a retry need write nothing and an edit
  * can replace it.
  *
- * @param xmlHash the hash of the answers, or its start, which tells a retry from other answers
- *     under the same id
+ * @param xmlTag a keyed hash of the answers, which tells a retry from other answers under the same
+ *     id
  * @param files the hash of each file that had come, by its name
  * @param replaced the records that these supersede
  * @param kept the records of earlier versions that still stand
@@ -22,7 +25,7 @@ import muster.proof.log.RecordId;
 record SubmissionNote(
     String id,
     Original original,
-    String xmlHash,
+    long xmlTag,
     Map<String, String> files,
     List<Written> replaced,
     List<Written> kept,
@@ -47,98 +50,105 @@ record SubmissionNote(
     }
   }
 
-  /** Only a plain {@code set} with no files has its value here. */
+  /**
+   * A record that was written.
+   *
+   * @param tag for a {@code set}, a keyed hash of all that its version said of that key
+   */
   record Written(
-      String kind,
-      String key,
-      Op op,
-      String name,
-      long timeMillis,
-      String value,
-      String requestId,
-      String id) {
-    /** In place of a protected value. It is no JSON, so it equals none. */
-    private static final String HIDDEN = "?";
-
-    static Written of(FieldRecord record, RecordId id, boolean hidden) {
-      return new Written(
-          record.kind(),
-          record.key(),
-          record.op(),
-          record.details().name(),
-          record.timeMillis(),
-          record.op() == Op.SET && record.details().attachments().isEmpty()
-              ? (hidden ? HIDDEN : record.valueText())
-              : "",
-          record.requestId(),
-          id.text());
+      String kind, String key, Op op, String name, long tag, boolean hasFiles, String id) {
+    long position() {
+      return RecordId.parse(id).position();
     }
 
     FormRules.Target target() {
       return new FormRules.Target(kind, key, op);
     }
-
-    FormRules.Fact fact() {
-      return new FormRules.Fact(kind, key, op, "", timeMillis, value, List.of());
-    }
   }
 
-  /** The note of a new version, with no records yet. */
+  /**
+   * The note of a new version, with no records yet. It keeps each earlier {@code set} that it does
+   * not change. Written again, that would contest what has since replaced or settled it.
+   */
   static SubmissionNote after(
       List<SubmissionNote> versions,
       String id,
-      Original given,
-      String xmlHash,
+      Original original,
+      long xmlTag,
       Map<String, String> files,
-      List<FormRules.Fact> facts) {
-    Original original = versions.isEmpty() ? given : versions.getFirst().original;
+      int facts,
+      Map<FormRules.Target, Long> tags) {
+
     List<Written> replaced = new ArrayList<>();
     if (!versions.isEmpty()) {
       replaced.addAll(versions.getLast().kept);
       replaced.addAll(versions.getLast().records);
     }
     List<Written> kept =
-        unchanged(
-            facts.stream().map(fact -> original.dated(fact, given.clockMillis)).toList(),
-            replaced,
-            !versions.isEmpty() && versions.getLast().id.equals(id));
+        replaced.stream().filter(old -> Objects.equals(tags.get(old.target()), old.tag)).toList();
+    if (kept.size() == facts && kept.size() < replaced.size()) {
+      // Only a new record can withdraw those that this version drops.
+      FormRules.Target again = kept.getLast().target();
+      kept = kept.stream().filter(old -> !old.target().equals(again)).toList();
+    }
     replaced.removeAll(kept);
-    return new SubmissionNote(id, original, xmlHash, files, replaced, kept, new ArrayList<>());
+    return new SubmissionNote(id, original, xmlTag, files, replaced, kept, new ArrayList<>());
   }
 
   /**
-   * The earlier {@code set} records that a new version leaves as they are. Written again, they
-   * would contest what has since replaced or settled them.
+   * What a version says of each key that it sets, as a keyed hash. A note never holds a value,
+   * since that may be protected.
    */
-  private static List<Written> unchanged(
-      List<FormRules.Fact> facts, List<Written> earlier, boolean sameAnswers) {
-    Map<FormRules.Target, List<FormRules.Fact>> byTarget =
-        facts.stream().collect(Collectors.groupingBy(FormRules.Fact::target));
-    List<Written> same = new ArrayList<>();
-    earlier.stream()
-        .filter(old -> old.op() == Op.SET)
-        .collect(Collectors.groupingBy(Written::target))
-        .forEach((target, old) -> {
-          if (old.stream().map(Written::fact).toList().equals(byTarget.get(target))
-              || (sameAnswers && old.stream().allMatch(one -> one.value.equals(Written.HIDDEN)))) {
-            same.addAll(old);
-          }
-        });
-    // Each version needs a record, by which the log shows that it was written.
-    return same.size() == facts.size() ? List.of() : same;
+  static Map<FormRules.Target, Long> tagsOf(
+      List<FormRules.Fact> facts,
+      Original original,
+      long finishedMillis,
+      Map<String, String> files,
+      Encrypter writer) {
+    Map<FormRules.Target, Long> tags = new HashMap<>();
+    for (FormRules.Fact fact : facts) {
+      if (fact.op() == Op.SET) {
+        Encoder said =
+            new Encoder()
+                .text(original.id)
+                .text(fact.kind())
+                .text(fact.key())
+                .i64(tags.getOrDefault(fact.target(), 0L))
+                .i64(original.dated(fact, finishedMillis).timeMillis())
+                .text(fact.value());
+        fact.files().stream().map(files::get).filter(Objects::nonNull).forEach(said::text);
+        tags.put(fact.target(), writer.tag(said));
+      }
+    }
+    return tags;
+  }
+
+  /** Notes the next record of this version. */
+  void add(FieldRecord record, RecordId written, Map<FormRules.Target, Long> tags) {
+    long tag =
+        tags.getOrDefault(new FormRules.Target(record.kind(), record.key(), record.op()), 0L);
+    records.add(
+        new Written(
+            record.kind(),
+            record.key(),
+            record.op(),
+            record.details().name(),
+            tag,
+            !record.details().attachments().isEmpty(),
+            written.text()));
   }
 
   /** Whether this is the same submission, perhaps with more or fewer of its files. */
-  boolean agreesWith(String otherXmlHash, Map<String, String> otherFiles) {
-    return otherXmlHash.startsWith(xmlHash)
+  boolean agreesWith(long otherXmlTag, Map<String, String> otherFiles) {
+    return otherXmlTag == xmlTag
         && otherFiles.entrySet().stream()
             .allMatch(
                 file -> files.getOrDefault(file.getKey(), file.getValue()).equals(file.getValue()));
   }
 
-  /** The unit's log just after these records. */
+  /** The unit's log just after the records of this version, or those that it keeps. */
   Entry end() {
-    RecordId last = RecordId.parse(records.getLast().id());
+    RecordId last = RecordId.parse((records.isEmpty() ? kept : records).getLast().id());
     return new Entry(last.unit(), last.position() + 1, last.root());
   }
 }

@@ -8,8 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.client.unit.Unit;
 import muster.hub.api.PrivateJson;
 import muster.proof.crypto.Hash;
@@ -40,13 +41,12 @@ record SubmissionNotes(Unit unit, Path folder) {
    * records with no note.
    */
   Consumer<RecordId> writer(
-      SubmissionNote note, List<SubmissionNote> earlier, List<FieldRecord> records) {
+      SubmissionNote note,
+      List<SubmissionNote> earlier,
+      List<FieldRecord> records,
+      Map<FormRules.Target, Long> tags) {
     return id -> {
-      FieldRecord record = records.get(note.records().size());
-      note.records()
-          .add(
-              SubmissionNote.Written.of(
-                  record, id, unit.roster().protection(record.kind()) != null));
+      note.add(records.get(note.records().size()), id, tags);
       if (note.records().size() == records.size()) {
         try {
           write(note, earlier);
@@ -57,7 +57,7 @@ record SubmissionNotes(Unit unit, Path folder) {
     };
   }
 
-  private void write(SubmissionNote note, List<SubmissionNote> earlier) throws IOException {
+  void write(SubmissionNote note, List<SubmissionNote> earlier) throws IOException {
     if (!earlier.isEmpty()) {
       PrivateJson.replace(fileOf("version" + earlier.size(), note.original().id()), note);
     }

@@ -15,20 +15,26 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import muster.api.Words;
+import muster.api.secret.Encrypter;
 import muster.client.attach.AttachmentFolder;
 import muster.client.input.RecordVersions;
 import muster.client.input.ScratchFiles;
 import muster.client.outbox.Lineage;
-import muster.client.read.Words;
-import muster.client.secret.Encrypter;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitStatus;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
@@ -46,8 +52,22 @@ final class Submissions {
   /** A phone takes 201 and 202 for success, and keeps its form after any other status. */
   record Outcome(int status, String message) {}
 
-  /** The positions of a submission's records, and how many of its files they lack. */
-  private record Queued(long from, long to, int missingFiles) {}
+  /**
+   * The positions of a submission's new records, those that it keeps, and how many of its files
+   * they lack.
+   */
+  private record Queued(long from, long to, List<SubmissionNote.Written> kept, int missingFiles) {
+    static Queued of(SubmissionNote note, int missingFiles) {
+      long end = note.end().size();
+      return new Queued(end - note.records().size(), end, note.kept(), missingFiles);
+    }
+
+    boolean mayBeDeniedBy(UnitStatus.Limits grant) {
+      return LongStream.concat(
+              LongStream.range(from, to), kept.stream().mapToLong(SubmissionNote.Written::position))
+          .anyMatch(at -> at < grant.denied().listedFrom() || grant.deniesAny(at, at + 1));
+    }
+  }
 
   private record Filled(
       String phone,
@@ -103,17 +123,39 @@ final class Submissions {
           503,
           "Not saved yet. The unit has the report, and goes on sending it. Send it again later.");
     }
+    UnitStatus.Limits grant = judged(queued.to);
+    if (grant != null && grant.judged() < queued.to) {
+      return new Outcome(
+          503, "No hub has said yet whether this unit may report that. Send it again later.");
+    }
+    if (grant != null && queued.mayBeDeniedBy(grant)) {
+      return new Outcome(
+          403,
+          "The report does not count, since it is outside this unit's grant. Send it to another unit.");
+    }
     if (queued.missingFiles > 0) {
       return new Outcome(
           422,
           "The report is saved, but without %s that it names. Send it again."
               .formatted(Words.count(queued.missingFiles, "file")));
     }
-    if (unit.attachments().awaitSaved(queued.from, queued.to, left.get()) > 0) {
+    long unsaved = unit.attachments().awaitSaved(queued.from, queued.to, left.get());
+    for (SubmissionNote.Written old : queued.kept) {
+      if (old.hasFiles()) {
+        unsaved += unit.attachments().awaitSaved(old.position(), old.position() + 1, left.get());
+      }
+    }
+    if (unsaved > 0) {
       return new Outcome(
           503, "The report is saved, and the unit goes on sending its files. Send it again later.");
     }
     return new Outcome(201, "Saved.");
+  }
+
+  /** It asks a hub about these saved records even if the phone's wait is over. */
+  private UnitStatus.@Nullable Limits judged(long size) throws IOException {
+    unit.awaitSaved(size, Duration.ofMillis(1));
+    return unit.status().grant();
   }
 
   private void requireSealed(FormRules rules) throws IOException {
@@ -186,42 +228,52 @@ final class Submissions {
             .filter(note -> note.id().equals(form.id))
             .findFirst()
             .orElse(notes.first(form.id));
-    if (known != null && !known.agreesWith(form.xmlHash.hex(), hashes)) {
+    Encrypter writer = new Encrypter(unit.folder().key());
+    long xmlTag = writer.tag(new Encoder().hash(form.xmlHash));
+    if (known != null && !known.agreesWith(xmlTag, hashes)) {
       throw new PhoneRefusal(
           409, "Another submission has the id " + form.id + ". Fill in a new form.");
     }
     if (known != null && !hashes.keySet().containsAll(known.files().keySet())) {
-      return new Queued(known.end().size(), known.end().size(), missing);
+      return new Queued(known.end().size(), known.end().size(), List.of(), missing);
     }
     if (known != null && known.files().equals(hashes)) {
-      long end = known.end().size();
+
       // If the outbox can no longer show that they were written, a repeat does no harm.
-      return unit.place(known.end()) == Lineage.ON_LOG
-          ? new Queued(end - known.records().size(), end, missing)
-          : append(form, known, versions, files, paths, missing);
+      return known.records().isEmpty() || unit.place(known.end()) == Lineage.ON_LOG
+          ? Queued.of(known, missing)
+          : append(form, known, files, paths, missing, _ -> null);
     }
     // A submission that brings files which it lacked is an edit of itself.
     if (known != null && !known.equals(versions.getLast())) {
       throw new PhoneRefusal(409, "An edit has replaced this submission. Send that one.");
     }
-    var note = SubmissionNote.after(versions, form.id, given, hashToNote(form), hashes, form.facts);
-    return append(form, note, versions, files, paths, missing);
-  }
-
-  /** A whole hash would let a thief confirm a guess of protected answers. */
-  private String hashToNote(Filled form) {
-    boolean hidden =
-        form.facts.stream().anyMatch(fact -> unit.roster().protection(fact.kind()) != null);
-    return hidden ? form.xmlHash.hex().substring(0, 2 * Encrypter.RETRY_BYTES) : form.xmlHash.hex();
+    SubmissionNote.Original original = versions.isEmpty() ? given : versions.getFirst().original();
+    var tags =
+        SubmissionNote.tagsOf(
+            form.facts,
+            original,
+            form.editOf.isEmpty() ? original.clockMillis() : form.asOriginal.clockMillis(),
+            hashes,
+            writer);
+    var note =
+        SubmissionNote.after(versions, form.id, original, xmlTag, hashes, form.facts.size(), tags);
+    if (note.kept().size() == form.facts.size()) {
+      unit.requireNotRevoked();
+      notes.write(note, versions);
+      return Queued.of(note, missing);
+    }
+    return append(
+        form, note, files, paths, missing, records -> notes.writer(note, versions, records, tags));
   }
 
   private Queued append(
       Filled form,
       SubmissionNote note,
-      List<SubmissionNote> earlier,
       Map<String, Attachment> files,
       Map<String, Path> paths,
-      int missing)
+      int missing,
+      Function<List<FieldRecord>, @Nullable Consumer<RecordId>> noter)
       throws IOException {
     // A clock that is far ahead cannot be compared with the same phone's while that was right.
     boolean ahead =
@@ -247,12 +299,8 @@ final class Submissions {
         unit.attachments().add(in, null, kinds.size() == 1 ? kinds.getFirst() : null);
       }
     }
-    long end =
-        unit.append(
-                records.iterator(),
-                note.records().isEmpty() ? notes.writer(note, earlier, records) : null)
-            .to();
-    return new Queued(end - records.size(), end, missing);
+    long end = unit.append(records.iterator(), noter.apply(records)).to();
+    return new Queued(end - records.size(), end, note.kept(), missing);
   }
 
   private SubmissionNote.Original originalOf(Filled form) throws IOException {

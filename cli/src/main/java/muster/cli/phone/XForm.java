@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 

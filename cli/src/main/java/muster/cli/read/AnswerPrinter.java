@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import muster.api.ApiJson;
+import muster.api.print.AnswerLabel;
+import muster.api.print.AnswerRows;
+import muster.api.print.TablePrinter;
 import muster.cli.Output;
-import muster.client.print.AnswerLabel;
-import muster.client.print.AnswerRows;
-import muster.client.print.TablePrinter;
-import muster.client.read.ApiJson;
 import org.jspecify.annotations.Nullable;
 
 /** Prints an answer page by page, so that one of any length takes little memory. */

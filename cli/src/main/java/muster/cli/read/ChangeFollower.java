@@ -8,8 +8,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import muster.api.Words;
+import muster.api.print.AnswerLabel;
 import muster.cli.Output;
-import muster.client.print.AnswerLabel;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
 import muster.client.read.ChangeStream;
@@ -18,7 +19,6 @@ import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.client.read.Words;
 import muster.proof.crypto.SigningKey;
 import org.jspecify.annotations.Nullable;
 

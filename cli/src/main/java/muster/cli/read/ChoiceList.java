@@ -13,15 +13,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
-import muster.client.print.AnswerLabel;
-import muster.client.print.AnswerRows;
-import muster.client.print.WholeAnswer;
+import muster.api.print.AnswerLabel;
+import muster.api.print.AnswerRows;
+import muster.api.print.WholeAnswer;
+import muster.api.secret.ProtectedJson;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.client.secret.ProtectedJson;
-import muster.proof.merge.Page;
+import muster.merge.Page;
 
 /**
  * A kind's answer as the CSV from which a phone's form takes its choices: one row for each value.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import muster.api.ApiJson;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
@@ -22,7 +23,6 @@ import muster.client.decision.Item;
 import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
 import muster.client.outbox.IdInUseException;
-import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -106,6 +106,7 @@ public final class DecideCommand implements Callable<Integer> {
       return cancel(cancel);
     }
     Terms terms = terms();
+    HubClient.prepare();
     try (Submitter submitter = delivery.submitter(unit, output)) {
       if (dryRun) {
         return tryOut(terms, submitter);

@@ -5,12 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import muster.api.Names;
+import muster.api.Words;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
-import muster.client.read.Names;
-import muster.client.read.Words;
+import muster.merge.Report;
 import muster.proof.check.Verdict;
-import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 
 /** Adds a file's decisions to what {@code verify} reports. */

@@ -6,12 +6,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import muster.api.ApiJson;
+import muster.api.Words;
 import muster.cli.write.Sent;
 import muster.client.decision.Decision;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
-import muster.client.read.ApiJson;
-import muster.client.read.Words;
 
 /** A decision as {@code decide}, {@code verify} and a unit's API show it. */
 public final class DecisionText {

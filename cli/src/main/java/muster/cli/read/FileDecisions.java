@@ -2,16 +2,16 @@ package muster.cli.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import muster.api.secret.RecordOpener;
 import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Grounds;
 import muster.client.decision.ProofParts;
-import muster.client.secret.RecordOpener;
-import muster.proof.check.Audit;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.merge.audit.Audit;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 

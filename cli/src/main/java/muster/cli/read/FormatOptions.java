@@ -3,13 +3,13 @@ package muster.cli.read;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Objects;
+import muster.api.print.AnswerLabel;
+import muster.api.print.CsvPrinter;
+import muster.api.print.GeoJsonPrinter;
+import muster.api.print.RowBuffer;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
-import muster.client.print.AnswerLabel;
-import muster.client.print.CsvPrinter;
-import muster.client.print.GeoJsonPrinter;
-import muster.client.print.RowBuffer;
-import muster.proof.field.GeometryFinder;
+import muster.merge.field.GeometryFinder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -7,23 +7,21 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import muster.api.Words;
+import muster.api.print.AnswerLabel;
+import muster.api.print.PageSource;
+import muster.api.print.RowBuffer;
+import muster.api.print.WholeAnswer;
+import muster.api.secret.ProtectedJson;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.decision.Decision;
-import muster.client.print.AnswerLabel;
-import muster.client.print.PageSource;
-import muster.client.print.RowBuffer;
-import muster.client.print.WholeAnswer;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
-import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
@@ -33,15 +31,9 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.UnitListing;
-import muster.client.read.Words;
-import muster.client.secret.ProtectedJson;
-import muster.proof.check.Checker;
-import muster.proof.check.Verdict;
+import muster.merge.Page;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
-import muster.proof.file.ProofFile;
-import muster.proof.merge.Page;
-import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,11 +45,6 @@ import picocli.CommandLine.Parameters;
     name = "query",
     description = "Read merged values, or the records behind them, with the copy's label.")
 public final class QueryCommand implements Callable<Integer> {
-  /** A proof file is put together in memory. */
-  private static final long MAX_PROVED_ANSWER_BYTES = 64 << 20;
-
-  private static final Duration CONFIRM_WAIT = Duration.ofSeconds(5);
-
   private record Begun(Question question, Reading first) {}
 
   @Parameters(
@@ -97,10 +84,7 @@ public final class QueryCommand implements Callable<Integer> {
   @Mixin private ReaderOption reader;
   @Mixin private Output output;
 
-  private final List<Evidence> evidence = new ArrayList<>();
-  private final long startNanos = System.nanoTime();
-  private long evidenceBytes;
-  private boolean fileIsProvisional;
+  private final ProvedPages proved = new ProvedPages();
   private boolean toldOfSealed;
 
   @Override
@@ -388,15 +372,17 @@ public final class QueryCommand implements Callable<Integer> {
   /** Writes the proof file first, if one is wanted. */
   private int exitCode(HubClient client, Reading first, ReadOptions options) throws IOException {
     if (file != null && shortProof) {
-      return writeShort(client, file, options);
+      return proved.writeShort(client, file, options, output);
     }
-    if (file != null && !oneHub && !evidence.isEmpty() && !fileIsProvisional) {
-      return writeConfirmed(client, file, options) ? ReadingText.exitCode(first) : Exit.NOT_YET;
+    if (file != null && !oneHub && proved.canBeConfirmed()) {
+      return proved.writeConfirmed(client, file, options, output)
+          ? ReadingText.exitCode(first)
+          : Exit.NOT_YET;
     }
     if (file != null) {
-      ProofFiles.writeIfAny(file, evidence, output);
+      proved.writeUnconfirmed(file, output);
     }
-    if (fileIsProvisional && !first.provisional()) {
+    if (proved.isProvisional() && !first.provisional()) {
       output.progress(
           "warning: The proof stopped being current before the last page was read, so "
               + file
@@ -404,51 +390,6 @@ public final class QueryCommand implements Callable<Integer> {
       return Exit.NOT_YET;
     }
     return ReadingText.exitCode(first);
-  }
-
-  private int writeShort(HubClient client, Path path, ReadOptions options) throws IOException {
-    if (evidence.isEmpty() || fileIsProvisional) {
-      output.progress("Only a complete answer has a short proof, so " + path + " was not written.");
-      return Exit.NOT_YET;
-    }
-    ProofFiles.write(path, client.shorten(evidence, confirmWait(options)).toBytes(), output);
-    return Exit.DONE;
-  }
-
-  /** Another hub must work out every page, as this one has just done. */
-  private Duration confirmWait(ReadOptions options) {
-    Duration wait =
-        Objects.requireNonNullElse(options.fresh(), CONFIRM_WAIT)
-            .plusNanos(System.nanoTime() - startNanos);
-    return Collections.min(List.of(wait, ReadOptions.MAX_FRESH));
-  }
-
-  /** False if a confirmation was due and did not come. The hubs of a past frontier may be gone. */
-  private boolean writeConfirmed(HubClient client, Path path, ReadOptions options)
-      throws IOException {
-    ProofFile proof = Evidence.toFile(evidence);
-    ConfirmationReply reply;
-    try {
-      reply = client.confirm(proof, confirmWait(options), false);
-    } catch (IOException e) {
-      reply = new ConfirmationReply(List.of(), e.getMessage(), true, false, null);
-    }
-    ProofFiles.write(path, reply.addTo(proof), output);
-    if (!reply.signatures().isEmpty()) {
-      return true;
-    }
-    // Only the proof's roster can say that none is needed, since the hub may lie about that too.
-    boolean due = reply.due();
-    String reason = reply.reason();
-    if (new Checker(proof.proof().parse().cluster()).check(proof) instanceof Verdict.Valid valid
-        && valid.lacksConfirmation()) {
-      due |= valid.roster().allows(ReleaseLevel.V0_4);
-      reason = Objects.requireNonNullElse(reason, "The hub gave none.");
-    }
-    if (reason != null) {
-      output.progress("warning: " + path + " is one hub's word, with no confirmation. " + reason);
-    }
-    return reason == null || !(reply.disputed() || (due && options.at() == null));
   }
 
   private void keepEvidence(Reading first, Reading page) {
@@ -466,14 +407,7 @@ public final class QueryCommand implements Callable<Integer> {
           "Ask again, or ask another hub.");
     }
     if (file != null) {
-      evidence.add(signed);
-      fileIsProvisional |= page.provisional();
-      evidenceBytes += signed.answer() == null ? 0 : signed.answer().length;
-      if (evidenceBytes > MAX_PROVED_ANSWER_BYTES) {
-        throw CommandFailure.failed(
-            "The answer is over 64 MiB, too long for one proof file.",
-            "Narrow it with --key, --prefix, --from or --to, or leave out -o.");
-      }
+      proved.add(page);
     }
   }
 }

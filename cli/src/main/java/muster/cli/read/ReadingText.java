@@ -2,10 +2,10 @@ package muster.cli.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import muster.api.Words;
+import muster.api.print.AnswerLabel;
 import muster.cli.Exit;
-import muster.client.print.AnswerLabel;
 import muster.client.read.Reading;
-import muster.client.read.Words;
 
 /** A reading's label as text, as JSON and as an exit code. */
 final class ReadingText {

@@ -6,10 +6,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import muster.api.Words;
+import muster.api.print.AnswerRows;
+import muster.api.secret.Opening;
 import muster.cli.Output;
-import muster.client.print.AnswerRows;
-import muster.client.read.Words;
-import muster.client.secret.Opening;
 
 /** Turns a result's JSON into lines such as "R12 closed, from u7, 14 min ago". */
 final class ResultText {
@@ -91,6 +91,7 @@ final class ResultText {
         + details(record)
         + (record.has("matches") ? " [outside the filter, but may change a row in it]" : "")
         + (record.path("superseded").asBoolean() ? " [superseded]" : "")
+        + (record.has("supersedes_denied") ? " [its supersedes is denied]" : "")
         + (state.equals("counted") ? "" : " [" + state + "]");
   }
 

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import muster.api.ApiJson;
+import muster.api.Words;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.write.UnitStatusReport;
-import muster.client.read.ApiJson;
 import muster.client.read.Availability;
 import muster.client.read.HubStatus;
 import muster.client.read.Reading;
-import muster.client.read.Words;
 import muster.protocol.wire.PreviousRelease;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,6 +126,16 @@ public final class StatusCommand implements Callable<Integer> {
           "%s of protected kinds came IN THE CLEAR, and cannot be erased. Upgrade or connect their units. The latest: %s",
           Words.count(hub.inTheClear().records(), "record"),
           Words.some(hub.inTheClear().latest()));
+    }
+    if (hub.denied() != null) {
+      fact(
+          "Grants",
+          "%s DENIED, of %s. `muster query --unit` lists them",
+          Words.count(hub.denied().records(), "record"),
+          Words.some(
+              hub.denied().units().stream()
+                  .map(one -> "%s (the last is #%d)".formatted(one.unit(), one.lastSeq()))
+                  .toList()));
     }
     if (!hub.needUpgrade().isEmpty()) {
       fact("Upgrade", "%s: refused until upgraded", Words.some(hub.needUpgrade()));

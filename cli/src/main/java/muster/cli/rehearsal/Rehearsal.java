@@ -44,8 +44,8 @@ public final class Rehearsal {
     Path proof = work.resolve("proof");
     run("--help");
     RehearsedCatchUp.play(
-        init(work.resolve("late"), RehearsedCatchUp.HUBS, RehearsedCatchUp.UNITS));
-    ClusterFolder cluster = init(work.resolve("cluster"), HUBS, UNITS);
+        init(work.resolve("late"), RehearsedCatchUp.HUBS, RehearsedCatchUp.UNITS, 0));
+    ClusterFolder cluster = init(work.resolve("cluster"), HUBS, UNITS, 1);
     try (Hub _ = Hub.start(HubFolder.open(cluster.hub(0)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(1)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(2)));
@@ -57,6 +57,14 @@ public final class Rehearsal {
       run("prove", cluster.hub(0), "-o", work.resolve("bare"));
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
+      run(
+          "decide",
+          cluster.unit(1),
+          "--hub",
+          cluster.hub(0),
+          "--ref=T",
+          "--require=road:R12:state=open",
+          "--fresh=60s");
       importLedger(work.resolve("ledger.csv"), cluster.unit(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
       // On a busy machine the verdict may be at_risk, for which the command would fail.
@@ -87,7 +95,8 @@ public final class Rehearsal {
     }
   }
 
-  private static ClusterFolder init(Path folder, int hubs, int units) throws IOException {
+  private static ClusterFolder init(Path folder, int hubs, int units, int liars)
+      throws IOException {
     int port = FreePorts.consecutive(hubs);
     run(
         "init",
@@ -95,7 +104,7 @@ public final class Rehearsal {
         "--hubs=" + hubs,
         "--units=" + units,
         "--crashes=1",
-        "--liars=0",
+        "--liars=" + liars,
         "--base-port=" + port);
     return new ClusterFolder(folder);
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
-import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitBackup;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -43,7 +43,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
-    Outbox.Sizes sizes;
+    OutboxInspector.Sizes sizes;
     try {
       sizes = UnitBackup.write(unit, target);
     } catch (FileAlreadyExistsException _) {

@@ -11,11 +11,6 @@ public interface DiskRoom {
     T attempt() throws IOException;
   }
 
-  /** The same, with no result. */
-  interface Change {
-    void attempt() throws IOException;
-  }
-
   void make() throws IOException;
 
   /** Asks a {@code muster unit}, if one is running there. */
@@ -26,16 +21,6 @@ public interface DiskRoom {
         running.makeRoom();
       }
     };
-  }
-
-  default void forChange(Path folder, Change change) throws DiskRefusedException {
-    boolean _ =
-        forWrite(
-            folder,
-            () -> {
-              change.attempt();
-              return true;
-            });
   }
 
   /** If the write fails, it makes room and tries once more. */

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import muster.api.ApiJson;
+import muster.api.Times;
 import muster.cli.read.DecisionText;
 import muster.cli.read.KeptClient;
 import muster.client.carry.SuccessorCarry;
@@ -29,18 +31,16 @@ import muster.client.decision.Ruling;
 import muster.client.decision.Take;
 import muster.client.decision.Terms;
 import muster.client.input.RefusedException;
-import muster.client.input.Times;
 import muster.client.outbox.Outbox;
-import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.folder.BadFolderException;
+import muster.merge.Keys;
 import muster.proof.file.ProofFile;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of a unit's HTTP API that read a hub, such as {@code decide} and {@code count}. */
@@ -125,7 +125,7 @@ final class DispatchRoutes {
     }
     Sent sent = saving.await(recorded.from(), recorded.to());
     return new JsonReply(
-        isNoGo(recorded.ruling()) ? HTTP_NO_GO : statusOf(sent),
+        isNoGo(recorded.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
         DecisionText.json(recorded.ruling(), sent));
   }
 
@@ -140,7 +140,8 @@ final class DispatchRoutes {
                 fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
             .resolve(log, openHub(), fresh);
     Sent sent = saving.await(settled.from(), settled.to());
-    return new JsonReply(settled.complete() ? statusOf(sent) : HTTP_ACCEPTED, json(settled, sent));
+    return new JsonReply(
+        settled.complete() ? sent.httpStatus() : HTTP_ACCEPTED, json(settled, sent));
   }
 
   private JsonReply cancel(InputStream body, Duration fresh, Saving saving) throws IOException {
@@ -152,7 +153,7 @@ final class DispatchRoutes {
     ObjectNode json = json(sent);
     done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
     done.standingAt().forEach(json.putArray("standing_at")::add);
-    return new JsonReply(statusOf(sent), json);
+    return new JsonReply(sent.httpStatus(), json);
   }
 
   private JsonReply beginCount(InputStream body, Duration fresh) throws IOException {
@@ -186,7 +187,7 @@ final class DispatchRoutes {
         // The count is saved, and an error would invite the app to send it again.
       }
     }
-    return new JsonReply(statusOf(sent), json);
+    return new JsonReply(sent.httpStatus(), json);
   }
 
   private static CountRequest countRequest(RequestFields fields) {
@@ -222,7 +223,7 @@ final class DispatchRoutes {
     Sent sent = saving.await(span.from(), span.to());
     ObjectNode json = json(sent).put("records", span.to() - span.from());
     notes.forEach(json.putArray("notes")::add);
-    return new JsonReply(statusOf(sent), json);
+    return new JsonReply(sent.httpStatus(), json);
   }
 
   private static ObjectNode json(Settled settled, Sent sent) {
@@ -237,10 +238,6 @@ final class DispatchRoutes {
     return json.put("unit", sent.status().unit())
         .put("seq", sent.from())
         .put("state", sent.state());
-  }
-
-  private static int statusOf(Sent sent) {
-    return sent.saved() ? HTTP_OK : HTTP_ACCEPTED;
   }
 
   HubClient openHub() throws IOException {

@@ -42,6 +42,7 @@ public final class FlushCommand implements Callable<Integer> {
                 delivery.patience().minusNanos(System.nanoTime() - startNanos));
       }
       int code = sent.print(output);
+      UnitStatusReport.denials(settled.status()).forEach(output::progress);
       return settled.obstacle() == null ? code : warn(settled);
     }
   }

@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import java.io.IOException;
@@ -14,12 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import muster.api.ApiJson;
+import muster.api.Times;
 import muster.cli.write.DispatchRoutes.JsonReply;
 import muster.cli.write.DispatchRoutes.Saving;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.ScratchFiles;
-import muster.client.input.Times;
-import muster.client.read.ApiJson;
 import muster.client.sheet.HubRecords;
 import muster.client.sheet.Imported;
 import muster.client.sheet.Importer;
@@ -85,7 +84,7 @@ final class ImportRoute {
     }
     Sent sent = flags.dryRun() ? null : saving.await(imported.from(), imported.to());
     return new JsonReply(
-        sent == null || sent.saved() ? HTTP_OK : HTTP_ACCEPTED,
+        sent == null ? HTTP_OK : sent.httpStatus(),
         ApiJson.MAPPER.valueToTree(ImportReport.of(imported, sent)));
   }
 

@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
@@ -41,6 +40,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.api.ApiJson;
+import muster.api.ResultJson;
 import muster.cli.CommandFailure;
 import muster.cli.Durations;
 import muster.cli.Exit;
@@ -56,9 +57,7 @@ import muster.client.outbox.IdInUseException;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.RecordsLostException;
-import muster.client.read.ApiJson;
 import muster.client.read.ReadOptions;
-import muster.client.read.ResultJson;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitRevokedException;
 import muster.client.unit.UnitStatus;
@@ -255,7 +254,7 @@ final class LocalRoutes implements UnitServer.Routes {
     }
     String next = expect == null ? null : expect.next(handle);
     Sent sent = sentWithAttachments(app, span, wait);
-    var code = HttpResponseStatus.valueOf(sent.exitCode() == Exit.DONE ? HTTP_OK : HTTP_ACCEPTED);
+    var code = HttpResponseStatus.valueOf(sent.httpStatus());
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
     HttpUtil.setContentLength(

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;

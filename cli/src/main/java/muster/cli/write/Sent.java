@@ -1,19 +1,26 @@
 package muster.cli.write;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import muster.api.Words;
 import muster.cli.Exit;
 import muster.cli.Output;
-import muster.client.read.Words;
 import muster.client.unit.UnitStatus;
 import muster.io.json.CanonicalJson;
 import org.jspecify.annotations.Nullable;
 
 /** How far the records {@code [from, to)} had got when the wait for them ended. */
 public record Sent(Path folder, long from, long to, UnitStatus status, long unsavedAttachments) {
+  private static final String DENIED = "denied";
+  private static final String NOT_SUPERSEDING =
+      "It lists a record that this unit is not granted to supersede, so that one still counts.";
+  private static final String NOT_JUDGED =
+      "No hub has said whether this unit's grant allows it. Run `muster flush`.";
+
   public Sent(Path folder, long from, long to, UnitStatus status) {
     this(folder, from, to, status, 0);
   }
@@ -23,14 +30,25 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
   }
 
   public int exitCode() {
+    if (status.grant() != null && status.grant().deniesAny(from, to)) {
+      return Exit.FAILED;
+    }
     return saved() && unsavedAttachments == 0
         ? Exit.DONE
         : status.revoked() ? Exit.FAILED : Exit.NOT_YET;
   }
 
-  /** The state of the last record, which no earlier one is behind. */
+  /** As a unit's API answers. */
+  int httpStatus() {
+    if (status.grant() != null && status.grant().deniesAny(from, to)) {
+      return HttpURLConnection.HTTP_FORBIDDEN;
+    }
+    return exitCode() == Exit.DONE ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_ACCEPTED;
+  }
+
+  /** Denied if any record is, or else the state of the last, which no earlier one is behind. */
   public String state() {
-    return stateOf(to - 1);
+    return deniedIn(from, to) > 0 ? DENIED : stateOf(to - 1);
   }
 
   /** Prints the outcome: a line for each record as JSON, or else a sentence. */
@@ -48,9 +66,22 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
     return warnUnlessSaved(output);
   }
 
-  /** Says on standard error what to do if the records are not saved, and returns the exit code. */
+  /**
+   * Says on standard error if the records are not saved or are denied, and returns the exit code.
+   */
   public int warnUnlessSaved(Output output) {
-    if (exitCode() != Exit.DONE) {
+    if (deniedIn(from, to) > 0) {
+      output.progress(
+          "DENIED: %s outside this unit's grant or quota will not count, unless the authority widens it. Do not resend."
+              .formatted(Words.count(deniedIn(from, to), "record")));
+    }
+    if (supersedesDeniedIn(from, to) > 0) {
+      output.progress("PARTLY DENIED: " + NOT_SUPERSEDING);
+    }
+    if (from < to && saved() && !isJudged(to - 1)) {
+      output.progress("warning: " + NOT_JUDGED);
+    }
+    if (!saved() || unsavedAttachments > 0) {
       if (status.trouble() != null) {
         output.progress("Last trouble: " + status.trouble());
       }
@@ -75,7 +106,8 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
             ? "1 record (seq " + from + ")"
             : "%,d records (seq %d to %d)".formatted(count, from, to - 1);
     if (saved()) {
-      return "%s: %s saved, %d copies".formatted(status.unit(), which, status.copies());
+      return "%s: %s saved, %d copies".formatted(status.unit(), which, status.copies())
+          + (deniedIn(from, to) > 0 ? ", but %,d DENIED".formatted(deniedIn(from, to)) : "");
     }
     long savedCount = status.saved() - from;
     return "%s: %s %s".formatted(status.unit(), which, state())
@@ -88,7 +120,12 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
     return LongStream.range(from, to)
         .mapToObj(position -> {
           int copies = position < status.saved() ? status.needed() : status.copies();
-          String warning = warnings.get(position - from);
+          String warning =
+              supersedesDeniedIn(position, position + 1) > 0
+                  ? NOT_SUPERSEDING
+                  : position < status.saved() && !isJudged(position)
+                      ? NOT_JUDGED
+                      : warnings.get(position - from);
           return start
               + position
               + ", \"state\": \""
@@ -104,7 +141,23 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
         });
   }
 
+  private long deniedIn(long start, long end) {
+    return status.grant() == null ? 0 : status.grant().denied().listedIn(start, end);
+  }
+
+  private long supersedesDeniedIn(long start, long end) {
+    return status.grant() == null ? 0 : status.grant().supersedesDenied().listedIn(start, end);
+  }
+
+  private boolean isJudged(long position) {
+    UnitStatus.Limits grant = status.grant();
+    return grant == null || (grant.denied().listedFrom() <= position && position < grant.judged());
+  }
+
   private String stateOf(long position) {
+    if (deniedIn(position, position + 1) > 0) {
+      return DENIED;
+    }
     return position < status.saved()
         ? "saved"
         : position < status.accepted() ? "accepted" : "queued";

@@ -20,7 +20,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.LongConsumer;
-import muster.client.secret.FileKey;
+import muster.api.secret.FileKey;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.KeySlot;

@@ -3,8 +3,8 @@ package muster.cli.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import muster.api.ApiJson;
 import muster.client.read.ApiAccess;
-import muster.client.read.ApiJson;
 import org.jspecify.annotations.Nullable;
 
 /**

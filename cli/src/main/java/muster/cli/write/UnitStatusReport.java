@@ -3,13 +3,17 @@ package muster.cli.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
+import muster.api.Words;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.folder.NodeFolder;
+import muster.protocol.grant.LogPositions;
 
 /** {@code muster status UNITDIR}. It sends nothing to a hub, and never waits for the unit. */
 public final class UnitStatusReport {
@@ -35,6 +39,24 @@ public final class UnitStatusReport {
     return Exit.DONE;
   }
 
+  /** What the unit's grant denies in all of its log. */
+  static List<String> denials(UnitStatus status) {
+    UnitStatus.Limits grant = status.grant();
+    List<String> lines = new ArrayList<>();
+    if (grant != null && grant.denied().count() > 0) {
+      lines.add(counted("DENIED by its grant or quota, and not counted", grant.denied()));
+    }
+    if (grant != null && grant.supersedesDenied().count() > 0) {
+      lines.add(counted("DENIED the right to supersede", grant.supersedesDenied()));
+    }
+    return lines;
+  }
+
+  private static String counted(String what, LogPositions positions) {
+    return "%s: %s in all, the last at seq %d."
+        .formatted(what, Words.count(positions.count(), "record"), positions.last());
+  }
+
   private static String describe(UnitStatus status, boolean running, Path path) {
     StringJoiner lines = new StringJoiner("\n");
     lines.add(
@@ -46,6 +68,7 @@ public final class UnitStatusReport {
     if (status.trouble() != null) {
       lines.add("Last trouble: " + Output.plain(status.trouble()));
     }
+    denials(status).forEach(lines::add);
     if (status.revoked()) {
       lines.add("REVOKED: hubs take no more of its records.");
     } else if (status.unsaved() > 0) {

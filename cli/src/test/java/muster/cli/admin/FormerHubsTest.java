@@ -17,11 +17,10 @@ import java.util.stream.IntStream;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
-import muster.client.unit.Connector;
-import muster.client.unit.TlsConnector;
 import muster.hub.HubOptions;
 import muster.io.folder.NodeFolder;
 import muster.io.tls.Tls;
+import muster.io.tls.TlsLink;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
@@ -241,9 +240,8 @@ class FormerHubsTest extends OnAFreshCluster {
   private void bring(SignedRoster roster, String caller) throws IOException {
     HubInfo hub = roster.roster().hubNamed("h0");
     try (Socket tcp = new Socket(hub.host(), hub.port())) {
-      Connector.Link link =
-          TlsConnector.secure(
-              tcp, NodeFolder.open(site.dir(caller)).key(), hub.key(), Tls.ROSTER_PROTOCOL);
+      TlsLink link =
+          new TlsLink(tcp, NodeFolder.open(site.dir(caller)).key(), hub.key(), Tls.ROSTER_PROTOCOL);
       send(link, roster.whole().withoutRecords());
       try {
         link.receive();
@@ -257,7 +255,7 @@ class FormerHubsTest extends OnAFreshCluster {
     }
   }
 
-  private static void send(Connector.Link link, Run run) throws IOException {
+  private static void send(TlsLink link, Run run) throws IOException {
     link.send(List.of(Wire.encode(new HubMessage.RosterUpdate(run))));
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,7 @@ class GrantCommandsTest extends OnAFreshCluster {
     assertThat(decide().exitedWith(0).out().lines().filter(line -> line.contains("unit's grant")))
         .satisfiesExactly(
             line -> assertThat(line).contains("road R1 set mined, from u1"),
+            line -> assertThat(line).contains("road R1 log", "too long to show", "from u1"),
             line -> assertThat(line).contains("supply water add -3, from u1"));
   }
 
@@ -112,7 +114,7 @@ class GrantCommandsTest extends OnAFreshCluster {
 
   @ParameterizedTest
   @CsvSource({"29000, 2, 101", "1000, 0, 97"})
-  void aRestoredUnitLearnsWhatItHasUsedBeforeAGo(int missedBytes, int exit, long left)
+  void aRestoredUnitLearnsWhatItHasUsedBeforeItWrites(int missedBytes, int exit, long left)
       throws IOException {
     site.add("u1", "60s", 100).exitedWith(0);
     site.append("u1", "60s", ROAD.formatted("open", "")).exitedWith(0);
@@ -124,13 +126,66 @@ class GrantCommandsTest extends OnAFreshCluster {
     Files.move(site.dir("u0"), root.resolve("lost"));
     Files.move(root.resolve("copy"), site.dir("u0"));
     muster("flush", site.dir("u0")).exitedWith(0);
+    site.append("u0", "60s", note.formatted("x".repeat(1000))).exitedWith(exit);
     site.add("u0", "60s", 1).exitedWith(0);
+    decide("--dry-run").exitedWith(exit);
 
     Ran decided = decide().exitedWith(exit);
 
     assertThat(decided.err().contains("would pass this unit's quota")).isEqualTo(exit != 0);
     assertThat(site.total("h1")).isEqualTo(left);
     site.append("u0", "60s", note.formatted("x".repeat(1000))).exitedWith(exit);
+  }
+
+  @Test
+  void aUnitThatWasAwayIsToldOfItsDeniedTakeAndSoAreOperatorsAndTheNextDispatcher()
+      throws Exception {
+    site.add("u1", "60s", 5).exitedWith(0);
+    site.append("u1", "60s", ROAD.formatted("open", "")).exitedWith(0);
+    grant("u0", "--writes=decision");
+    site.stop("h0", "h1", "h2");
+    muster(
+        "decide",
+        site.dir("u0"),
+        "--ref=T-0",
+        "--take=supply:water=4",
+        "--override=urgent",
+        "--wait=0");
+    site.start("h0", "h1", "h2").total("h0");
+
+    Ran flushed = muster("flush", site.dir("u0"), "--wait=60s", "--json").exitedWith(1);
+
+    assertThat(flushed.err()).contains("DENIED: 1 record");
+    assertThat(flushed.out().lines().map(line -> line.contains("\"denied\"")))
+        .containsExactly(false, true);
+    assertThat(muster("status", site.dir("u0")).out()).contains("DENIED");
+    assertThat(decideAt("u1").exitedWith(1).out())
+        .contains("a take outside its dispatcher's grant");
+    awaitStatus("h2", "1 record DENIED, of u0");
+    muster(
+            "count",
+            site.dir("u1"),
+            "--hub",
+            site.dir("h0"),
+            "--kind=supply",
+            "--key=water",
+            "--value=9")
+        .exitedWith(0);
+    decideAt("u1").exitedWith(0);
+  }
+
+  @Test
+  void aRecordThatListsOneOutsideTheGrantSaysSoToItsWriterAndItsReaders() throws Exception {
+    site.append("u1", "60s", ROAD.formatted("mined", "")).exitedWith(0);
+    String mined = query("h0", "--unit=u1").at("/results/0/record_id").asText();
+    grant("u0", "--writes=note", "--supersedes=note");
+    String note =
+        "{'kind':'note','key':'n','op':'log','value':1,'supersedes':['%s']}".formatted(mined);
+
+    assertThat(site.append("u0", "60s", note).exitedWith(1).err()).contains("PARTLY DENIED");
+    assertThat(query("h1", "--unit=u0").at("/results/0/supersedes_denied/0").asText())
+        .isEqualTo(mined);
+    awaitStatus("h1", "1 record DENIED, of u0");
   }
 
   @Test
@@ -163,6 +218,11 @@ class GrantCommandsTest extends OnAFreshCluster {
     return ran;
   }
 
+  private void awaitStatus(String hub, String text) throws Exception {
+    RunningCluster.eventually(
+        () -> muster("status", site.dir(hub)).out(), out -> out.contains(text));
+  }
+
   private JsonNode query(String hub, String subject) {
     return muster(
             "query", site.dir(hub), subject, "--fresh=60s", "--json", "-o", root.resolve("proof"))
@@ -181,15 +241,23 @@ class GrantCommandsTest extends OnAFreshCluster {
         "--value=200");
   }
 
-  private Ran decide() {
+  private Ran decide(String... more) {
+    return decideAt("u0", more);
+  }
+
+  private Ran decideAt(String unit, String... more) {
     return muster(
-        "decide",
-        site.dir("u0"),
-        "--hub",
-        site.dir("h0"),
-        "--ref=T-1",
-        "--require=road:R1:state=open",
-        "--take=supply:water=4",
-        "--fresh=60s");
+        Stream.concat(
+                Stream.<Object>of(
+                    "decide",
+                    site.dir(unit),
+                    "--hub",
+                    site.dir("h0"),
+                    "--ref=T-1",
+                    "--require=road:R1:state=open",
+                    "--take=supply:water=4",
+                    "--fresh=60s"),
+                Stream.of(more))
+            .toArray());
   }
 }

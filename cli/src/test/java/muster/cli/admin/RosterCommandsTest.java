@@ -11,9 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import muster.api.Words;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
-import muster.client.read.Words;
 import muster.hub.FirstStart;
 import org.junit.jupiter.api.Test;
 

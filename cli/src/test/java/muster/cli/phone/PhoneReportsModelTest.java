@@ -9,6 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import muster.api.secret.Encrypter;
+import muster.merge.Candidate;
+import muster.merge.Keys;
+import muster.merge.Merge;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Result;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -16,12 +23,6 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Candidate;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Merge;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.Genesis;
 import muster.proof.roster.RosterChange.NewHub;
@@ -106,6 +107,7 @@ class PhoneReportsModelTest {
   private static final class Field {
     final int seed;
     final Random random;
+    final Encrypter writer = new Encrypter(SigningKey.fromSeed(new byte[32]));
     final List<List<FieldRecord>> logs = List.of(new ArrayList<>(), new ArrayList<>());
     final List<Version> unsent = new ArrayList<>();
     final List<Submission> arrived = new ArrayList<>();
@@ -151,11 +153,14 @@ class PhoneReportsModelTest {
                   new FormRules.Fact("road", sent.road, op, "", sent.clock, sent.state, List.of()))
               .toList();
       var given = new SubmissionNote.Original(id, Math.min(sent.clock, now), sent.clock);
-      SubmissionNote note = SubmissionNote.after(of.notes, id, given, "", Map.of(), facts);
+      var original = of.notes.isEmpty() ? given : of.notes.getFirst().original();
+      var tags = SubmissionNote.tagsOf(facts, original, sent.clock, Map.of(), writer);
+      SubmissionNote note =
+          SubmissionNote.after(of.notes, id, original, 0, Map.of(), facts.size(), tags);
       var sender =
           new SubmissionRecords.Sender("p", of.phone + 1, 0, sent.isEdit() ? sent.clock : null);
       for (FieldRecord record : SubmissionRecords.of(facts, note, sender, Map.of())) {
-        note.records().add(SubmissionNote.Written.of(record, append(of.unit, record), false));
+        note.add(record, append(of.unit, record), tags);
       }
       of.notes.add(note);
       if (!sent.isEdit()) {

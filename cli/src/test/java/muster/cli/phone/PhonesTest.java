@@ -38,12 +38,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
 import javax.imageio.ImageIO;
+import muster.api.ApiJson;
 import muster.cli.Main;
 import muster.cli.cluster.ByteSearch;
 import muster.cli.cluster.FreePorts;
 import muster.cli.read.ChoiceList;
 import muster.cli.read.RunningCluster;
-import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
@@ -52,6 +52,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Phones against real hubs, through {@code muster unit} in a process of its own with a small heap.
@@ -254,6 +256,32 @@ class PhonesTest {
   }
 
   @Test
+  void aPhoneIsToldThatHubsDenyItsForm() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml = fill(phone, "casualty", "site=w", "tag=1", "triage=minor").xml();
+    phone.send(xml, Map.of()).is(201, "Saved");
+    Path change = temp.resolve("change");
+    muster(
+            "roster",
+            "set",
+            cluster.folder.authority(),
+            "u0",
+            "--writes=note",
+            "--keep=0",
+            "-o",
+            change)
+        .exitedWith(0);
+    muster("roster", "submit", cluster.folder.hub(0), change).exitedWith(0);
+
+    RunningCluster.eventually(
+        () -> muster("status", cluster.folder.unit(0)).out(), out -> out.contains("DENIED"));
+
+    phone.send(xml, Map.of()).is(403, "does not count");
+  }
+
+  @Test
   void aLatePhotoLeavesASealedValueOfItsFormAsItIs() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path rules = temp.resolve("forms/casualty.json");
@@ -270,6 +298,35 @@ class PhonesTest {
 
     assertThat(value("casualty", "1").asText()).isEqualTo("minor");
     assertThat(written(0)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"road", "casualty"})
+  void onlyAnEditThatChangesAnOlderReportContestsANewerOne(String kind) throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    String rules =
+        "{'records': [{'kind': '%s', 'key': '{tag}', 'op': 'set', 'value': '{triage}', 'attach': ['photo']}]}"
+            .formatted(kind);
+    Files.writeString(temp.resolve("forms/casualty.json"), rules.replace('\'', '"'));
+    start(0);
+    Phone phone = phone(0, "a");
+    Map<String, byte[]> files = Map.of("1.jpg", photo(1, 9000));
+    String older =
+        dated(
+            2020, fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg").xml());
+    String newer = dated(2021, fill(phone, "casualty", "site=w", "tag=1", "triage=delayed").xml());
+    phone.send(older, files).is(201, "Saved");
+    phone.send(newer).is(201, "Saved");
+
+    String unchanged = dated(2022, edit(older));
+    phone.send(unchanged, files).is(201, "Saved");
+    phone.send(unchanged, files).is(201, "Saved");
+    assertThat(value(kind, "1").asText()).isEqualTo("delayed");
+    assertThat(written(0)).isEqualTo(2);
+
+    phone.send(edit(unchanged).replace(">minor<", ">immediate<"), files).is(201, "Saved");
+    assertThat(query(kind, "1").at("/results/0/candidates").findValuesAsText("value"))
+        .containsExactly("delayed", "immediate");
   }
 
   @Test

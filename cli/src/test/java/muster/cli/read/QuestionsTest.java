@@ -2,6 +2,7 @@ package muster.cli.read;
 
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -12,17 +13,19 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import muster.api.ApiJson;
 import muster.client.read.ApiAccess;
-import muster.client.read.ApiJson;
+import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RowTotals;
-import muster.proof.merge.Comparison;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Grouping;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
+import muster.merge.Comparison;
+import muster.merge.Filter;
+import muster.merge.Grouping;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.proof.crypto.Hash;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -201,10 +204,17 @@ class QuestionsTest {
   }
 
   @Test
-  void aPlainQueryOfAnUnknownKindSaysSo() {
+  void aPlainQueryOfAnUnknownKindSaysSo() throws IOException {
     assertThat(query("--kind=raod", "--key=R1").err())
         .contains("No record has the kind \"raod\"", "road");
     assertThat(query("--kind=road", "--key=R0").err()).isEmpty();
+    HubClient client = HubClient.open(hub);
+    assertThat(client.query(Question.ofKey("raod", "R1"), ReadOptions.RECENT).warning())
+        .contains("\"raod\"");
+    assertThat(client.query(Question.ofKey("road", "R0"), ReadOptions.RECENT).warning()).isNull();
+    Hash proof = Hash.fromHex(client.prove(ReadOptions.RECENT).evidence().proofHash());
+    assertThatThrownBy(() -> client.csv(Question.ofPrefix("raod", ""), proof))
+        .hasMessageContaining("\"raod\"");
   }
 
   @ParameterizedTest

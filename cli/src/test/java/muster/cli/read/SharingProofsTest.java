@@ -119,7 +119,8 @@ class SharingProofsTest {
                     0,
                     0,
                     trouble,
-                    false));
+                    false,
+                    List.of()));
     publish(before);
   }
 

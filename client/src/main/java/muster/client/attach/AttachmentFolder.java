@@ -34,6 +34,7 @@ public final class AttachmentFolder {
   public static final String NAME = "attachments";
 
   private static final String NOTE = ".note";
+  private static final int NOTE_VERSION = 1;
   private static final String QUEUED = ".queued";
   private static final String NEW = ".new";
   private static final Duration UNCLAIMED_LIFE = Duration.ofDays(1);
@@ -84,7 +85,8 @@ public final class AttachmentFolder {
     List<Attached> all = new ArrayList<>();
     for (String name : names().stream().filter(name -> name.endsWith(NOTE)).toList()) {
       try {
-        all.add(Decoder.whole(Files.readAllBytes(folder.resolve(name)), Attached::read));
+        all.add(
+            Decoder.whole(Files.readAllBytes(folder.resolve(name)), AttachmentFolder::readNote));
       } catch (NoSuchFileException _) {
         // It has just been saved.
       } catch (MalformedException e) {
@@ -121,9 +123,14 @@ public final class AttachmentFolder {
   }
 
   void note(Attached attached) throws IOException {
-    Encoder out = new Encoder();
+    Encoder out = new Encoder().u8(NOTE_VERSION);
     attached.write(out);
     FolderDisk.at(folder).replace(noteOf(attached), out.toByteArray());
+  }
+
+  private static Attached readNote(Decoder in) {
+    in.version(NOTE_VERSION, "a note of an attachment");
+    return Attached.read(in);
   }
 
   /** From now on hubs may have the record, whatever becomes of the outbox. */

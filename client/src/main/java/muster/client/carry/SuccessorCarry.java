@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.api.Names;
 import muster.client.decision.CheckedRead;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.OwnKnowledge;
@@ -14,16 +15,15 @@ import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.io.disk.FolderLock;
+import muster.merge.Report;
 import muster.proof.file.Label;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Report;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -111,7 +111,7 @@ public final class SuccessorCarry {
         .anyMatch(id -> id.unit() == cutOff.unit() && id.position() >= cutOff.size())) {
       throw RecordVersions.needsRelease("To carry records that supersede each other");
     }
-    return original.record().withoutMarks();
+    return original.record().withoutTags();
   }
 
   private Entry cutOff(UnitFolder successor) {

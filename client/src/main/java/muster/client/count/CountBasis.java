@@ -13,6 +13,12 @@ import muster.client.input.RefusedException;
 import muster.client.table.Table;
 import muster.client.unit.GrantCheck;
 import muster.client.unit.UnitFolder;
+import muster.merge.Answer;
+import muster.merge.Keys;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
@@ -26,12 +32,6 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 
 /**
@@ -74,8 +74,7 @@ public final class CountBasis {
       if (read.attestation().hasQuery()
           && Query.decode(read.attestation().query().toArray()) instanceof Query.Values) {
         for (Result row : Answer.decode(read.answer().toArray()).results()) {
-          if (row instanceof Result.Latest set
-              && Stocktake.isWhole(set.winner().content().valueText())) {
+          if (row instanceof Result.Latest set && set.winner().content().isWholeNumber()) {
             setAmounts.put(Keys.one(set.series().kind(), set.series().key()), set.ids().toList());
           }
         }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.api.Names;
 import muster.client.decision.CheckedRead;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
@@ -11,13 +12,12 @@ import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
 import muster.client.read.HubReads;
 import muster.client.read.KeyDoubt;
-import muster.client.read.Names;
 import muster.client.read.Question;
+import muster.merge.Keys;
+import muster.merge.Series;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one unit's counts. A count says what it covers, so two of them never add up. */
@@ -89,13 +89,10 @@ public final class Counter {
     return write(found, basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 
-  /** What a hub has now, with all that this unit has queued on these keys. */
-  public CountBasis basisNow(Keys keys, HubReads hub, Duration fresh) throws IOException {
-    CheckedRead read = readNow(keys, hub, fresh);
-    return CountBasis.of(read.file(), read.proof());
-  }
-
-  /** The same as a proof, to keep while the shelf is counted. */
+  /**
+   * What a hub has now, with all that this unit has queued on these keys. Keep it while the shelf
+   * is counted.
+   */
   public ProofFile proofNow(Keys keys, HubReads hub, Duration fresh) throws IOException {
     return readNow(keys, hub, fresh).file();
   }

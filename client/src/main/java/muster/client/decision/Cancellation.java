@@ -12,22 +12,23 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import muster.api.Names;
 import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.client.read.HubReads;
-import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
+import muster.merge.Answer;
+import muster.merge.Keys;
+import muster.merge.Report;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,7 +190,7 @@ public final class Cancellation {
     Entry end = log.end();
     UnitFolder folder = log.folder();
     List<Report> found = new ArrayList<>();
-    if (Outbox.firstUse(folder.disk(), Take.idOf(ref)) != null) {
+    if (OutboxInspector.firstUse(folder.disk(), Take.idOf(ref)) != null) {
       String start = Take.idOf(ref);
       KeptRecords.walk(
           folder.disk(),

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.client.read.Question;
 import org.jspecify.annotations.Nullable;
 

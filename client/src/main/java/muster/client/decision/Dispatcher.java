@@ -8,22 +8,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import muster.api.secret.Encrypter;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.read.ApiException;
 import muster.client.read.HubReads;
-import muster.client.secret.Encrypter;
 import muster.client.unit.GrantCheck;
+import muster.client.unit.QuotaUse;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.io.folder.NodeFolder;
+import muster.merge.Keys;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Keys;
+import muster.proof.roster.Grants;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.WriteGrant;
 
 /** Makes one unit's decisions, and puts each in its log. Safe for use from several threads. */
 public final class Dispatcher {
@@ -89,10 +92,14 @@ public final class Dispatcher {
    * leave on it.
    *
    * @throws IdInUseException as {@link #decide} would
+   * @throws RefusedException likewise, if the unit's grant or quota does not allow the records
    */
   public Ruling dryRun(Terms terms, HubOpener hub, Duration fresh) throws IOException {
     try {
-      return new Decider(terms, new OwnKnowledge(log, keysOf(terms)), checker).decide(hub, fresh);
+      OwnKnowledge known = new OwnKnowledge(log, keysOf(terms));
+      Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
+      var _ = records(terms, ruling, known.folder());
+      return ruling;
     } catch (IdInUseException _) {
       throw alreadyTaken(terms);
     }
@@ -131,11 +138,7 @@ public final class Dispatcher {
       OwnKnowledge known = new OwnKnowledge(log, keysOf(terms));
       Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
       List<FieldRecord> records = records(terms, ruling, known.folder());
-      boolean go = ruling.decision().verdict().equals(Decision.GO);
-      if (go) {
-        QuotaCheck.requireRoom(records, known.folder(), log, hub, fresh);
-      }
-      boolean mayChange = reads < MAX_READS && go;
+      boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
       // Under the lock, a take can only be that of a command which was killed while it wrote.
       Outbox.Span span =
           known.appendUnless(
@@ -149,7 +152,8 @@ public final class Dispatcher {
     }
   }
 
-  private static List<FieldRecord> records(Terms terms, Ruling ruling, UnitFolder folder)
+  /** Throws {@link RefusedException} if hubs might deny any of them. */
+  private List<FieldRecord> records(Terms terms, Ruling ruling, UnitFolder folder)
       throws IOException {
     Grounds grounds = ruling.grounds();
     Roster roster =
@@ -178,6 +182,24 @@ public final class Dispatcher {
           "This unit has yet to hear of its new quota.",
           "Nothing was written. Run `muster flush` with a hub in reach, and decide again.");
     }
+    requireRoom(records, ruling, folder);
     return records;
+  }
+
+  /** Goods leave on a go or an override, so those need to know that there is room. */
+  private void requireRoom(List<FieldRecord> records, Ruling ruling, UnitFolder folder)
+      throws IOException {
+    Grants grants = folder.roster().grants(folder.self().id());
+    if (grants == null || !grants.present().hasQuota()) {
+      return;
+    }
+    long size = log.end().size();
+    QuotaUse use = QuotaUse.noted(folder, grants).upTo(size, folder);
+    use.requireRoom(records.stream().mapToLong(WriteGrant::bytesOf).sum(), grants.present());
+    if (!use.isExact() && !ruling.decision().verdict().equals(Decision.NO_GO)) {
+      throw new RefusedException(
+          "This unit was restored, and no hub has told it how much of its quota is left.",
+          "Nothing was written. Run `muster flush` with a hub in reach, and decide again.");
+    }
   }
 }

@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import muster.client.secret.LockedRecord;
-import muster.client.secret.Opening;
-import muster.client.secret.Plaintext;
-import muster.client.secret.RecordOpener;
+import muster.api.secret.LockedRecord;
+import muster.api.secret.Opening;
+import muster.api.secret.Plaintext;
+import muster.api.secret.RecordOpener;
+import muster.merge.Answer;
+import muster.merge.Candidate;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Candidate;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,10 +14,15 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.client.read.ApiException;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
+import muster.merge.Answer;
+import muster.merge.Keys;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.log.Entry;
@@ -25,10 +30,6 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ public final class OwnKnowledge {
     this.keys = List.copyOf(keys);
     this.end = log.end();
     this.folder = log.folder();
-    this.saved = Math.min(Outbox.peek(folder.disk(), end.unit()).saved(), end.size());
+    this.saved = Math.min(OutboxInspector.peek(folder.disk(), end.unit()).saved(), end.size());
     this.needed = pastLast(this::bearsOn, saved, end.size());
   }
 
@@ -105,7 +106,7 @@ public final class OwnKnowledge {
 
   /** Whether the outbox knows of a record with this request id. */
   boolean hasUsed(String requestId) throws IOException {
-    Outbox.FirstUse use = Outbox.firstUse(folder.disk(), requestId);
+    OutboxInspector.FirstUse use = OutboxInspector.firstUse(folder.disk(), requestId);
     return use != null && use.position() < end.size();
   }
 

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
-import muster.client.read.ResultJson;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
+import muster.api.ResultJson;
+import muster.merge.Report;
+import muster.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**

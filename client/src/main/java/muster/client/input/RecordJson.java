@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import muster.api.Times;
 import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;

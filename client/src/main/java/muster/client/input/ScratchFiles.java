@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
-import muster.client.secret.FileKey;
+import muster.api.secret.FileKey;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 

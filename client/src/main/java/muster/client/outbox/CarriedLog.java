@@ -14,13 +14,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.io.disk.Disk;
 import muster.io.json.CanonicalJson;
+import muster.merge.Retries;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
-import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class CarriedLog {
   /** A record, and its id in the old log. */
   public record Original(RecordId id, FieldRecord record) {
     public FieldRecord copy() {
-      return record.withoutMarks().copyOf(id);
+      return record.withoutTags().copyOf(id);
     }
   }
 
@@ -144,10 +144,10 @@ public final class CarriedLog {
     if (record.requestId().isEmpty()) {
       return;
     }
-    Outbox.FirstUse use =
+    OutboxInspector.FirstUse use =
         id.position() < cutOff
-            ? new Outbox.FirstUse(id.position(), Retries.digest(record))
-            : Outbox.firstUse(disk, record.requestId());
+            ? new OutboxInspector.FirstUse(id.position(), Retries.digest(record))
+            : OutboxInspector.firstUse(disk, record.requestId());
     if (use != null && use.position() < cutOff) {
       noteStanding(record.requestId(), use.digest());
     } else {

@@ -16,24 +16,24 @@ sealed interface Frame {
   /** Of 0.1 and 0.2, whose headers do not say what they follow. */
   int UNLINKED_VERSION = 1;
 
-  Marks marks();
+  Watermarks watermarks();
 
   void write(Encoder out);
 
   /** How many records were known to be synced, and saved, when a frame was written. */
-  record Marks(long synced, long saved) {
-    static final Marks NONE = new Marks(0, 0);
+  record Watermarks(long synced, long saved) {
+    static final Watermarks NONE = new Watermarks(0, 0);
 
-    Marks max(Marks other) {
-      return new Marks(Math.max(synced, other.synced), Math.max(saved, other.saved));
+    Watermarks max(Watermarks other) {
+      return new Watermarks(Math.max(synced, other.synced), Math.max(saved, other.saved));
     }
 
     void write(Encoder out) {
       out.varint(synced).varint(saved);
     }
 
-    static Marks read(Decoder in) {
-      return new Marks(in.varint(), in.varint());
+    static Watermarks read(Decoder in) {
+      return new Watermarks(in.varint(), in.varint());
     }
   }
 
@@ -43,10 +43,11 @@ sealed interface Frame {
    * @param follows where the segment before it ends. If that log is shorter than {@code before}, a
    *     restore skipped the records between. It is null in a header of {@link #UNLINKED_VERSION}.
    */
-  record Header(long unit, Marks marks, Peaks before, @Nullable Place follows) implements Frame {
+  record Header(long unit, Watermarks watermarks, Peaks before, @Nullable Place follows)
+      implements Frame {
     @Override
     public void write(Encoder out) {
-      marks.write(out.u8(follows == null ? UNLINKED_VERSION : VERSION).i64(unit));
+      watermarks.write(out.u8(follows == null ? UNLINKED_VERSION : VERSION).i64(unit));
       before.write(out);
       if (follows != null) {
         follows.log().write(out.varint(follows.segment()).varint(follows.offset()));
@@ -60,27 +61,28 @@ sealed interface Frame {
           "it is an outbox of version " + version);
       return new Header(
           in.i64(),
-          Marks.read(in),
+          Watermarks.read(in),
           Peaks.read(in),
           version == VERSION ? new Place(in.varint(), in.varint(), Peaks.read(in)) : null);
     }
   }
 
   /**
-   * Records, or none if it only moves the marks.
+   * Records, or none if it only moves the watermarks.
    *
    * @param endsAppend whether it completes an append; records with no such frame after them are
    *     void
    */
-  record Body(Marks marks, boolean endsAppend, List<FieldRecord> records) implements Frame {
+  record Body(Watermarks watermarks, boolean endsAppend, List<FieldRecord> records)
+      implements Frame {
     @Override
     public void write(Encoder out) {
-      marks.write(out);
+      watermarks.write(out);
       out.bool(endsAppend).list(records, FieldRecord::writeWithKey);
     }
 
     static Body read(Decoder in) {
-      return new Body(Marks.read(in), in.bool(), in.list(1 << 16, FieldRecord::readWithKey));
+      return new Body(Watermarks.read(in), in.bool(), in.list(1 << 16, FieldRecord::readWithKey));
     }
   }
 }

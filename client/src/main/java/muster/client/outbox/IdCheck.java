@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.client.input.RecordVersions;
 import muster.io.disk.Disk;
+import muster.merge.Retries;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Retries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,7 @@ final class IdCheck implements Closeable {
 
   /** The digest of the record that first had this id, if any has. */
   synchronized @Nullable Long digestOf(String requestId) throws IOException {
-    Outbox.FirstUse first = used == null ? null : used.find(requestId);
+    OutboxInspector.FirstUse first = used == null ? null : used.find(requestId);
     return first == null ? null : first.digest();
   }
 

@@ -8,15 +8,14 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import muster.client.outbox.Frame.Body;
-import muster.client.outbox.Frame.Marks;
+import muster.client.outbox.Frame.Watermarks;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
 import muster.io.disk.SlotWiper;
-import muster.proof.crypto.Hash;
+import muster.merge.Retries;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Retries;
 import muster.proof.roster.Erasures;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog;
@@ -34,7 +33,6 @@ public final class Outbox implements UnitLog, Closeable {
   private static final String CLOSED = "The unit is closed.";
   private static final int FRAME_BYTES = 32 << 10;
   private static final int MAX_OPEN_FILES = 8;
-  private static final int MAX_PEEKS = 16;
 
   /** Room for the file that is being written, which saved records never take. */
   private static final long RESERVE_BYTES = 8L << 20;
@@ -54,7 +52,7 @@ public final class Outbox implements UnitLog, Closeable {
   private volatile Peaks appended;
   private volatile Peaks queued;
   private volatile long saved;
-  private Marks written;
+  private Watermarks written;
 
   /** How many records a power cut could not make unsaved again, so that their files may go. */
   private long durablySaved;
@@ -72,12 +70,6 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  /** The sizes of a log that is not open, and its root at {@code queued}. */
-  public record Sizes(long queued, long saved, Hash root) {}
-
-  /** The record that first had a request id, by its position and its {@link Retries#digest}. */
-  public record FirstUse(long position, long digest) {}
-
   private Outbox(Disk disk, long unit, long keptBytes, Segments segments, long saved) {
     this.disk = disk;
     this.unit = unit;
@@ -89,7 +81,7 @@ public final class Outbox implements UnitLog, Closeable {
     this.queued = appended;
     this.saved = saved;
     this.durablySaved = saved;
-    this.written = Marks.NONE;
+    this.written = Watermarks.NONE;
   }
 
   /**
@@ -122,22 +114,6 @@ public final class Outbox implements UnitLog, Closeable {
         }
       }
       throw e;
-    }
-  }
-
-  /** Looks at an outbox without changing it, even while another process has it open. */
-  public static Sizes peek(Disk disk, long unit) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        OutboxRecovery found = OutboxRecovery.of(disk, unit);
-        Peaks log = found.end() == null ? Peaks.EMPTY : found.end().log();
-        return new Sizes(log.size(), found.saved(), log.root());
-      } catch (IOException e) {
-        // The writer may have deleted or cut a file under this reader. Real damage stays.
-        if (tries == MAX_PEEKS) {
-          throw e;
-        }
-      }
     }
   }
 
@@ -180,19 +156,6 @@ public final class Outbox implements UnitLog, Closeable {
   public Span appendCarried(@Nullable Entry after, Iterator<FieldRecord> copies)
       throws IOException {
     return append(after, copies, null, false);
-  }
-
-  /**
-   * The first use of a request id in an outbox that some program has open, even if that record is
-   * no longer kept. It is null if unknown, and may lie in an append that has not ended.
-   */
-  public static @Nullable FirstUse firstUse(Disk disk, String requestId) throws IOException {
-    if (!disk.list().contains(UsedIds.FILE_NAME)) {
-      return null;
-    }
-    try (UsedIds used = new UsedIds(disk)) {
-      return used.find(requestId);
-    }
   }
 
   /** The {@link Retries#digest} of the record that first had this request id, if any has. */
@@ -244,7 +207,7 @@ public final class Outbox implements UnitLog, Closeable {
     syncing.lock();
     try {
       Peaks covered;
-      Marks marks;
+      Watermarks watermarks;
       Segments.Unsynced unsynced;
       synchronized (this) {
         requireUsable();
@@ -253,7 +216,7 @@ public final class Outbox implements UnitLog, Closeable {
         }
         dirty = false;
         covered = appended;
-        marks = written;
+        watermarks = written;
         unsynced = segments.takeUnsynced();
       }
       for (Segment segment : unsynced.files()) {
@@ -262,7 +225,7 @@ public final class Outbox implements UnitLog, Closeable {
       if (unsynced.names()) {
         disk.syncFolder();
       }
-      synced(unsynced, covered, marks);
+      synced(unsynced, covered, watermarks);
     } catch (IOException e) {
       failure = failure == null ? e : failure;
       throw e;
@@ -341,7 +304,7 @@ public final class Outbox implements UnitLog, Closeable {
   @Override
   public synchronized void markSaved(long size) {
     saved = Math.clamp(size, saved, queued.size());
-    writeMarks();
+    writeWatermarks();
   }
 
   @Override
@@ -438,7 +401,7 @@ public final class Outbox implements UnitLog, Closeable {
     try {
       if (failure == null) {
         sync();
-        // For the marks that the first one wrote.
+        // For the watermarks that the first one wrote.
         sync();
         idCheck.finish(queued.size());
       }
@@ -477,7 +440,7 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  private record Checkpoint(Place place, Marks written) {}
+  private record Checkpoint(Place place, Watermarks written) {}
 
   private synchronized Checkpoint checkpoint() throws IOException {
     requireUsable();
@@ -542,30 +505,30 @@ public final class Outbox implements UnitLog, Closeable {
       throw new IOException(CLOSED);
     }
     dirty = true;
-    Marks marks = new Marks(queued.size(), saved);
+    Watermarks watermarks = new Watermarks(queued.size(), saved);
     Place end = segments.end();
     if (end.offset() >= Segment.FULL_BYTES && end.log().size() > end.segment()) {
       trim(keptBytes);
       SpareRoom.hold(disk);
-      segments.roll(unit, marks, end.log());
+      segments.roll(unit, watermarks, end.log());
     }
-    segments.write(new Body(marks, endsAppend, records), after);
-    written = marks;
+    segments.write(new Body(watermarks, endsAppend, records), after);
+    written = watermarks;
     appended = endsAppend ? after : appended;
     return segments.openFiles();
   }
 
-  private synchronized void writeMarks() {
-    Marks marks = new Marks(queued.size(), saved);
-    if (failure != null || marks.equals(written)) {
+  private synchronized void writeWatermarks() {
+    Watermarks watermarks = new Watermarks(queued.size(), saved);
+    if (failure != null || watermarks.equals(written)) {
       return;
     }
     try {
       dirty = true;
-      segments.writeMarks(marks);
-      written = marks;
+      segments.writeWatermarks(watermarks);
+      written = watermarks;
     } catch (IOException diskFull) {
-      // The next frame carries the marks. Until then, a restart asks for the receipts again.
+      // The next frame carries the watermarks. Until then, a restart asks for the receipts again.
     }
   }
 
@@ -573,26 +536,26 @@ public final class Outbox implements UnitLog, Closeable {
   private synchronized void jumpTo(Peaks tip) throws IOException {
     requireUsable();
     dirty = true;
-    Marks marks = new Marks(tip.size(), tip.size());
-    segments.roll(unit, marks, tip);
-    written = marks;
+    Watermarks watermarks = new Watermarks(tip.size(), tip.size());
+    segments.roll(unit, watermarks, tip);
+    written = watermarks;
     appended = tip;
     queued = tip;
     saved = tip.size();
   }
 
-  private synchronized void synced(Segments.Unsynced done, Peaks covered, Marks marks)
+  private synchronized void synced(Segments.Unsynced done, Peaks covered, Watermarks watermarks)
       throws IOException {
     queued = covered.size() > queued.size() ? covered : queued;
     segments.synced(done);
-    // Marks inside an unfinished append could still be undone with it.
+    // Watermarks inside an unfinished append could still be undone with it.
     boolean moreSaved =
-        segments.end().log().size() == appended.size() && marks.saved() > durablySaved;
-    durablySaved = moreSaved ? marks.saved() : durablySaved;
+        segments.end().log().size() == appended.size() && watermarks.saved() > durablySaved;
+    durablySaved = moreSaved ? watermarks.saved() : durablySaved;
     // Until more is saved, hubs that were restored from a backup may lack the older records.
     trim(keptBytes, moreSaved);
     // Without a later frame that says so, rot in these records would pass for a torn write.
-    writeMarks();
+    writeWatermarks();
   }
 
   private void undo(Checkpoint start) {

@@ -23,8 +23,8 @@ public final class OutboxBackup {
    *
    * @return the sizes of the copy
    */
-  public static Outbox.Sizes copy(Disk source, Disk target, long unit) throws IOException {
-    Outbox.Sizes wanted = Outbox.peek(source, unit);
+  public static OutboxInspector.Sizes copy(Disk source, Disk target, long unit) throws IOException {
+    OutboxInspector.Sizes wanted = OutboxInspector.peek(source, unit);
     for (int attempt = 1; ; attempt++) {
       try {
         copyFiles(source, target);
@@ -66,8 +66,8 @@ public final class OutboxBackup {
   }
 
   /**
-   * False if the file is gone. Its size is taken again after each read, so that the marks at its
-   * start never speak of records that the copy lacks.
+   * False if the file is gone. Its size is taken again after each read, so that the watermarks at
+   * its start never speak of records that the copy lacks.
    */
   private static boolean copyFile(Disk source, Disk target, String name) throws IOException {
     try (DiskFile from = source.openToRead(name);
@@ -84,7 +84,7 @@ public final class OutboxBackup {
     }
   }
 
-  private static Outbox.Sizes check(Disk copy, Entry wanted) throws IOException {
+  private static OutboxInspector.Sizes check(Disk copy, Entry wanted) throws IOException {
     try (Outbox outbox = Outbox.open(copy, wanted.unit(), Long.MAX_VALUE)) {
       if (outbox.place(wanted).isLost()) {
         throw new IOException("The copy in " + copy + " lacks records that the outbox had.");
@@ -97,7 +97,7 @@ public final class OutboxBackup {
         }
         at += unsaved.records().size();
       }
-      return new Outbox.Sizes(queued, outbox.saved(), outbox.queued().root());
+      return new OutboxInspector.Sizes(queued, outbox.saved(), outbox.queued().root());
     }
   }
 }

@@ -3,7 +3,7 @@ package muster.client.outbox;
 import java.io.IOException;
 import java.util.List;
 import muster.client.outbox.Frame.Body;
-import muster.client.outbox.Frame.Marks;
+import muster.client.outbox.Frame.Watermarks;
 import muster.client.outbox.Segment.Found;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * cost does not depend on how many records are queued or kept.
  *
  * @param end the place after the last complete append, or null if there is no log
- * @param marks the highest marks that were found
+ * @param watermarks the highest watermarks that were found
  * @param unsure the first place that was not known to be synced
  */
-record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) {
+record OutboxRecovery(@Nullable Place end, Watermarks watermarks, @Nullable Place unsure) {
   static final String WAY_OUT =
       "Move that folder aside, and the unit goes on from what the hubs have saved."
           + " Then append again what `muster query HUB --unit NAME` does not show.";
@@ -26,29 +26,30 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
   /** Reads the disk and changes nothing. */
   static OutboxRecovery of(Disk disk, long unit) throws IOException {
     List<Long> starts = Segment.filledStarts(disk);
-    Marks marks = Marks.NONE;
+    Watermarks watermarks = Watermarks.NONE;
     Place base = null;
     for (long start : starts.reversed()) {
       try (Segment segment = Segment.open(disk, start)) {
         Place first = segment.first(unit);
-        marks = base == null ? marks.max(segment.marks()) : marks;
+        watermarks = base == null ? watermarks.max(segment.watermarks()) : watermarks;
         base = first == null ? base : first;
       }
-      if (base != null && base.segment() <= marks.synced()) {
+      if (base != null && base.segment() <= watermarks.synced()) {
         break;
       }
     }
-    SegmentChain.require(disk, unit, starts, marks.synced());
+    SegmentChain.require(disk, unit, starts, watermarks.synced());
     if (base == null) {
-      requireSynced(disk, 0, marks);
-      return new OutboxRecovery(null, marks, null);
+      requireSynced(disk, 0, watermarks);
+      return new OutboxRecovery(null, watermarks, null);
     }
-    return replay(disk, unit, starts, base, marks);
+    return replay(disk, unit, starts, base, watermarks);
   }
 
-  private static void requireSynced(Disk disk, long size, Marks marks) throws IOException {
-    if (marks.synced() > Math.max(size, marks.saved())) {
-      throw damaged(disk, size, marks.synced() - marks.saved());
+  private static void requireSynced(Disk disk, long size, Watermarks watermarks)
+      throws IOException {
+    if (watermarks.synced() > Math.max(size, watermarks.saved())) {
+      throw damaged(disk, size, watermarks.synced() - watermarks.saved());
     }
   }
 
@@ -63,7 +64,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
   }
 
   long saved() {
-    return Math.min(marks.saved(), size());
+    return Math.min(watermarks.saved(), size());
   }
 
   /**
@@ -87,12 +88,12 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
   }
 
   private static OutboxRecovery replay(
-      Disk disk, long unit, List<Long> starts, Place base, Marks known) throws IOException {
+      Disk disk, long unit, List<Long> starts, Place base, Watermarks known) throws IOException {
     Place at = base;
     Place end = base;
     Place unsure = new Place(base.segment(), 0, base.log());
     boolean inAppend = false;
-    Marks beyondDamage = Marks.NONE;
+    Watermarks beyondDamage = Watermarks.NONE;
     for (long start : starts.subList(starts.indexOf(base.segment()), starts.size())) {
       try (Segment segment = Segment.open(disk, start)) {
         Place first = segment.first(unit);
@@ -110,7 +111,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
           unsure = body.endsAppend() && at.log().size() <= known.synced() ? at : unsure;
         }
         if (!segment.mayBeBackup(disk, copy, at.offset(), pass)) {
-          beyondDamage = beyondDamage.max(copy.marks());
+          beyondDamage = beyondDamage.max(copy.watermarks());
         }
       }
     }

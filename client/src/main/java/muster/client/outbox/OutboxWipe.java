@@ -21,7 +21,7 @@ import muster.proof.roster.SlotsToWipe;
 
 /** One pass over an outbox's files, which wipes the keys that some orders erase. */
 final class OutboxWipe {
-  /** Marks the full files that need not be read again for the same orders. */
+  /** Lists the full files that need not be read again for the same orders. */
   private static final String DONE = "wiped";
 
   private final Disk disk;
@@ -36,7 +36,7 @@ final class OutboxWipe {
     this.disk = disk;
     this.orders = orders;
     this.size = size;
-    this.doneBefore = marksOn(disk);
+    this.doneBefore = fingerprintsOn(disk);
     this.starts = new ArrayDeque<>(Segment.starts(disk));
     starts.removeIf(start -> start > size);
   }
@@ -54,18 +54,24 @@ final class OutboxWipe {
     long start = starts.getFirst();
     boolean last = starts.size() == 1;
     try {
-      if (!doneBefore.contains(markOf(start))) {
+      if (!doneBefore.contains(fingerprintOf(start))) {
         SlotWiper.finish(disk);
         SlotWiper.wipe(disk, Segment.name(start), slotsIn(start));
       }
       if (!last) {
-        done.add(markOf(start));
+        done.add(fingerprintOf(start));
       }
     } catch (NoSuchFileException trimmed) {
       // Its keys have gone with it.
     }
+    if (last) {
+      // A power cut could otherwise bring back a trimmed file, with its keys.
+      disk.syncFolder();
+    }
     if (last && !doneBefore.containsAll(done)) {
-      disk.replace(DONE, new Encoder().list(done, (mark, out) -> out.hash(mark)).toByteArray());
+      disk.replace(
+          DONE,
+          new Encoder().list(done, (fingerprint, out) -> out.hash(fingerprint)).toByteArray());
     }
     starts.removeFirst();
   }
@@ -94,7 +100,7 @@ final class OutboxWipe {
   }
 
   /** Stands for one file as it is now, and these orders. */
-  private Hash markOf(long start) throws IOException {
+  private Hash fingerprintOf(long start) throws IOException {
     Encoder all =
         new Encoder()
             .hash(disk.stampOf(Segment.name(start)))
@@ -103,7 +109,7 @@ final class OutboxWipe {
     return Hash.of(all);
   }
 
-  private static Set<Hash> marksOn(Disk disk) throws IOException {
+  private static Set<Hash> fingerprintsOn(Disk disk) throws IOException {
     try {
       return disk.list().contains(DONE)
           ? Set.copyOf(Decoder.whole(disk.readAll(DONE), in -> in.list(in.remaining(), Hash::read)))

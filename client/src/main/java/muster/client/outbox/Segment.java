@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import muster.client.outbox.Frame.Body;
 import muster.client.outbox.Frame.Header;
-import muster.client.outbox.Frame.Marks;
+import muster.client.outbox.Frame.Watermarks;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.proof.codec.Decoder;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the outbox, named for its first position. Each frame is stored as its length (4
- * bytes), its CRC-32C (4 bytes) and its content. After the header lies a copy of the latest marks,
- * with the time that the file was made. It is overwritten in place, and outlasts damage to the
- * file's end.
+ * bytes), its CRC-32C (4 bytes) and its content. After the header lies a copy of the latest
+ * watermarks, with the time that the file was made. It is overwritten in place, and outlasts damage
+ * to the file's end.
  */
 record Segment(long start, DiskFile file) implements Closeable {
   /** A file of this size takes no further frame of records. */
@@ -44,9 +44,9 @@ record Segment(long start, DiskFile file) implements Closeable {
   /** What lay at an offset. The frame is null if its checksum failed. */
   record Found(@Nullable Frame frame, long end) {}
 
-  /** The latest marks, and {@link Disk#createdNanos} of the file that they were written to. */
-  record Copy(Marks marks, long createdNanos) {
-    static final Copy NONE = new Copy(Marks.NONE, 0);
+  /** The latest watermarks, and {@link Disk#createdNanos} of the file that they were written to. */
+  record Copy(Watermarks watermarks, long createdNanos) {
+    static final Copy NONE = new Copy(Watermarks.NONE, 0);
   }
 
   static Segment create(Disk disk, long start) throws IOException {
@@ -103,23 +103,25 @@ record Segment(long start, DiskFile file) implements Closeable {
   }
 
   /** Files of 0.1 and 0.2 have no place for the copy, and are left as they are. */
-  void copyMarks(Disk disk, Marks marks) throws IOException {
+  void copyWatermarks(Disk disk, Watermarks watermarks) throws IOException {
     long offset = copyOffset();
     if (offset > 0) {
       ByteBuffer copy = ByteBuffer.allocate(COPY_BYTES);
-      copy.putLong(marks.synced()).putLong(marks.saved()).putLong(disk.createdNanos(name(start)));
+      copy.putLong(watermarks.synced())
+          .putLong(watermarks.saved())
+          .putLong(disk.createdNanos(name(start)));
       file.write(offset, copy.putInt(checksum(copy.array(), 0, COPIED_BYTES)).array());
     }
   }
 
-  /** What {@link #copyMarks} wrote, or none if that is missing or damaged. */
+  /** What {@link #copyWatermarks} wrote, or none if that is missing or damaged. */
   Copy copy() throws IOException {
     long offset = copyOffset();
     if (offset == 0) {
       return Copy.NONE;
     }
     ByteBuffer bytes = ByteBuffer.wrap(file.read(offset, COPY_BYTES));
-    Copy copy = new Copy(new Marks(bytes.getLong(), bytes.getLong()), bytes.getLong());
+    Copy copy = new Copy(new Watermarks(bytes.getLong(), bytes.getLong()), bytes.getLong());
     return bytes.getInt() == checksum(bytes.array(), 0, COPIED_BYTES) ? copy : Copy.NONE;
   }
 
@@ -220,28 +222,28 @@ record Segment(long start, DiskFile file) implements Closeable {
   }
 
   /**
-   * The highest marks in any sound frame, even one that lies beyond damage. The damage may be in a
-   * length, so frames are then sought at every byte. What that finds could be part of an
+   * The highest watermarks in any sound frame, even one that lies beyond damage. The damage may be
+   * in a length, so frames are then sought at every byte. What that finds could be part of an
    * attachment, so it says that records are saved only if sound frames run on to the file's end.
    */
-  Marks marks() throws IOException {
-    Marks sure = Marks.NONE;
-    Marks any = Marks.NONE;
+  Watermarks watermarks() throws IOException {
+    Watermarks sure = Watermarks.NONE;
+    Watermarks any = Watermarks.NONE;
     boolean pastDamage = false;
     ReadAhead pass = upTo(file.size());
     for (long offset = 0; offset < pass.limit(); ) {
       if ((pastDamage ? guess(offset, pass) : read(offset, pass))
               instanceof Found(Frame frame, long end)
           && frame != null) {
-        any = any.max(frame.marks());
-        sure = pastDamage && end < pass.limit() ? sure : sure.max(frame.marks());
+        any = any.max(frame.watermarks());
+        sure = pastDamage && end < pass.limit() ? sure : sure.max(frame.watermarks());
         offset = end;
       } else {
         pastDamage = true;
         offset++;
       }
     }
-    return new Marks(any.synced(), sure.saved());
+    return new Watermarks(any.synced(), sure.saved());
   }
 
   private @Nullable Found guess(long offset, ReadAhead pass) throws IOException {

@@ -9,8 +9,8 @@ import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that each file of an outbox goes on from the one before. Marks in a later file are taken
- * to speak for all earlier records, which is false if it came from another copy of the unit.
+ * Checks that each file of an outbox goes on from the one before. Watermarks in a later file are
+ * taken to speak for all earlier records, which is false if it came from another copy of the unit.
  */
 final class SegmentChain {
   private record Listed(long start, long bytes, @Nullable Header header) {}
@@ -20,7 +20,7 @@ final class SegmentChain {
   /**
    * Reads only headers, unless two files do not fit. Damage is left for those who read the records.
    *
-   * @param synced the highest mark of that name in any file
+   * @param synced the highest watermark of that name in any file
    */
   static void require(Disk disk, long unit, List<Long> starts, long synced) throws IOException {
     Listed last = null;
@@ -44,7 +44,7 @@ final class SegmentChain {
     // All that an old header shows of a restore's jump is that nothing before it is unsaved.
     return last.header != null
         && last.header.follows() == null
-        && (last.bytes >= Segment.FULL_BYTES || next.marks().saved() == next.before().size());
+        && (last.bytes >= Segment.FULL_BYTES || next.watermarks().saved() == next.before().size());
   }
 
   private static void requireNothingLost(
@@ -58,7 +58,7 @@ final class SegmentChain {
       long start = next.before().size();
       boolean leads = end.equals(next.follows() == null ? next.before() : next.follows().log());
       boolean neverSynced = synced <= end.size() && synced < start;
-      if (!leads && !neverSynced && segment.marks().saved() < end.size()) {
+      if (!leads && !neverSynced && segment.watermarks().saved() < end.size()) {
         throw new IOException(
             ("In %s, %s does not go on from %s, whose records are not all known to be saved."
                     + " If files were put there from another copy of the unit, move them away. If not,"

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import muster.client.outbox.Frame.Body;
 import muster.client.outbox.Frame.Header;
-import muster.client.outbox.Frame.Marks;
+import muster.client.outbox.Frame.Watermarks;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
 import muster.proof.tree.Peaks;
@@ -76,21 +76,21 @@ final class Segments implements Closeable {
   /** Makes the first segment of an empty log. */
   void begin(long unit) throws DiskRefusedException {
     try {
-      roll(unit, Marks.NONE, Peaks.EMPTY);
+      roll(unit, Watermarks.NONE, Peaks.EMPTY);
     } catch (IOException e) {
       throw new DiskRefusedException(disk.toString(), e);
     }
   }
 
   /** Starts a file. It waits for no sync. If it fails, {@link #cutBack} must follow. */
-  void roll(long unit, Marks marks, Peaks before) throws IOException {
+  void roll(long unit, Watermarks watermarks, Peaks before) throws IOException {
     long start = before.size();
     bytesByStart.replace(end.segment(), end.offset());
     bytesByStart.put(start, 0L);
     namesUnsynced = true;
     Segment segment = Segment.create(disk, start);
     open.add(segment);
-    end = new Place(start, segment.write(0, new Header(unit, marks, before, end)), before);
+    end = new Place(start, segment.write(0, new Header(unit, watermarks, before, end)), before);
   }
 
   /** Writes a frame that brings the log to {@code after}. If it fails, the end stays put. */
@@ -103,18 +103,18 @@ final class Segments implements Closeable {
   }
 
   /** Writes a frame with no records. One that lets a file go may take the {@link SpareRoom}. */
-  void writeMarks(Marks marks) throws IOException {
-    Body body = new Body(marks, false, List.of());
+  void writeWatermarks(Watermarks watermarks) throws IOException {
+    Body body = new Body(watermarks, false, List.of());
     try {
       write(body, end.log());
     } catch (IOException e) {
-      if (spare(marks.saved()).isEmpty()) {
+      if (spare(watermarks.saved()).isEmpty()) {
         throw e;
       }
       SpareRoom.release(disk);
       write(body, end.log());
     }
-    open.getLast().copyMarks(disk, marks);
+    open.getLast().copyWatermarks(disk, watermarks);
   }
 
   /** Drops everything after a place, or everything if there is none. A sync must follow. */

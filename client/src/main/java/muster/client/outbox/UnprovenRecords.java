@@ -51,7 +51,7 @@ public final class UnprovenRecords {
           unsaved.clear();
         }
         end = replay(segment, first, unit, unsaved);
-        long saved = segment.marks().saved();
+        long saved = segment.watermarks().saved();
         unsaved.removeIf(original -> original.id().position() < saved);
       }
     }

@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
+import muster.merge.Retries;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Retries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,7 @@ final class UsedIds implements Closeable {
   }
 
   /** The first use of an id, or null if it has none. */
-  Outbox.@Nullable FirstUse find(String requestId) throws IOException {
+  OutboxInspector.@Nullable FirstUse find(String requestId) throws IOException {
     return useAt(seek(idOf(requestId)));
   }
 
@@ -90,7 +90,7 @@ final class UsedIds implements Closeable {
     Hash id = idOf(record.requestId());
     long digest = Retries.digest(record);
     long offset = seek(id);
-    Outbox.FirstUse first = useAt(offset);
+    OutboxInspector.FirstUse first = useAt(offset);
     if (first != null) {
       return first.digest() == digest ? -1 : first.position();
     }
@@ -177,10 +177,12 @@ final class UsedIds implements Closeable {
     }
   }
 
-  private Outbox.@Nullable FirstUse useAt(long offset) {
+  private OutboxInspector.@Nullable FirstUse useAt(long offset) {
     int slot = (int) (offset % BUCKET_BYTES);
     long position = bucket.getLong(slot + POSITION_AT) - 1;
-    return position < 0 ? null : new Outbox.FirstUse(position, bucket.getLong(slot + DIGEST_AT));
+    return position < 0
+        ? null
+        : new OutboxInspector.FirstUse(position, bucket.getLong(slot + DIGEST_AT));
   }
 
   /** If {@link #finish} never comes, the next opening must look for ids of dropped records. */

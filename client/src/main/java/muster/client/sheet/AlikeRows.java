@@ -36,8 +36,8 @@ final class AlikeRows {
       this.text = text;
     }
 
-    /** Alike rows get marks with the same key, name and value, less than a day apart. */
-    TableRow markOf(TableRow row, int source) {
+    /** Alike rows get fingerprints with the same key, name and value, less than a day apart. */
+    TableRow fingerprintOf(TableRow row, int source) {
       String value =
           switch (this) {
             case KEY -> "";
@@ -92,9 +92,9 @@ final class AlikeRows {
             .thenComparing(TableRow::name)
             .thenComparing(TableRow::value)
             .thenComparingLong(TableRow::timeMillis);
-    try (SortedRows marks = new SortedRows(own.unit().path(), order)) {
-      rows.forEach(
-          row -> anyTests.forEach(test -> marks.add(test.markOf(comparable(row), NEW_ROW))));
+    try (SortedRows fingerprints = new SortedRows(own.unit().path(), order)) {
+      rows.forEach(row ->
+          anyTests.forEach(test -> fingerprints.add(test.fingerprintOf(comparable(row), NEW_ROW))));
       RowOwners owners = new RowOwners(rivals);
       own.visitAll((record, _, _, _) -> {
         int rival = owners.indexOf(record);
@@ -103,12 +103,12 @@ final class AlikeRows {
           tests
               .get(rival)
               .forEach(test ->
-                  marks.add(
-                      test.markOf(
+                  fingerprints.add(
+                      test.fingerprintOf(
                           comparable(TableRow.of(record, record.timeMillis(), rival)), rival)));
         }
       });
-      compareMarks(marks);
+      compareFingerprints(fingerprints);
     }
     for (int i = 0; i < rivals.size(); i++) {
       compareCounts(i, !tests.get(i).isEmpty(), own.hub() != null);
@@ -171,13 +171,13 @@ final class AlikeRows {
         && about.firstMillis() < other.lastMillis() + DAY_MILLIS;
   }
 
-  /** Of equal marks, those of the new rows come first. */
-  private void compareMarks(SortedRows marks) {
+  /** Of equal fingerprints, those of the new rows come first. */
+  private void compareFingerprints(SortedRows fingerprints) {
     TableRow lastNew = null;
     TableRow lastOld = null;
-    for (TableRow mark : marks) {
-      lastNew = mark.tag() == NEW_ROW ? mark : lastNew;
-      lastOld = mark.tag() == NEW_ROW ? lastOld : mark;
+    for (TableRow fingerprint : fingerprints) {
+      lastNew = fingerprint.tag() == NEW_ROW ? fingerprint : lastNew;
+      lastOld = fingerprint.tag() == NEW_ROW ? lastOld : fingerprint;
       if (lastNew != null && lastOld != null && areAlike(lastNew, lastOld)) {
         Likeness likeness = Likeness.valueOf(lastNew.name());
         if (likeness != Likeness.VALUE) {
@@ -210,7 +210,7 @@ final class AlikeRows {
     boolean mayOverlap = !(about.timed() && rival.about().timed()) || isNear(rival.about());
     if (compared && mayOverlap && !separate && seen[index] < rival.about().written()) {
       if (!rival.old()
-          && itsRows <= CheckedRows.SAMPLE_MARKS
+          && itsRows <= CheckedRows.SAMPLE_FINGERPRINTS
           && testsOf(rival).equals(Set.of(Likeness.AMOUNT))) {
         compareSample(rival);
         return;
@@ -220,11 +220,11 @@ final class AlikeRows {
     }
   }
 
-  /** The sheet record of a short import has a mark for each of its amounts. */
+  /** The sheet record of a short import has a fingerprint for each of its amounts. */
   private void compareSample(KnownImport rival) {
-    Set<Integer> marks = Set.copyOf(rival.content().sample());
+    Set<Integer> fingerprints = Set.copyOf(rival.content().sample());
     rows.forEach(row -> {
-      if (marks.contains((int) CheckedRows.markOf(row))) {
+      if (fingerprints.contains((int) CheckedRows.fingerprintOf(row))) {
         throw refusal(
             rival,
             "both have \"%s\"%s (%s)".formatted(row.key(), Likeness.AMOUNT.text, rows.at(row)));

@@ -20,8 +20,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import muster.api.secret.Encrypter;
 import muster.client.input.InputTooLargeException;
-import muster.client.secret.Encrypter;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.sheet.Totals.Label;
 import muster.client.table.Table;
@@ -44,7 +44,7 @@ final class CheckedRows implements Closeable {
   private static final int MAX_PROBLEMS = 10;
   private static final int PREVIEW_ROWS = 3;
   private static final int SOME_ROWS = 16;
-  static final int SAMPLE_MARKS = 256;
+  static final int SAMPLE_FINGERPRINTS = 256;
 
   /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
   private static final int LABELLED = 1;
@@ -60,10 +60,10 @@ final class CheckedRows implements Closeable {
   private final List<String> problems = new ArrayList<>();
   private final TreeSet<Long> namedTotals = new TreeSet<>();
   private final TreeMap<Long, TableRow> firstRows = new TreeMap<>();
-  private final Lowest someRows = new Lowest(SOME_ROWS);
+  private final MinHashSample someRows = new MinHashSample(SOME_ROWS);
 
-  private final Lowest sample = new Lowest(SAMPLE_MARKS);
-  private final Lowest oldSample = new Lowest(OldImportWriter.OLD_MARKS);
+  private final MinHashSample sample = new MinHashSample(SAMPLE_FINGERPRINTS);
+  private final MinHashSample oldSample = new MinHashSample(OldImportWriter.OLD_FINGERPRINTS);
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private Set<Label> leftOut = Set.of();
   private String rowNoun = "";
@@ -125,7 +125,7 @@ final class CheckedRows implements Closeable {
   /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
   void forEach(String seed, Consumer<TableRow> action) {
     long[] ordinal = {0};
-    Map<Integer, Long> usedTags = new TreeMap<>();
+    Map<Long, Long> usedTags = new TreeMap<>();
     forEachWithLast((row, last) -> {
       boolean again = last != null && TableRow.BY_KEY.compare(row, last) == 0;
       ordinal[0] = again ? ordinal[0] + 1 : 0;
@@ -142,9 +142,8 @@ final class CheckedRows implements Closeable {
           usedTags.clear();
         }
         Encoder place = new Encoder().text(seed).text(row.key()).i64(row.timeMillis());
-        int tag = hiding.shortTag(new Encoder().raw(place.toByteArray()).text(row.value()));
-        action.accept(
-            row.namedByHash(place.varint(tag).varint(usedTags.merge(tag, 1L, Long::sum))));
+        long tag = hiding.tag(new Encoder().raw(place.toByteArray()).text(row.value()));
+        action.accept(row.namedByHash(place.i64(tag).varint(usedTags.merge(tag, 1L, Long::sum))));
       } else {
         Encoder name =
             new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal[0]);
@@ -218,7 +217,7 @@ final class CheckedRows implements Closeable {
     return hiding != null;
   }
 
-  /** Has {@link #read} also take the marks by which 0.3 knows a file. */
+  /** Has {@link #read} also take the fingerprints by which 0.3 knows a file. */
   void takeOldSample() {
     takesOldSample = true;
   }
@@ -228,7 +227,7 @@ final class CheckedRows implements Closeable {
   }
 
   /** A hash of its key and value, whose low half may be in the sample. */
-  static long markOf(TableRow row) {
+  static long fingerprintOf(TableRow row) {
     return Hash.of(new Encoder().text(row.key()).text(row.value())).w0();
   }
 
@@ -329,7 +328,7 @@ final class CheckedRows implements Closeable {
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
     if (takesOldSample && op == Op.ADD && label == Label.NONE && !value.equals("0")) {
-      oldSample.add(OldRowMark.of(record, row.texts()).w0());
+      oldSample.add(OldRowFingerprint.of(record, row.texts()).w0());
     }
   }
 
@@ -374,7 +373,7 @@ final class CheckedRows implements Closeable {
     someRows.add(row.cells());
     // Sheets of one template share their zeros.
     if (op == Op.ADD && !row.value().equals("0")) {
-      sample.add(markOf(row));
+      sample.add(fingerprintOf(row));
     }
     rowHashes =
         Fingerprint.sum(

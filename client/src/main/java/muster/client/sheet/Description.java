@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;

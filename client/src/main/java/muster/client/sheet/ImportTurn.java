@@ -11,18 +11,18 @@ import java.util.random.RandomGenerator;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.Lineage;
-import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.OutboxInspector;
 import muster.client.sheet.ImportPlan.Repeat;
 import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.unit.UnitFolder;
+import muster.merge.Keys;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Keys;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -301,7 +301,7 @@ final class ImportTurn {
   }
 
   private static Entry peek(UnitFolder folder) throws IOException {
-    Outbox.Sizes sizes = Outbox.peek(folder.disk(), folder.self().id());
+    OutboxInspector.Sizes sizes = OutboxInspector.peek(folder.disk(), folder.self().id());
     return new Entry(folder.self().id(), sizes.queued(), sizes.root());
   }
 }

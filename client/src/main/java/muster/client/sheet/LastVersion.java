@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Set;
 import muster.client.outbox.KeptRecords;
 import muster.client.sheet.ImportPlan.Write;
+import muster.merge.Keys;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
-import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**

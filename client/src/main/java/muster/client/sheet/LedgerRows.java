@@ -178,7 +178,7 @@ final class LedgerRows implements Closeable {
       for (; next != null && BY_CELLS.compare(first, next) == 0; next = nextOf(ahead)) {
         rows++;
         inFile += next.tag() == IN_FILE ? 1 : 0;
-        difference += (next.tag() == IN_FILE ? 1 : -1) * CheckedRows.markOf(next);
+        difference += (next.tag() == IN_FILE ? 1 : -1) * CheckedRows.fingerprintOf(next);
       }
       int tag =
           (inFile > 0 && inFile < rows ? CELLS_IN_BOTH : 0) | (difference == 0 ? UNCHANGED : 0);

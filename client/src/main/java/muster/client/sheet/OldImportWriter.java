@@ -18,11 +18,11 @@ import java.util.stream.StreamSupport;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.OtherCopies;
+import muster.merge.SheetSample;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.SheetSample;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +32,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class OldImportWriter implements Closeable {
   /**
-   * So many of a sample's marks are those of 0.3. The others also match a copy with other cells.
+   * So many of a sample's fingerprints are those of 0.3. The others also match a copy with other
+   * cells.
    */
-  static final int OLD_MARKS = 12;
+  static final int OLD_FINGERPRINTS = 12;
 
   private static final int SUFFIX_DIGITS = 8;
-  private static final int SAMPLE_MARKS = 16;
+  private static final int SAMPLE_FINGERPRINTS = 16;
   private static final byte[] NOTICE = "\"replaced\"".getBytes(UTF_8);
 
   /** The tags of what a key has, as bits. */
@@ -186,8 +187,9 @@ final class OldImportWriter implements Closeable {
 
   /** The sample that each row of a sum has, by which hubs know an edited copy at another unit. */
   private static byte[] blobOf(CheckedRows rows) {
-    Stream<Integer> marks = Stream.concat(rows.oldSample().stream(), rows.sample().stream());
-    return new SheetSample(Set.copyOf(marks.limit(SAMPLE_MARKS).toList()), false).encode();
+    Stream<Integer> fingerprints = Stream.concat(rows.oldSample().stream(), rows.sample().stream());
+    return new SheetSample(Set.copyOf(fingerprints.limit(SAMPLE_FINGERPRINTS).toList()), false)
+        .encode();
   }
 
   private static String undoId(KnownImport old, TableRow row) {
@@ -196,12 +198,15 @@ final class OldImportWriter implements Closeable {
 
   /** In version 1, a unit's earlier report does not return when its last is superseded. */
   private static void requireNothingToBringBack(SortedRows keys) {
-    Iterator<TableRow> marks = keys.iterator();
-    for (TableRow mark = marks.hasNext() ? marks.next() : null; mark != null; ) {
-      String key = mark.key();
+    Iterator<TableRow> fingerprints = keys.iterator();
+    for (TableRow fingerprint = fingerprints.hasNext() ? fingerprints.next() : null;
+        fingerprint != null; ) {
+      String key = fingerprint.key();
       int has = 0;
-      for (; mark != null && mark.key().equals(key); mark = marks.hasNext() ? marks.next() : null) {
-        has |= mark.tag();
+      for (;
+          fingerprint != null && fingerprint.key().equals(key);
+          fingerprint = fingerprints.hasNext() ? fingerprints.next() : null) {
+        has |= fingerprint.tag();
       }
       if (has == (UNDONE_ROW | OTHER_REPORT)) {
         throw RecordVersions.needsRelease(

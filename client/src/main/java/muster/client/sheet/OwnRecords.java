@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import muster.client.outbox.KeptRecords;
-import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitFolder;
+import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
   void visitAll(Visitor visitor) throws IOException {
     long from = 0;
     if (hub != null) {
-      from = Outbox.peek(unit.disk(), end.unit()).saved();
+      from = OutboxInspector.peek(unit.disk(), end.unit()).saved();
       visitSaved(
           unit,
           hub,

@@ -3,7 +3,7 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import muster.proof.merge.Spelling;
+import muster.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RespeltNames {
   private static final int NEW_ROW = -1;
 
-  /** A mark's value stands for the row's value and the fold of its name. */
+  /** A fingerprint's value stands for the row's value and the fold of its name. */
   private static final Comparator<TableRow> ORDER =
       Comparator.comparing(TableRow::value)
           .thenComparing(TableRow::key)
@@ -23,7 +23,8 @@ final class RespeltNames {
   private final List<KnownImport> rivals;
 
   /**
-   * Among the marks with one value: a row that only the file has, and one that only a rival has.
+   * Among the fingerprints with one value: a row that only the file has, and one that only a rival
+   * has.
    */
   private @Nullable TableRow added;
 
@@ -40,32 +41,32 @@ final class RespeltNames {
     if (rivals.isEmpty()) {
       return;
     }
-    try (SortedRows marks = new SortedRows(own.unit().path(), ORDER)) {
-      rows.forEach(row -> marks.add(markOf(row, NEW_ROW)));
+    try (SortedRows fingerprints = new SortedRows(own.unit().path(), ORDER)) {
+      rows.forEach(row -> fingerprints.add(fingerprintOf(row, NEW_ROW)));
       RowOwners owners = new RowOwners(rivals);
       own.visitKept((record, _) -> {
         int rival = owners.indexOf(record);
         if (rival >= 0) {
-          marks.add(markOf(TableRow.of(record, 0, rival), rival));
+          fingerprints.add(fingerprintOf(TableRow.of(record, 0, rival), rival));
         }
       });
-      compare(marks);
+      compare(fingerprints);
     }
   }
 
-  private void compare(SortedRows marks) {
+  private void compare(SortedRows fingerprints) {
     TableRow last = null;
     boolean inBoth = false;
-    for (TableRow mark : marks) {
-      if (last != null && ORDER.compare(last, mark) == 0) {
-        inBoth |= (last.tag() == NEW_ROW) != (mark.tag() == NEW_ROW);
+    for (TableRow fingerprint : fingerprints) {
+      if (last != null && ORDER.compare(last, fingerprint) == 0) {
+        inBoth |= (last.tag() == NEW_ROW) != (fingerprint.tag() == NEW_ROW);
       } else {
         if (last != null && !inBoth) {
           take(last);
         }
         inBoth = false;
       }
-      last = mark;
+      last = fingerprint;
     }
     if (last != null && !inBoth) {
       take(last);
@@ -95,7 +96,7 @@ final class RespeltNames {
     }
   }
 
-  private static TableRow markOf(TableRow row, int source) {
+  private static TableRow fingerprintOf(TableRow row, int source) {
     String name = Spelling.foldName(row.name());
     return new TableRow(
         row.key(), row.value() + "\n" + name, 0, row.name(), row.number(), 0, source);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import muster.client.input.Times;
+import muster.api.Times;
 import muster.client.table.Numerals;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.unit.UnitFolder;
 import muster.proof.crypto.Hash;
@@ -75,7 +75,7 @@ final class SheetWriter {
             follows(kind, plan.sheet(), rows.version()),
             otherKind ? List.of() : oldImports(replaced),
             plan.unnamed(),
-            sample.stream().limit(CheckedRows.SAMPLE_MARKS).toList());
+            sample.stream().limit(CheckedRows.SAMPLE_FINGERPRINTS).toList());
     last.add(record(kind, plan.sheet(), content, replaced, about, rows.total()));
 
     return pending.records(

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jdk.net.ExtendedSocketOptions;
+import muster.io.tls.TlsLink;
 import muster.proof.codec.MalformedException;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
@@ -59,7 +60,7 @@ final class CircuitLink implements Connector.Link {
     void run() throws IOException, InterruptedException;
   }
 
-  private final Connector.Link tls;
+  private final TlsLink tls;
   private final DatagramSocket socket;
   private final Endpoint endpoint;
   private final Circuit circuit;
@@ -82,7 +83,7 @@ final class CircuitLink implements Connector.Link {
   private volatile Consumer<ProgressWatch.Totals> onProgress = _ -> {};
   private volatile @Nullable Exception failure;
 
-  private CircuitLink(Connector.Link tls, DatagramSocket socket, Protection protection) {
+  private CircuitLink(TlsLink tls, DatagramSocket socket, Protection protection) {
     this.tls = tls;
     this.socket = socket;
     this.endpoint = Endpoint.forUnit(new Tally(), TOKENS, nowMicros());
@@ -107,7 +108,7 @@ final class CircuitLink implements Connector.Link {
     this.watch = new ProgressWatch(circuit);
   }
 
-  static Connector.Link over(Connector.Link tls, SocketAddress hub, Protection protection)
+  static Connector.Link over(TlsLink tls, SocketAddress hub, Protection protection)
       throws IOException {
     DatagramSocket socket = new DatagramSocket();
     try {

@@ -16,12 +16,14 @@ import muster.client.attach.Attachments;
 import muster.client.attach.UploadRunner;
 import muster.client.outbox.Outbox;
 import muster.io.address.AddressBook;
+import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.Message;
 
 /**
@@ -31,6 +33,7 @@ import muster.protocol.wire.Message;
  */
 final class Driver implements UploadRunner.RecordSide {
   private static final UnitEvent TICK = new UnitEvent.Tick();
+  private static final long ASK_DENIALS_EVERY_MILLIS = 10_000;
 
   private final UnitFolder folder;
   private final UnitOptions options;
@@ -38,6 +41,7 @@ final class Driver implements UploadRunner.RecordSide {
   private final AddressBook addresses;
   private final UnitNode node;
   private final UploadRunner uploads;
+  private final KnownDenials denials;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Map<Long, LinkRunner> connections = new ConcurrentHashMap<>();
@@ -49,6 +53,7 @@ final class Driver implements UploadRunner.RecordSide {
   private volatile Roster roster;
   private volatile boolean stopped;
   private long wakeAtMillis = Long.MIN_VALUE;
+  private long askDenialsAtMillis = Long.MIN_VALUE;
 
   Driver(UnitFolder folder, UnitOptions options, Outbox outbox, Attachments attachments) {
     this.folder = folder;
@@ -60,6 +65,7 @@ final class Driver implements UploadRunner.RecordSide {
     this.progress = node.progress();
     this.roster = node.roster();
     this.uploads = new UploadRunner(attachments, this, options.clock());
+    this.denials = new KnownDenials(folder);
   }
 
   void start() {
@@ -131,6 +137,32 @@ final class Driver implements UploadRunner.RecordSide {
     }
   }
 
+  KnownDenials denials() {
+    return denials;
+  }
+
+  /**
+   * Asks the hub in use which of these saved records are denied, unless that is known. Returns
+   * false if there is no hub, or none has said in time.
+   */
+  boolean askDenials(Entry saved, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long rosterSize = roster.size();
+    while (!denials.covers(saved.size(), rosterSize)) {
+      long link = link();
+      Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      if (link < 0 || !left.isPositive()) {
+        return false;
+      }
+      send(link, new GrantMessage.AskDenials(rosterSize, saved));
+      await(
+          now ->
+              denials.covers(saved.size(), rosterSize) || (now.link() >= 0 && now.link() != link),
+          left);
+    }
+    return true;
+  }
+
   @Override
   public long link() {
     return ask(UnitNode::link);
@@ -152,16 +184,33 @@ final class Driver implements UploadRunner.RecordSide {
     }
     lock.lock();
     try {
-      if (!stopped) {
+      if (!stopped && event instanceof UnitEvent.Received(long _, GrantMessage.TellDenials told)) {
+        denials.receive(told);
+      } else if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);
         if (!roster.equals(node.roster())) {
           roster = node.roster();
           wantWipe();
         }
+        askDenialsIfDue();
       }
       changed.signalAll();
     } finally {
       lock.unlock();
+    }
+  }
+
+  /** So that the status knows of denied records for which nobody waited. */
+  private void askDenialsIfDue() {
+    long unit = folder.self().id();
+    if (roster.grants(unit) != null
+        && progress.saved() > 0
+        && node.link() >= 0
+        && !denials.covers(progress.saved(), roster.size())
+        && options.clock().get().millis() >= askDenialsAtMillis) {
+      askDenialsAtMillis = options.clock().get().millis() + ASK_DENIALS_EVERY_MILLIS;
+      Entry saved = new Entry(unit, progress.saved(), progress.savedRoot());
+      send(node.link(), new GrantMessage.AskDenials(roster.size(), saved));
     }
   }
 

@@ -5,17 +5,18 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.api.secret.Encrypter;
 import muster.client.attach.StagedFiles;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
-import muster.client.secret.Encrypter;
+import muster.merge.Retries;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Retries;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,13 @@ final class Protector {
     this.staged = staged;
   }
 
-  FieldRecord protect(FieldRecord record, Roster roster) {
+  /** A new record that an order to erase covers is refused. A {@code carried} one loses its key. */
+  FieldRecord protect(FieldRecord record, Roster roster, boolean carried) {
+    FieldRecord ready = encryptIfAsked(record, roster);
+    return ready.isProtected() ? unlessErased(ready, roster.erasures(), carried) : ready;
+  }
+
+  private FieldRecord encryptIfAsked(FieldRecord record, Roster roster) {
     ProtectKind rule = roster.protectionLackedBy(record);
     // The merge reads the values of an import that an earlier release wrote.
     if (rule == null || (isCopy(record) && RecordVersions.isOfOldImport(record))) {
@@ -65,6 +72,26 @@ final class Protector {
   /** For an append that wrote nothing. Its files stay, for another try. */
   void undo() {
     claimed.forEach(staged::release);
+  }
+
+  /** No hub would take a record that lacks its key, nor any that came after it. */
+  private static FieldRecord unlessErased(FieldRecord record, Erasures orders, boolean carried) {
+    if (orders.isWithheld(record)) {
+      throw new RefusedException(
+          "A protected record of %s lacks its key, and this unit knows of no order that erases it."
+              .formatted(record.kind()),
+          "Nothing was written. If it has been erased, let the unit reach a hub first.");
+    }
+    if (!carried && !isCopy(record) && orders.covers(record)) {
+      throw new RefusedException(
+          orders.hasExpired(record.kind(), record.timeMillis())
+              ? "The record for %s:%s is dated before that kind's expiry, so nobody could read it."
+                  .formatted(record.kind(), record.key())
+              : "The authority has erased %s:%s for good, so nobody could read this record."
+                  .formatted(record.kind(), record.key()),
+          "Nothing was written. Leave it out, or report it afresh under another key.");
+    }
+    return orders.covers(record) ? record.withRecordKey(null) : record;
   }
 
   private FieldRecord encrypt(FieldRecord record, ProtectKind rule) throws IOException {

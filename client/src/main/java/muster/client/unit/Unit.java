@@ -31,12 +31,13 @@ import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.roster.Erasures;
+import muster.proof.roster.Grants;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
+import muster.protocol.grant.Denials;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
@@ -154,6 +155,7 @@ public final class Unit implements Closeable {
    */
   public Entry end() throws IOException {
     awaitHubsOnce();
+    learnQuotaUse();
     Entry end = Entry.of(id(), outbox.awaitAppended());
     awaitQueued(end.size());
     return end;
@@ -204,6 +206,7 @@ public final class Unit implements Closeable {
       throws IOException {
     awaitHubsOnce();
     requireNotRevoked();
+    learnQuotaUse();
     return queued(write(records, false, all -> outbox.append(after, all, ids)));
   }
 
@@ -284,6 +287,8 @@ public final class Unit implements Closeable {
         } finally {
           writing.unlock();
         }
+        askDenials();
+        learnQuotaUse();
         return null;
       }
       if (driver.ask(this::isRevoked)) {
@@ -302,9 +307,14 @@ public final class Unit implements Closeable {
     return awaitSaved(outbox.appended().size(), timeout);
   }
 
-  /** Waits until the first {@code size} records are saved, or the time is up. */
+  /**
+   * Waits until the first {@code size} records are saved, or the time is up. A unit with a grant
+   * then waits a few seconds at most to hear which are denied, as its {@link #status} will show.
+   */
   public Progress awaitSaved(long size, Duration timeout) throws IOException {
-    driver.await(_ -> driver.progress().saved() >= size, timeout);
+    if (driver.await(_ -> driver.progress().saved() >= size, timeout) && timeout.isPositive()) {
+      askDenials();
+    }
     return progress();
   }
 
@@ -340,7 +350,8 @@ public final class Unit implements Closeable {
           copies.need(),
           isRevoked(node),
           hub == null ? null : hub.name(),
-          trouble.isEmpty() ? null : trouble);
+          trouble.isEmpty() ? null : trouble,
+          roster().grants(id()) == null ? null : UnitStatus.Limits.of(driver.denials().latest()));
     });
   }
 
@@ -389,30 +400,6 @@ public final class Unit implements Closeable {
     }
   }
 
-  /** No hub would take a record that lacks its key, nor any that came after it. */
-  private FieldRecord unlessErased(FieldRecord record, boolean copy) {
-    if (record.isProtected()) {
-      Erasures orders = roster().erasures();
-      if (orders.isWithheld(record)) {
-        throw new RefusedException(
-            "A protected record of %s lacks its key, and this unit knows of no order that erases it."
-                .formatted(record.kind()),
-            "Nothing was written. If it has been erased, let the unit reach a hub first.");
-      }
-      if (!copy && record.details().origin() == null && orders.covers(record)) {
-        throw new RefusedException(
-            orders.hasExpired(record.kind(), record.timeMillis())
-                ? "The record for %s:%s is dated before that kind's expiry, so nobody could read it."
-                    .formatted(record.kind(), record.key())
-                : "The authority has erased %s:%s for good, so nobody could read this record."
-                    .formatted(record.kind(), record.key()),
-            "Nothing was written. Leave it out, or report it afresh under another key.");
-      }
-      return orders.covers(record) ? record.withRecordKey(null) : record;
-    }
-    return record;
-  }
-
   private boolean mayProtect(@Nullable String kind) throws IOException {
     awaitHubsOnce();
     return kind == null ? !roster().protections().isEmpty() : roster().protection(kind) != null;
@@ -430,9 +417,7 @@ public final class Unit implements Closeable {
         new NotedRecords(
             mapped(
                 fitting(records),
-                record ->
-                    grants.admit(
-                        unlessErased(protector.protect(record, roster()), copies), roster())),
+                record -> grants.admit(protector.protect(record, roster(), copies), roster())),
             attachments,
             this::entry,
             copies);
@@ -477,6 +462,35 @@ public final class Unit implements Closeable {
       awaitHubs();
       hasAwaitedHubs = true;
       resendUnproven();
+    }
+  }
+
+  /** Returns whether the unit is limited, and a hub has judged all that it has saved. */
+  private boolean askDenials() throws IOException {
+    Progress now = progress();
+    return roster().grants(id()) != null
+        && now.saved() > 0
+        && driver.askDenials(new Entry(id(), now.saved(), now.savedRoot()), ASK_HUBS_WAIT);
+  }
+
+  /** A restored unit does not know the sizes of the records that it skipped, but its hub does. */
+  private void learnQuotaUse() throws IOException {
+    Grants grants = roster().grants(id());
+    if (grants == null
+        || !grants.present().hasQuota()
+        || QuotaUse.noted(folder, grants).upTo(progress().queued(), folder).isExact()
+        || !askDenials()) {
+      return;
+    }
+    Denials told = driver.denials().latest();
+    Peaks own = outbox.peaksAt(told.log().size());
+    if (own != null && own.root().equals(told.log().root())) {
+      writing.lock();
+      try {
+        QuotaUse.exactly(new Grants.Used(own.size(), told.bytes())).note(folder);
+      } finally {
+        writing.unlock();
+      }
     }
   }
 

@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.client.attach.AttachmentFolder;
-import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxBackup;
+import muster.client.outbox.OutboxInspector;
 import muster.client.read.ApiAccess;
 import muster.io.disk.FolderDisk;
 
@@ -30,7 +30,7 @@ public final class UnitBackup {
    *
    * @throws FileAlreadyExistsException if there is anything at {@code target}
    */
-  public static Outbox.Sizes write(UnitFolder unit, Path target) throws IOException {
+  public static OutboxInspector.Sizes write(UnitFolder unit, Path target) throws IOException {
     Path whole = target.toAbsolutePath().normalize();
     if (Files.exists(whole)) {
       throw new FileAlreadyExistsException(target.toString());
@@ -43,7 +43,7 @@ public final class UnitBackup {
     Path part = Files.createTempDirectory(parent, whole.getFileName() + ".part");
     try {
       copyBesideData(unit.path(), part);
-      Outbox.Sizes sizes =
+      OutboxInspector.Sizes sizes =
           OutboxBackup.copy(unit.disk(), FolderDisk.at(part.resolve(DATA)), unit.self().id());
       // After the records, so that the copy has every unsaved file that they name.
       Path attachments = unit.path().resolve(AttachmentFolder.NAME);

@@ -2,7 +2,9 @@ package muster.client.unit;
 
 import java.io.IOException;
 import muster.client.attach.AttachmentFolder;
-import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
+import muster.protocol.grant.Denials;
+import muster.protocol.grant.LogPositions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param needed receipts that save a record
  * @param hub the hub in use, if any
  * @param trouble why the last link failed, if nothing has been saved since
+ * @param grant null unless the authority has limited the unit
  */
 public record UnitStatus(
     String unit,
@@ -26,17 +29,46 @@ public record UnitStatus(
     int needed,
     boolean revoked,
     @Nullable String hub,
-    @Nullable String trouble) {
+    @Nullable String trouble,
+    @Nullable Limits grant) {
+  /**
+   * What a hub has said of the first {@code judged} records. Each of them is saved all the same.
+   *
+   * @param denied those that change no value
+   * @param supersedesDenied those that count, but list a record that the unit may not supersede
+   */
+  public record Limits(long judged, LogPositions denied, LogPositions supersedesDenied) {
+    /** Whether any record of {@code [from, to)} is known to be denied, wholly or in part. */
+    public boolean deniesAny(long from, long to) {
+      return denied.listedIn(from, to) + supersedesDenied.listedIn(from, to) > 0;
+    }
+
+    static Limits of(Denials told) {
+      return new Limits(told.log().size(), told.denied(), told.supersedesDenied());
+    }
+  }
+
   /** Of a unit that has queued that many records, and can say no more since it has failed. */
   public static UnitStatus failed(UnitFolder folder, long queued, IOException cause) {
     int needed = folder.roster().quorum().receipts();
     return new UnitStatus(
-        folder.self().name(), queued, 0, 0, queued, 0, 0, needed, false, null, cause.getMessage());
+        folder.self().name(),
+        queued,
+        0,
+        0,
+        queued,
+        0,
+        0,
+        needed,
+        false,
+        null,
+        cause.getMessage(),
+        null);
   }
 
   /** What a folder alone can say. Only the program that has the unit open knows its receipts. */
   public static UnitStatus stored(UnitFolder folder) throws IOException {
-    Outbox.Sizes sizes = Outbox.peek(folder.disk(), folder.self().id());
+    OutboxInspector.Sizes sizes = OutboxInspector.peek(folder.disk(), folder.self().id());
     long unsaved = sizes.queued() - sizes.saved();
     int needed = folder.roster().quorum().receipts();
     return new UnitStatus(
@@ -50,6 +82,9 @@ public record UnitStatus(
         needed,
         folder.self().revoked(),
         null,
-        null);
+        null,
+        folder.roster().grants(folder.self().id()) == null
+            ? null
+            : Limits.of(KnownDenials.stored(folder)));
   }
 }

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import muster.client.outbox.Frame.Marks;
+import muster.client.outbox.Frame.Watermarks;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.proof.log.FieldRecord;
@@ -28,8 +28,8 @@ class OldOutboxTest {
   @Test
   void oneThatARestoreMovedUpPastUnsavedRecordsOpensWhole() throws IOException {
     Disk disk = FolderDisk.at(folder);
-    writeOld(disk, 0, Marks.NONE);
-    writeOld(disk, 5, new Marks(5, 5));
+    writeOld(disk, 0, Watermarks.NONE);
+    writeOld(disk, 5, new Watermarks(5, 5));
 
     try (Outbox outbox = Outbox.open(disk, UNIT, Long.MAX_VALUE)) {
       assertThat(outbox.queued()).isEqualTo(log(6));
@@ -37,7 +37,7 @@ class OldOutboxTest {
       assertThat(outbox.keptFrom(1)).isEqualTo(5);
       assertThat(outbox.moveUp(6, log(9))).isTrue();
     }
-    assertThat(Outbox.peek(disk, UNIT).root()).isEqualTo(log(9).root());
+    assertThat(OutboxInspector.peek(disk, UNIT).root()).isEqualTo(log(9).root());
   }
 
   @Test
@@ -46,9 +46,10 @@ class OldOutboxTest {
     try (Outbox outbox = Outbox.open(disk, UNIT, Long.MAX_VALUE)) {
       outbox.append(List.of(RECORD).iterator(), null);
     }
-    writeOld(disk, 5, new Marks(5, 5));
+    writeOld(disk, 5, new Watermarks(5, 5));
 
-    assertThatThrownBy(() -> Outbox.peek(disk, UNIT)).hasMessageContaining(Segment.name(5));
+    assertThatThrownBy(() -> OutboxInspector.peek(disk, UNIT))
+        .hasMessageContaining(Segment.name(5));
   }
 
   @Test
@@ -57,10 +58,10 @@ class OldOutboxTest {
     FieldRecord queued =
         FieldRecord.of("k", "k", Op.ADD, 0, "", List.of(), new byte[] {'2'}, new byte[0]);
     try (Segment segment = Segment.create(disk, 0)) {
-      long offset = segment.write(0, new Frame.Header(UNIT, Marks.NONE, Peaks.EMPTY, null));
-      segment.write(offset, new Frame.Body(Marks.NONE, true, List.of(queued)));
+      long offset = segment.write(0, new Frame.Header(UNIT, Watermarks.NONE, Peaks.EMPTY, null));
+      segment.write(offset, new Frame.Body(Watermarks.NONE, true, List.of(queued)));
     }
-    writeOld(disk, 5, new Marks(5, 5));
+    writeOld(disk, 5, new Watermarks(5, 5));
     RecordId id = new RecordId(UNIT, 0, Peaks.EMPTY.append(queued.leafHash()).root());
 
     assertThat(UnprovenRecords.mayExist(disk)).isTrue();
@@ -72,16 +73,16 @@ class OldOutboxTest {
   @Test
   void filesThatLeadToEachOtherHaveNothingToSendAgain() throws IOException {
     Disk disk = FolderDisk.at(folder);
-    writeOld(disk, 0, Marks.NONE);
-    writeOld(disk, 1, new Marks(1, 1));
+    writeOld(disk, 0, Watermarks.NONE);
+    writeOld(disk, 1, new Watermarks(1, 1));
 
     assertThat(UnprovenRecords.copies(disk, UNIT)).isEmpty();
   }
 
-  private static void writeOld(Disk disk, int start, Marks marks) throws IOException {
+  private static void writeOld(Disk disk, int start, Watermarks watermarks) throws IOException {
     try (Segment segment = Segment.create(disk, start)) {
-      long offset = segment.write(0, new Frame.Header(UNIT, marks, log(start), null));
-      segment.write(offset, new Frame.Body(marks, true, List.of(RECORD)));
+      long offset = segment.write(0, new Frame.Header(UNIT, watermarks, log(start), null));
+      segment.write(offset, new Frame.Body(watermarks, true, List.of(RECORD)));
     }
   }
 

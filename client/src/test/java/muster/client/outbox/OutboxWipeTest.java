@@ -76,6 +76,29 @@ class OutboxWipeTest {
     assertOnlyTheRightKeysAreOn(disk);
   }
 
+  @Test
+  void aPowerCutAfterTheWipeBringsBackNoTrimmedFileWithItsKeys() throws IOException {
+    try (Outbox outbox = Outbox.open(disk, UNIT, 0)) {
+      outbox.append(more(3, 100).iterator(), null);
+      for (int n = 0; n < 30; n++) {
+        outbox.append(
+            List.of(KeyedRecords.entry("casualty", "p0", n, 100_000, random)).iterator(), null);
+      }
+      outbox.sync();
+      outbox.markSaved(33);
+      outbox.sync();
+      assertThat(disk.list()).doesNotContain(Segment.name(0));
+
+      outbox.wipe(ORDERS);
+
+      // Each cut keeps another choice of what was not synced.
+      for (int cut = 0; cut < 10; cut++) {
+        assertThat(KeyedRecords.withKeysOn(disk.afterPowerCut(), records))
+            .noneMatch(ORDERS::covers);
+      }
+    }
+  }
+
   private void fill(int count, int blobBytes) throws IOException {
     try (Outbox outbox = open(disk)) {
       outbox.append(more(count, blobBytes).iterator(), null);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,20 @@ class FailoverTest {
     }
     rig.runFor(15_000);
     rig.sent.clear();
+  }
+
+  @Test
+  void noQuotesAreAskedWhileAllHubsAreStrained() {
+    rig.saveOne();
+    rig.deliver(new Credit(Credit.MIN_BYTES, 600, 0, 400));
+    for (int record = 0; record < 10; record++) {
+      rig.saveOne();
+    }
+    assertThat(rig.dials).containsExactly(0);
+
+    rig.deliver(new Credit(Credit.MIN_BYTES, 600, 0, 2_000));
+    rig.saveOne();
+    assertThat(rig.dials).hasSizeGreaterThan(1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import muster.client.input.RecordJson;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxBackup;
+import muster.client.outbox.OutboxInspector;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.proof.log.Entry;
@@ -48,7 +49,7 @@ class OutboxBackupTest {
         turns.release(APPENDS_FOR_A_BACKUP);
         Entry queued = Entry.of(UNIT, live.queued());
         Disk copy = new MemoryDisk(i);
-        Outbox.Sizes sizes = OutboxBackup.copy(disk, copy, UNIT);
+        OutboxInspector.Sizes sizes = OutboxBackup.copy(disk, copy, UNIT);
 
         try (Outbox restored = Outbox.open(copy, UNIT, Long.MAX_VALUE)) {
           assertThat(restored.queued().size()).isEqualTo(sizes.queued());

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
@@ -350,7 +351,7 @@ class OutboxTest {
         (Disk)
             Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, stale);
 
-    assertThat(Outbox.peek(listedEarlier, UNIT).queued()).isZero();
+    assertThat(OutboxInspector.peek(listedEarlier, UNIT).queued()).isZero();
     assertThat(real.list()).isEqualTo(before);
   }
 

@@ -22,6 +22,7 @@ import muster.protocol.unit.SharedChecks;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
+import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.HubMessage.Fill;
 import muster.protocol.wire.UnitMessage;
 import muster.testkit.MemoryDisk;
@@ -201,6 +202,18 @@ class ThinLinkTest {
     rig.runUntil(() -> rig.node.progress().accepted() > 100);
 
     assertThat(rig.dials).hasSize(dials);
+  }
+
+  @Test
+  void aBacklogThatHasJustLeftIsNotJoinedByHandshakesForQuotes() {
+    rig.uplinkBytesPerMilli = 1;
+    rig.append(Records.of("note", 120, 500));
+
+    rig.deliver(new Credit(Credit.MIN_BYTES, 0, 0, 3_000));
+    rig.runFor(200);
+    rig.handle(new UnitEvent.Tick());
+
+    assertThat(rig.dials).containsExactly(0);
   }
 
   @Test

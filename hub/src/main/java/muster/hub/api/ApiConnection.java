@@ -35,14 +35,18 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final Executor workers;
   private final ApiMemory memory;
   private final BodyLeases bodies;
-  private final Strangers strangers;
+  private final UnauthenticatedConnections strangers;
   private final Caller caller = new Caller();
 
   /** The first is being answered. Touched only on the event loop. */
   private final Queue<Call> calls = new ArrayDeque<>();
 
   ApiConnection(
-      Router router, Executor workers, ApiMemory memory, BodyLeases bodies, Strangers strangers) {
+      Router router,
+      Executor workers,
+      ApiMemory memory,
+      BodyLeases bodies,
+      UnauthenticatedConnections strangers) {
     this.strangers = strangers;
     this.router = router;
     this.workers = workers;

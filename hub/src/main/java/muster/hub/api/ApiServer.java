@@ -69,7 +69,7 @@ public final class ApiServer implements AutoCloseable {
   private final List<String> origins;
   private final Router router;
   private final @Nullable ClusterTokens cluster;
-  private final Strangers strangers;
+  private final UnauthenticatedConnections strangers;
   private final ScheduledExecutorService renewals =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("renewals").factory());
   private final @Nullable ServedCertificate certificate;
@@ -100,7 +100,7 @@ public final class ApiServer implements AutoCloseable {
       routes.addAll(new BaseMapRoutes(hubFolder).routes());
       routes.addAll(more);
       router = new Router(routes, tokens);
-      strangers = new Strangers(router::hasToken);
+      strangers = new UnauthenticatedConnections(router::hasToken);
       bound = bind(listener, last);
       PrivateJson.replace(accessFile, access());
       if (served != null) {

@@ -1,7 +1,7 @@
 package muster.hub.api;
 
 import java.time.Instant;
-import muster.client.read.TokenGrant;
+import muster.api.TokenGrant;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -61,6 +61,10 @@ final class Metrics {
             "muster_records_in_the_clear",
             "Records of protected kinds that came unencrypted",
             hub.inTheClear() == null ? 0 : hub.inTheClear().records()),
+        gauge(
+            "muster_denied_records",
+            "Records outside their units' grants",
+            hub.denied() == null ? 0 : hub.denied().records()),
         gauge("muster_damaged_logs", "Logs that await repair", hub.damaged().size()),
         gauge("muster_stripes", "Stripes in the hub's logs", coding.stripes()),
         gauge("muster_columns", "Stripes of which the hub keeps a column", coding.columns()),

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.NodeOwner;
 

@@ -6,15 +6,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.client.input.QuestionText;
+import muster.api.QuestionText;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.merge.Filter;
+import muster.merge.Page;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a question and its options from a URL. */
@@ -152,7 +152,10 @@ final class ReadParameters {
       if (kind == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest("request_id goes with kind, and perhaps key.");
       }
-      return new Question.RequestedOn(kind, key, requestUnit, requestId);
+      var asked = new Question.RequestedOn(kind, key, requestUnit, requestId);
+      return isOfPreviousRelease(request) && requestId.startsWith("take:")
+          ? new Question.FormerRequestedOn(asked)
+          : asked;
     }
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
@@ -160,8 +163,7 @@ final class ReadParameters {
             "One of overruled, doubts, counts, candidate and newest_until_ms goes with kind and key alone.");
       }
       if (doubts) {
-        // A program of release 0.3 reads the signed bytes, and could not decode a cause.
-        return request.flag("canonical_only") && !request.flag("causes")
+        return isOfPreviousRelease(request)
             ? new Question.FormerDoubtsOn(kind, key)
             : new Question.DoubtsOn(kind, key);
       }
@@ -213,5 +215,10 @@ final class ReadParameters {
   private static Set<String> names(String... groups) {
     return Arrays.stream(String.join(" ", groups).split(" ", -1))
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** A program of release 0.3 reads the signed bytes, and could not decode a cause. */
+  private static boolean isOfPreviousRelease(Request request) throws ApiException {
+    return request.flag("canonical_only") && !request.flag("causes");
   }
 }

@@ -9,21 +9,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import muster.api.ApiJson;
 import muster.client.read.ApiException;
-import muster.client.read.ApiJson;
 import muster.client.read.Evidence;
 import muster.client.read.HubStatus;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
+import muster.merge.Query;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Queries, proofs, status and monitoring. */

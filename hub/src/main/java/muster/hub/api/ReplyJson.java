@@ -13,7 +13,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Base64;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 
 /**
  * The API's JSON as the server writes it. A reply can be hundreds of kilobytes, mostly base64, so

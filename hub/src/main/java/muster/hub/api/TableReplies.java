@@ -17,12 +17,12 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import muster.client.print.AnswerLabel;
-import muster.client.print.CsvPrinter;
-import muster.client.print.GeoJsonPrinter;
-import muster.client.print.RowBuffer;
-import muster.client.print.TablePrinter;
-import muster.client.print.WholeAnswer;
+import muster.api.print.AnswerLabel;
+import muster.api.print.CsvPrinter;
+import muster.api.print.GeoJsonPrinter;
+import muster.api.print.RowBuffer;
+import muster.api.print.TablePrinter;
+import muster.api.print.WholeAnswer;
 import muster.client.read.ApiException;
 import muster.client.read.LabelledCsv;
 import muster.client.read.Question;
@@ -32,8 +32,8 @@ import muster.hub.read.Caller;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.hub.read.WrittenJson;
-import muster.proof.field.GeometryFinder;
-import muster.proof.merge.Page;
+import muster.merge.Page;
+import muster.merge.field.GeometryFinder;
 
 /**
  * Whole answers as CSV or GeoJSON. A table takes a reader's turn for each page, so that other reads
@@ -85,6 +85,10 @@ final class TableReplies {
     Question question = ReadParameters.question(request).withLimit(Page.MAX_LIMIT);
     Instant asked = Instant.now();
     Reading first = WrittenJson.forTable(reads.query(question, options));
+    if (first.warning() != null && !first.provisional()) {
+      // An empty table has no row to say it in.
+      throw ApiException.badRequest(first.warning());
+    }
     String name = Objects.requireNonNullElse(request.text("kind"), "");
     String file = name.matches("\\w[\\w-]*") ? name : "muster";
     if (!"geojson".equals(request.text("format"))) {

@@ -1,8 +1,8 @@
 package muster.hub.index;
 
 import java.util.Objects;
+import muster.merge.Query;
 import muster.proof.log.Count;
-import muster.proof.merge.Query;
 
 /** The counts that a {@link Query.Counts} lists even if they are no candidates. */
 record AwaitingCounts() implements Selection {
@@ -16,7 +16,8 @@ record AwaitingCounts() implements Selection {
 
   @Override
   public boolean includes(Posting record, Verdicts verdicts) {
-    Count count = Objects.requireNonNull(verdicts.source().read(record.spot()).details().count());
+    Count count =
+        Objects.requireNonNull(verdicts.source().read(record.address()).details().count());
     return Query.Counts.mayAwait(count, id -> verdicts.tracer().find(id) == null)
         && INCLUDING.includes(record, verdicts);
   }

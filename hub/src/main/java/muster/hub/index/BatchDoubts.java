@@ -13,33 +13,33 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.merge.BatchName;
+import muster.merge.Cause;
+import muster.merge.Content;
+import muster.merge.ImportTraits;
+import muster.merge.Report;
+import muster.merge.Series;
+import muster.merge.SheetChoice;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
-import muster.proof.merge.BatchName;
-import muster.proof.merge.Cause;
-import muster.proof.merge.Content;
-import muster.proof.merge.ImportTraits;
-import muster.proof.merge.Report;
-import muster.proof.merge.Series;
-import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /** The doubts of one series that follow from the totals of its {@link ImportBatch}es. */
 final class BatchDoubts {
   /** The totals of some groups, in which an opposite counts against a row. */
   private final class Rows {
-    private @Nullable Spot first;
-    private @Nullable Spot last;
-    private @Nullable Spot firstOpposite;
+    private @Nullable RecordAddress first;
+    private @Nullable RecordAddress last;
+    private @Nullable RecordAddress firstOpposite;
     private long count;
     private BigInteger sum = BigInteger.ZERO;
 
     void add(Subtotal some, boolean opposites) {
-      Spot lowest = new Spot(some.strand(), some.first());
-      Spot highest = new Spot(some.strand(), some.last());
+      RecordAddress lowest = new RecordAddress(some.segment(), some.first());
+      RecordAddress highest = new RecordAddress(some.segment(), some.last());
       if (opposites) {
         firstOpposite = isBefore(firstOpposite, lowest) ? firstOpposite : lowest;
       } else {
@@ -60,19 +60,20 @@ final class BatchDoubts {
       return record.op() == Op.ADD ? List.of(sum) : List.of(count, Content.of(record, false));
     }
 
-    private boolean isBefore(@Nullable Spot one, Spot other) {
+    private boolean isBefore(@Nullable RecordAddress one, RecordAddress other) {
       return one != null && source.idOrder().compare(one, other) < 0;
     }
   }
 
-  private record Live(Spot first, @Nullable Spot firstOnTop, ImportTraits traits) {}
+  private record Live(
+      RecordAddress first, @Nullable RecordAddress firstOnTop, ImportTraits traits) {}
 
   private final OpenSeries series;
   private final QuerySource source;
-  private final OnTop onTop;
-  private final BiConsumer<Cause, Spot> found;
+  private final AddsAfterCount onTop;
+  private final BiConsumer<Cause, RecordAddress> found;
 
-  BatchDoubts(OpenSeries series, OnTop onTop, BiConsumer<Cause, Spot> found) {
+  BatchDoubts(OpenSeries series, AddsAfterCount onTop, BiConsumer<Cause, RecordAddress> found) {
     this.series = series;
     this.source = series.source();
     this.onTop = onTop;
@@ -93,7 +94,7 @@ final class BatchDoubts {
       Rows ours = rowsOf(current, totals);
       for (Report rival : choice.rivals()) {
         Rows theirs = rowsOf(rival, totals);
-        Spot shown = theirs.first == null ? ours.first : theirs.first;
+        RecordAddress shown = theirs.first == null ? ours.first : theirs.first;
         boolean agree =
             ours.first != null && theirs.first != null && ours.effect().equals(theirs.effect());
         if (shown != null && !agree && !(isCovered(current) && isCovered(rival)) && isOpen(shown)) {
@@ -105,7 +106,7 @@ final class BatchDoubts {
 
   /** Finds the imports in a sum that may overlap, and old undos that do not cancel theirs. */
   void findImports() {
-    Map<Object, Rows> all = byImport(new OnTop(null));
+    Map<Object, Rows> all = byImport(new AddsAfterCount(null));
     Map<Object, Rows> added = onTop.count() == null ? all : byImport(onTop);
     for (Rows rows : added.values()) {
       if (rows.firstOpposite != null && !rows.isEven()) {
@@ -148,14 +149,14 @@ final class BatchDoubts {
   }
 
   /** At least the first of each of these groups. */
-  private Stream<Spot> firstsInTheValue(Predicate<Group> groups) {
+  private Stream<RecordAddress> firstsInTheValue(Predicate<Group> groups) {
     Op op = series.series().op();
     if (op == Op.SET) {
       return new SetReader(series)
           .candidates().stream()
               .map(SetReader.Tip::posting)
               .filter(tip -> groups.test(tip.group()))
-              .map(Posting::spot);
+              .map(Posting::address);
     }
     return series
         .selector()
@@ -163,7 +164,7 @@ final class BatchDoubts {
         .values()
         .stream()
         .filter(some -> groups.test(some.group()))
-        .map(some -> new Spot(some.strand(), some.first()));
+        .map(some -> new RecordAddress(some.segment(), some.first()));
   }
 
   /** Those of which the series has rows that are not excluded. */
@@ -197,16 +198,16 @@ final class BatchDoubts {
     ListedLogs covers = onTop.covers();
     return covers != null
         && covers.has(
-            source.postingAt(Objects.requireNonNull(source.spotOf(sheetRecord.id()))),
+            source.postingAt(Objects.requireNonNull(source.addressOf(sheetRecord.id()))),
             source.verdicts());
   }
 
-  private boolean isOpen(Spot row) {
+  private boolean isOpen(RecordAddress row) {
     return series.series().op() == Op.ADD || !source.verdicts().isSuperseded(source.postingAt(row));
   }
 
   /** By the series of a sheet, or by an {@link OldImport}. */
-  private Map<Object, Rows> byImport(OnTop adds) {
+  private Map<Object, Rows> byImport(AddsAfterCount adds) {
     Map<Object, Rows> imports = new HashMap<>();
     series
         .selector()
@@ -224,7 +225,7 @@ final class BatchDoubts {
     return imports;
   }
 
-  private ImportTraits traitsOf(Object name, Spot first, Set<Long> hasUndo) {
+  private ImportTraits traitsOf(Object name, RecordAddress first, Set<Long> hasUndo) {
     if (name instanceof OldImport old) {
       FieldRecord row = source.read(first);
       BatchName batch = Objects.requireNonNull(BatchName.of(Op.ADD, row.requestId()));
@@ -236,7 +237,7 @@ final class BatchDoubts {
 
   private boolean overlap(Live one, Live other) {
     boolean together =
-        source.scope().ownerOf(one.first.strand()).branches().stream()
+        source.scope().ownerOf(one.first.segment()).branches().stream()
             .anyMatch(
                 branch -> Span.include(branch, one.first) && Span.include(branch, other.first));
     return !together && one.traits.mayOverlap(other.traits, other.firstOnTop != null);

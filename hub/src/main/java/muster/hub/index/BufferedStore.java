@@ -33,7 +33,7 @@ final class BufferedStore {
   private final Tuning tuning;
   private final Executor writer;
   private final NewSpellings spellings = new NewSpellings();
-  private final Judgements judgements = new Judgements();
+  private final VerdictCache judgements = new VerdictCache();
 
   /** Oldest first; entries go to the last. Their tables are guarded by this object's lock. */
   private volatile List<Epoch> unstored;
@@ -58,7 +58,7 @@ final class BufferedStore {
     return tuning;
   }
 
-  Judgements judgements() {
+  VerdictCache judgements() {
     return judgements;
   }
 
@@ -172,11 +172,12 @@ final class BufferedStore {
         || epoch.postings().longestList() >= MAX_SERIES_POSTINGS;
   }
 
-  private long lastStoredEpoch() {
+  long lastStoredEpoch() {
     return unstored.getFirst().number() - 1;
   }
 
-  private void endEpoch(LongFunction<Pair> progress) {
+  /** See {@link #makeRoom}. */
+  void endEpoch(LongFunction<Pair> progress) {
     writing.join();
     if (failure != null) {
       return;

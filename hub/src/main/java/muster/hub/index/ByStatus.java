@@ -14,7 +14,7 @@ enum ByStatus implements Selection {
     boolean mustCount = this == COUNTED || this == COUNTED_AND_NOT_SUPERSEDED;
     return all.group().has(Trait.REPEAT) || (mustCount && verdicts.isLeftOut(series, all.group()))
         ? Rule.NEVER
-        : Rule.UNLESS_MARKED;
+        : Rule.UNLESS_FLAGGED;
   }
 
   @Override

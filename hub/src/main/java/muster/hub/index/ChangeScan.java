@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import muster.client.read.FeedCursor;
 import muster.client.read.FeedCursor.Prefix;
 import muster.hub.index.CoveredEntries.Growth;
+import muster.merge.Page;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -21,7 +22,6 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Page;
 import muster.proof.roster.Grants;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -71,13 +71,15 @@ public final class ChangeScan {
    * @param anyHasRivals whether one of these request ids is also used on another branch
    * @param changesEarlier whether one of these records counts in another's place, or is counted and
    *     adds nothing
+   * @param anyIsMarkedByOthers whether the state of one of these records may rest on another record
    * @param completesCover whether a count of a wanted sum covers an entry that ends in one of these
    * @param wasNeverSaved whether a unit's log of this size, which the frontier lacks, would have
    *     come by now if it had been saved
    */
-  public record Hindsight(
+  public record Lookback(
       Predicate<List<UnitsId>> anyHasRivals,
       Predicate<List<HeldRecord>> changesEarlier,
+      Predicate<List<HeldRecord>> anyIsMarkedByOthers,
       Predicate<List<Growth>> completesCover,
       BiPredicate<Long, Long> wasNeverSaved) {}
 
@@ -120,7 +122,7 @@ public final class ChangeScan {
   }
 
   /** The holdings must include the frontier. */
-  public Found upTo(Frontier frontier, Roster roster, Hindsight hindsight) {
+  public Found upTo(Frontier frontier, Roster roster, Lookback lookback) {
     List<UnitInfo> units = roster.units();
     while (logs.size() <= units.size()) {
       logs.add(List.of());
@@ -129,7 +131,7 @@ public final class ChangeScan {
     readAgain = advance(0, frontier.entriesOf(UnitId.ROSTER), false) && !atStart;
     if (!heldBack.isEmpty()) {
       // The follower knows of a roster that may exclude what this one would list as counted.
-      return new Found(records, cursor, false, hasPassedUnsaved(hindsight), heldBack);
+      return new Found(records, cursor, false, hasPassedUnsaved(lookback), heldBack);
     }
     skipOthersUntilSomeIsListed(frontier, units);
     int ordinal = cursor.nextOrdinal();
@@ -154,14 +156,16 @@ public final class ChangeScan {
     }
     readAgain |=
         !atStart && growths.stream().anyMatch(grown -> meetsGrantsEnd(grown, frontier, roster));
-    // A follower keeps a log record as it is marked, and may have passed what supersedes it.
+    // The follower may have passed what supersedes, repeats or copies a listed record.
     readAgain |=
-        records.stream().anyMatch(listed -> listed.record().op() == Op.LOG)
+        records.stream().anyMatch(listed -> keepsItsMark(listed.record(), roster))
             && units.stream().anyMatch(unit -> lacksPassed(frontier, unit.id()));
     // Of two records with one id the lower counts, so each displaces any listed use of it.
-    readAgain = readAgain || hindsight.anyHasRivals().test(lowIds) || hasPassedUnsaved(hindsight);
+    readAgain = readAgain || lookback.anyHasRivals().test(lowIds) || hasPassedUnsaved(lookback);
+    // A page that stops short is marked by records that the cursor may never pass.
+    readAgain = readAgain || (more && lookback.anyIsMarkedByOthers().test(records));
     rivals.addAll(records);
-    readAgain = readAgain || hindsight.changesEarlier().test(rivals);
+    readAgain = readAgain || lookback.changesEarlier().test(rivals);
     // A count that the follower has, and this hub lacks, can only be looked up once it has come.
     boolean unchecked =
         (cursor.unchecked() || !growths.isEmpty())
@@ -171,7 +175,7 @@ public final class ChangeScan {
     if (cursor.unchecked() && !unchecked) {
       growths.add(Growth.ANY);
     }
-    readAgain = readAgain || hindsight.completesCover().test(growths);
+    readAgain = readAgain || lookback.completesCover().test(growths);
     FeedCursor next = new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs, unchecked);
     return new Found(
         records,
@@ -179,6 +183,14 @@ public final class ChangeScan {
         more,
         readAgain,
         heldBack);
+  }
+
+  /**
+   * Whether a follower keeps this record as it is marked, though another unit's record can change
+   * that mark. Before release 0.4, none could change that of an add.
+   */
+  private static boolean keepsItsMark(FieldRecord record, Roster roster) {
+    return record.op() == Op.LOG || (record.op() == Op.ADD && roster.allows(ReleaseLevel.V0_4));
   }
 
   /** The cut-off of an ended grant decides which branches it covers, and ends a doubt. */
@@ -190,10 +202,10 @@ public final class ChangeScan {
   }
 
   /** Such records may never come, and the follower has counted them. Each log is asked about. */
-  private boolean hasPassedUnsaved(Hindsight hindsight) {
+  private boolean hasPassedUnsaved(Lookback lookback) {
     boolean unsaved = false;
     for (Map.Entry<Long, Long> log : heldBack.entrySet()) {
-      unsaved |= hindsight.wasNeverSaved().test(log.getKey(), log.getValue());
+      unsaved |= lookback.wasNeverSaved().test(log.getKey(), log.getValue());
     }
     return unsaved;
   }

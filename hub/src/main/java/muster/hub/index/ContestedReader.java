@@ -1,18 +1,17 @@
 package muster.hub.index;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import muster.merge.Answer;
+import muster.merge.Candidate;
+import muster.merge.Content;
+import muster.merge.PageBuilder;
+import muster.merge.Query;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Candidate;
-import muster.proof.merge.Content;
-import muster.proof.merge.PageBuilder;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContestedReader {
   /** A key with fewer candidates is as quickly read from the index. */
-  private static final int FEW_CANDIDATES = 2;
+  static final int FEW_CANDIDATES = 2;
 
   private interface Sides {
     /** Null if no record of the series counts. */
@@ -40,7 +39,7 @@ final class ContestedReader {
   Answer answer() {
     String kind = query.keys().kind();
     Answer answer =
-        source.tables().has(kind)
+        source.tables().hasAtHand(kind)
             ? null
             : read(source.store().tuning().postingsPerListing(), this::fromIndex);
     return answer != null
@@ -78,37 +77,31 @@ final class ContestedReader {
   private Answer fromTable(LiveTable live) {
     KindTable table = live.caughtUp(source::pace);
     RowStates states = new RowStates(table, query.keys().kind(), source);
+    KnownSides.Finder finder = live.sidesAt(states, source.scope().records());
     return readAll((series, view) -> {
       int number = live.numberOf(IndexKeys.series(series));
-      int[] rows = states.candidates(number);
-      if (rows == null || rows.length == 0) {
+      KnownSides.Sides found = live.alone(() -> finder.of(number));
+      if (found == null) {
         return fromIndex(series, view);
       }
-      int winner = Arrays.stream(rows).reduce(KindTable.NO_ROW, states::higher);
-      long said = table.digest(winner);
-      int rival =
-          Arrays.stream(rows)
-              .filter(row -> table.digest(row) != said)
-              .reduce(KindTable.NO_ROW, states::higher);
       Supplier<Result> make =
           () ->
-              rows.length <= FEW_CANDIDATES
+              found.few()
                   ? Objects.requireNonNull(fromIndex(series, view))
                   : new Result.Latest(
                       series,
-                      IntStream.of(winner, rival)
+                      IntStream.of(found.winner(), found.rival())
                           .filter(row -> row != KindTable.NO_ROW)
-                          .mapToObj(row -> candidateAt(table.spot(row)))
+                          .mapToObj(row -> candidateAt(table.address(row)))
                           .sorted(Comparator.comparing(Candidate::id))
                           .toList());
-      return (Result.Latest)
-          (query.page().blobs() ? make.get() : live.sides(number, winner, rival, make));
+      return (Result.Latest) (query.page().blobs() ? make.get() : live.sides(number, found, make));
     });
   }
 
-  private Candidate candidateAt(Spot spot) {
-    FieldRecord record = source.read(spot);
+  private Candidate candidateAt(RecordAddress address) {
+    FieldRecord record = source.read(address);
     return new Candidate(
-        source.idAt(spot), record.timeMillis(), Content.of(record, query.page().blobs()));
+        source.idAt(address), record.timeMillis(), Content.of(record, query.page().blobs()));
   }
 }

@@ -4,24 +4,24 @@ import java.util.List;
 import muster.proof.log.RecordId;
 
 /** The counts that are counted and not superseded, but for some and all that those cover. */
-record CountsBeyond(List<Spot> taken) implements Selection {
+record CountsBeyond(List<RecordAddress> taken) implements Selection {
   private static final Selection ALL = ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.COUNT);
 
   @Override
   public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
     Rule rule = ALL.ruleFor(series, all, verdicts);
-    for (Spot count : taken) {
+    for (RecordAddress count : taken) {
       if (rule == Rule.NEVER) {
         break;
       }
-      long covered = new ListedLogs(count, false).heldEnd(all.strand(), verdicts);
+      long covered = new ListedLogs(count, false).heldEnd(all.segment(), verdicts);
       boolean among =
-          count.strand() == all.strand()
+          count.segment() == all.segment()
               && all.first() <= count.position()
               && count.position() <= all.last();
       rule =
           rule.and(ListedLogs.Extent.of(all, covered).beyond())
-              .and(among ? Rule.MIXED : Rule.UNLESS_MARKED);
+              .and(among ? Rule.MIXED : Rule.UNLESS_FLAGGED);
     }
     return rule;
   }
@@ -29,10 +29,10 @@ record CountsBeyond(List<Spot> taken) implements Selection {
   @Override
   public boolean includes(Posting record, Verdicts verdicts) {
     RecordId origin = verdicts.originOf(record);
-    return !taken.contains(record.spot())
+    return !taken.contains(record.address())
         && taken.stream()
             .noneMatch(
-                count -> new ListedLogs(count, false).surelyHas(record.spot(), origin, verdicts))
+                count -> new ListedLogs(count, false).surelyHas(record.address(), origin, verdicts))
         && ALL.includes(record, verdicts);
   }
 }

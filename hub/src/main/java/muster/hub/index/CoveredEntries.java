@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.merge.Series;
 import muster.proof.log.Count;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Series;
 
 /**
  * Where the entries that counts cover end. The record that completes one can change the count's
@@ -45,7 +45,7 @@ public final class CoveredEntries {
     byte[] all = IndexKeys.allCovered();
     List<Growth> inOrder =
         growths.stream().sorted(Comparator.comparing(one -> new Slot(one.unit, one.from))).toList();
-    try (Seeker seeker = new Seeker(source.store().cursor())) {
+    try (SkippingCursor seeker = new SkippingCursor(source.store().cursor())) {
       for (byte[] key = seeker.seek(all);
           key != null && IndexKeys.startsWith(key, all);
           key = seeker.moveTo(IndexKeys.pastKind(key))) {
@@ -61,7 +61,7 @@ public final class CoveredEntries {
 
   private static boolean endsIn(
       QuerySource source,
-      Seeker seeker,
+      SkippingCursor seeker,
       byte[] kind,
       Growth growth,
       BiPredicate<Long, Series> wanted) {
@@ -70,7 +70,7 @@ public final class CoveredEntries {
         key != null && Arrays.compareUnsigned(key, past) < 0;
         key = seeker.step()) {
       RecordLink count = RecordLink.decode(seeker.value());
-      if (count.spot().position() < source.scope().end(count.spot().strand())
+      if (count.address().position() < source.scope().end(count.address().segment())
           && wanted.test(growth.unit, IndexKeys.parse(count.detail()))) {
         return true;
       }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What some verdicts at one frontier rest on: the positions of the judged records, a range of each
  * unit with the others that were looked at, and some conditions. They hold at any frontier with the
- * same records there and the same conditions, until {@link Touches} names one of those records.
+ * same records there and the same conditions, until {@link LastAffected} names one of those
+ * records.
  */
 final class Dependencies {
   /** Something that holds of a frontier or not, and is cheap to test again. */
@@ -27,7 +28,7 @@ final class Dependencies {
     List<Span> cut(List<Span> spans) {
       return spans.stream()
           .filter(span -> span.start() <= last && span.end() > first)
-          .map(span -> span.end() > last ? new Span(span.strand(), span.start(), last + 1) : span)
+          .map(span -> span.end() > last ? new Span(span.segment(), span.start(), last + 1) : span)
           .toList();
     }
   }
@@ -69,7 +70,7 @@ final class Dependencies {
       return seen.size() + conditions.size();
     }
 
-    boolean isTouched(Touches touches, long since) {
+    boolean isTouched(LastAffected touches, long since) {
       return seen.stream()
           .anyMatch(one -> touches.last(one.part.unit, one.range.first, one.range.last) > since);
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.hub.index.Selector.Range;
-import muster.proof.merge.DeviceReports;
+import muster.merge.DeviceReports;
 
 /** Finds the last reports of each phone on a {@code set} value, from their subtotals. */
 final class DeviceReportReader {
@@ -31,22 +31,22 @@ final class DeviceReportReader {
   }
 
   /** A phone with no candidate gives a superseded record. */
-  static Set<Spot> lastsIn(OpenSeries set) {
+  static Set<RecordAddress> lastsIn(OpenSeries set) {
     Map<Integer, Map<Long, List<Span>>> rounds = new HashMap<>();
-    for (int strand : set.fold().strandsWithDevices()) {
-      UnitScope unit = set.source().scope().ownerOf(strand);
+    for (int segment : set.fold().segmentsWithDevices()) {
+      UnitScope unit = set.source().scope().ownerOf(segment);
       for (int i = 0; i < unit.branches().size(); i++) {
         rounds.computeIfAbsent(i, _ -> new HashMap<>()).put(unit.unit(), unit.branches().get(i));
       }
     }
-    Set<Spot> found = new HashSet<>();
+    Set<RecordAddress> found = new HashSet<>();
     rounds.values().forEach(some -> new DeviceReportReader(set, some).lasts().forEach(found::add));
     return found;
   }
 
   /** Whether a phone's report was also sent elsewhere, and is superseded there. */
   static boolean isWithdrawn(Posting report, Verdicts verdicts) {
-    if (!report.has(Trait.OF_DEVICE) || !report.has(Trait.NAMED) || !verdicts.isMarked(report)) {
+    if (!report.has(Trait.OF_DEVICE) || !report.has(Trait.NAMED) || !verdicts.isFlagged(report)) {
       return false;
     }
     FactLabel name = FactLabel.ofName(report.series(), verdicts.nameOf(report));
@@ -57,25 +57,26 @@ final class DeviceReportReader {
             own ->
                 own
                     .tracer()
-                    .firstOnEachStrand(
+                    .firstOnEachSegment(
                         report.series(), name, one -> own.stands(one) && own.isSuperseded(one))
                     .stream()
                     .findAny())
         .isPresent();
   }
 
-  private Stream<Spot> lasts() {
+  private Stream<RecordAddress> lasts() {
     Map<Integer, Long> ends = new HashMap<>();
-    branches.values().forEach(spans -> spans.forEach(span -> ends.put(span.strand(), span.end())));
-    Range range = new Range(_ -> 0, strand -> ends.getOrDefault(strand, 0L));
+    branches.values().forEach(spans -> spans.forEach(span -> ends.put(span.segment(), span.end())));
+    Range range = new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L));
     Map<AtUnit, Subtotal> settled = totals(HiddenReportReader.Settled.RECORDS, range);
-    Map<AtUnit, DeviceReports<Spot>> open = after(settled, range);
+    Map<AtUnit, DeviceReports<RecordAddress>> open = after(settled, range);
     return totals(ByStatus.COUNTED, range).entrySet().stream()
         .flatMap(all -> {
           AtUnit phone = all.getKey();
-          DeviceReports<Spot> some = open.get(phone);
+          DeviceReports<RecordAddress> some = open.get(phone);
           return some == null
-              ? Stream.of(spotAt(phone.unit(), settled.getOrDefault(phone, all.getValue()).last()))
+              ? Stream.of(
+                  addressAt(phone.unit(), settled.getOrDefault(phone, all.getValue()).last()))
               : some.candidates(this::editedMillis).stream();
         });
   }
@@ -84,8 +85,9 @@ final class DeviceReportReader {
     return selector.totals(selection.with(Trait.OF_DEVICE), range, this::phoneOf);
   }
 
-  private Map<AtUnit, DeviceReports<Spot>> after(Map<AtUnit, Subtotal> settled, Range range) {
-    Map<AtUnit, DeviceReports<Spot>> open = new HashMap<>();
+  private Map<AtUnit, DeviceReports<RecordAddress>> after(
+      Map<AtUnit, Subtotal> settled, Range range) {
+    Map<AtUnit, DeviceReports<RecordAddress>> open = new HashMap<>();
     selector.walk(
         ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.OF_DEVICE),
         range,
@@ -94,34 +96,37 @@ final class DeviceReportReader {
           if (past != null && some.first() < past.last()) {
             return some.last() > past.last();
           }
-          open.merge(phoneOf(some), reportsOf(some), (one, more) -> one.plus(more, Spot::position));
+          open.merge(
+              phoneOf(some),
+              reportsOf(some),
+              (one, more) -> one.plus(more, RecordAddress::position));
           return false;
         });
     return open;
   }
 
-  private static DeviceReports<Spot> reportsOf(Subtotal some) {
-    Spot last = new Spot(some.strand(), some.last());
+  private static DeviceReports<RecordAddress> reportsOf(Subtotal some) {
+    RecordAddress last = new RecordAddress(some.segment(), some.last());
     return new DeviceReports<>(
         last,
-        new Spot(some.strand(), some.newest()),
+        new RecordAddress(some.segment(), some.newest()),
         some.newestMillis(),
         some.group().has(Trait.EDIT) ? last : null);
   }
 
   private AtUnit phoneOf(Subtotal some) {
-    return new AtUnit(source.scope().unitOf(some.strand()), some.group().device());
+    return new AtUnit(source.scope().unitOf(some.segment()), some.group().device());
   }
 
-  private Spot spotAt(long unit, long position) {
+  private RecordAddress addressAt(long unit, long position) {
     return requireNonNull(branches.get(unit)).reversed().stream()
         .filter(span -> position < span.end())
-        .map(span -> new Spot(span.strand(), position))
+        .map(span -> new RecordAddress(span.segment(), position))
         .findFirst()
         .orElseThrow();
   }
 
-  private long editedMillis(Spot edit) {
+  private long editedMillis(RecordAddress edit) {
     return requireNonNull(requireNonNull(source.read(edit).details().device()).editedMillis());
   }
 }

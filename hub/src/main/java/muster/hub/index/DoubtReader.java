@@ -7,17 +7,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import muster.merge.Cause;
+import muster.merge.Content;
+import muster.merge.Mention;
+import muster.merge.PageBuilder;
+import muster.merge.Place;
+import muster.merge.Query;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Cause;
-import muster.proof.merge.Content;
-import muster.proof.merge.DoubtFinder;
-import muster.proof.merge.Mention;
-import muster.proof.merge.PageBuilder;
-import muster.proof.merge.Place;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 
 /** Puts on a page the rows that one series gives a {@link Query.Doubts}. */
 final class DoubtReader {
@@ -29,7 +28,7 @@ final class DoubtReader {
   private final boolean own;
 
   /** The first doubted records, and perhaps more. */
-  private final Map<Spot, Cause> causes;
+  private final Map<RecordAddress, Cause> causes;
 
   DoubtReader(Query.Doubts query, PageBuilder page, OpenSeries series) {
     this.query = query;
@@ -45,7 +44,7 @@ final class DoubtReader {
   static boolean mayHaveDoubts(QuerySource source, byte[] series) {
     Relations relations = source.relations();
     return !source.scope().lackingCutOff().isEmpty()
-        || relations.hasMarks(series)
+        || relations.hasFlags(series)
         || relations.hasKeys(IndexKeys.doubtful(series));
   }
 
@@ -59,7 +58,7 @@ final class DoubtReader {
     if (series.series().op() != Op.SHEET && !source.scope().lackingCutOff().isEmpty()) {
       findOnSuspects(series.series().op() == Op.SET);
     }
-    for (Map.Entry<Spot, Cause> doubt : causes.entrySet()) {
+    for (Map.Entry<RecordAddress, Cause> doubt : causes.entrySet()) {
       if (!page.closed()) {
         page.add(
             new Result.Doubt(
@@ -72,7 +71,7 @@ final class DoubtReader {
     if (!own) {
       findFirst(Cause.LOOK_ALIKE, ByStatus.COUNTED_AND_NOT_SUPERSEDED);
     } else if (mayHaveDoubts(source, series.key())) {
-      findInAnyOp(new OnTop(null));
+      findInAnyOp(new AddsAfterCount(null));
       if (isPossible(Cause.ENTERED_TWICE)) {
         findFirst(Cause.ENTERED_TWICE, new RecordDoubts.LoggedTwice());
       }
@@ -88,24 +87,24 @@ final class DoubtReader {
       page.add(new Result.Doubt(Cause.TWO_OPS, set.row(candidates, query)));
     }
     if (own && mayHaveDoubts(source, series.key())) {
-      findInAnyOp(new OnTop(null));
+      findInAnyOp(new AddsAfterCount(null));
       candidates.stream()
           .map(SetReader.Tip::posting)
           .filter(one -> DeviceReportReader.isWithdrawn(one, source.verdicts()))
-          .forEach(one -> note(Cause.STILL_COUNTED, one.spot()));
+          .forEach(one -> note(Cause.STILL_COUNTED, one.address()));
     }
     if (own && query.keys().exact()) {
-      HiddenReportReader.in(set).forEach(spot -> note(Cause.HIDDEN_REPORT, spot));
+      HiddenReportReader.in(set).forEach(address -> note(Cause.HIDDEN_REPORT, address));
       if (!candidates.isEmpty()
-          && (series.hasMarks() || source.relations().hasMarksOfUnknownSeries())) {
-        findRevived(winnerOf(candidates).posting().spot());
+          && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries())) {
+        findRevived(winnerOf(candidates).posting().address());
       }
     }
   }
 
-  private void findRevived(Spot winner) {
+  private void findRevived(RecordAddress winner) {
     FieldRecord again = source.read(winner);
-    long unit = source.scope().unitOf(winner.strand());
+    long unit = source.scope().unitOf(winner.segment());
     if (again.requestId().isEmpty()
         && again.supersedes().isEmpty()
         && selector
@@ -114,8 +113,7 @@ final class DoubtReader {
             .stream()
             .map(source::read)
             .anyMatch(settled ->
-                settled.timeMillis() == again.timeMillis()
-                    && Content.of(settled, false).equals(Content.of(again, false)))) {
+                settled.timeMillis() == again.timeMillis() && Content.mayBeSame(settled, again))) {
       note(Cause.HIDDEN_REPORT, winner);
     }
   }
@@ -125,7 +123,7 @@ final class DoubtReader {
   }
 
   private static boolean isWholeNumber(SetReader set, List<SetReader.Tip> candidates) {
-    return DoubtFinder.isWholeNumber(set.contentOf(winnerOf(candidates), false));
+    return set.contentOf(winnerOf(candidates), false).isWholeNumber();
   }
 
   private boolean hasSum() {
@@ -135,7 +133,7 @@ final class DoubtReader {
 
   private void findInSum() {
     boolean doubtful = mayHaveDoubts(source, series.key());
-    boolean maybeSuperseded = source.relations().hasMarksOfUnknownSeries();
+    boolean maybeSuperseded = source.relations().hasFlagsOfUnknownSeries();
     if (own && !doubtful && !maybeSuperseded) {
       return;
     }
@@ -143,8 +141,8 @@ final class DoubtReader {
     if (!own || series.hasAny(Trait.TAKE)) {
       findInTotal(sum.value());
     }
-    OnTop onTop = sum.onTop();
-    if (maybeSuperseded || series.hasMarks()) {
+    AddsAfterCount onTop = sum.onTop();
+    if (maybeSuperseded || series.hasFlags()) {
       findFirst(
           Cause.STILL_COUNTED, new SumRecordDoubts.StillCounted(onTop, series.hasAny(Trait.COPY)));
     }
@@ -154,6 +152,9 @@ final class DoubtReader {
     findInAnyOp(onTop);
     if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
       findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
+    }
+    if (source.scope().hasGrants()) {
+      findDeniedTakes(onTop);
     }
     if (series.hasAny(Trait.OLD_CORRECTION)) {
       findFirst(Cause.OLD_CORRECTION, onTop.with(Trait.OLD_CORRECTION));
@@ -167,6 +168,14 @@ final class DoubtReader {
     }
   }
 
+  private void findDeniedTakes(AddsAfterCount onTop) {
+    Selection takes = new RecordDoubts.UncoveredTakes(onTop.covers());
+    selector
+        .firstDenied(takes, pageStart(), slotsWanted())
+        .addresses()
+        .forEach(take -> note(Cause.DENIED_TAKE, take));
+  }
+
   private void findInTotal(Result.Sum value) {
     int sign = value.total().signum();
     if (!own && sign != 0) {
@@ -176,7 +185,7 @@ final class DoubtReader {
     }
   }
 
-  private void findAroundCount(Spot count) {
+  private void findAroundCount(RecordAddress count) {
     ListedLogs covers = new ListedLogs(count, false);
     boolean lostRow = series.hasBatches() && hasAny(new SumRecordDoubts.LostRows(covers));
     long countedMillis = source.read(count).timeMillis();
@@ -187,14 +196,14 @@ final class DoubtReader {
     }
   }
 
-  private boolean hasNameOrRowOnTop(Spot count) {
-    return selector.totalsByGroup(new OnTop(count)).keySet().stream()
+  private boolean hasNameOrRowOnTop(RecordAddress count) {
+    return selector.totalsByGroup(new AddsAfterCount(count)).keySet().stream()
         .anyMatch(
             group -> group.has(Trait.NAMED) || source.batchOf(group) instanceof ImportBatch.Part);
   }
 
-  private void findInAnyOp(OnTop onTop) {
-    if (series.hasMarks() || source.relations().hasMarksOfUnknownSeries()) {
+  private void findInAnyOp(AddsAfterCount onTop) {
+    if (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries()) {
       findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
     }
     if (isPossible(Cause.NAME_CONFLICT)) {
@@ -208,7 +217,7 @@ final class DoubtReader {
     }
     selector
         .firstExcluded(new RecordDoubts.MissedRows(onTop.covers()), pageStart(), slotsWanted())
-        .spots()
+        .addresses()
         .forEach(row -> note(Cause.EXCLUDED_ROW, row));
   }
 
@@ -216,16 +225,16 @@ final class DoubtReader {
     Scope scope = source.scope();
     Selection onSuspect = new RecordDoubts.OnSuspect(scope.lackingCutOff(), set);
     selector.totals(onSuspect).values().stream()
-        .map(some -> new Spot(some.strand(), some.first()))
+        .map(some -> new RecordAddress(some.segment(), some.first()))
         .min(source.idOrder())
-        .ifPresent(spot -> note(Cause.LACKED_CUT_OFF, spot));
+        .ifPresent(address -> note(Cause.LACKED_CUT_OFF, address));
     for (SetReader.Tip tip : set ? new SetReader(series).tips() : List.<SetReader.Tip>of()) {
-      Spot spot = tip.posting().spot();
-      Posting last = Objects.requireNonNull(source.postingAt(spot));
+      RecordAddress address = tip.posting().address();
+      Posting last = Objects.requireNonNull(source.postingAt(address));
       Verdicts verdicts = source.verdicts();
       if (onSuspect.includes(last, verdicts)
-          && !verdicts.anySuperseding(last, by -> !scope.lacksCutOff(by.spot().strand()))) {
-        note(Cause.LACKED_CUT_OFF, spot);
+          && !verdicts.anySuperseding(last, by -> !scope.lacksCutOff(by.address().segment()))) {
+        note(Cause.LACKED_CUT_OFF, address);
       }
     }
   }
@@ -241,8 +250,8 @@ final class DoubtReader {
   private void findFirst(Cause cause, Selection selection) {
     selector
         .first(selection, pageStart(), slotsWanted())
-        .spots()
-        .forEach(spot -> note(cause, spot));
+        .addresses()
+        .forEach(address -> note(cause, address));
   }
 
   private Slot pageStart() {
@@ -255,7 +264,7 @@ final class DoubtReader {
     return page.rowsWanted() + 1;
   }
 
-  private void note(Cause cause, Spot spot) {
-    causes.merge(spot, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
+  private void note(Cause cause, RecordAddress address) {
+    causes.merge(address, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 }

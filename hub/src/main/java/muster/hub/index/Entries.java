@@ -15,7 +15,7 @@ final class Entries {
   private final List<Pair> pairs = new ArrayList<>();
   private final List<Slot> touched = new ArrayList<>(0);
 
-  private final List<TableNews> marks = new ArrayList<>(0);
+  private final List<TableUpdate> flags = new ArrayList<>(0);
 
   /** The values that {@link #get} has found or {@link #put} was given. */
   private final Map<Bytes, byte[]> values = new HashMap<>();
@@ -34,40 +34,40 @@ final class Entries {
     return pairs;
   }
 
-  /** For {@link Touches}. */
+  /** For {@link LastAffected}. */
   List<Slot> touched() {
     return touched;
   }
 
   /** For {@link KindTables}. */
-  List<TableNews> marks() {
-    return marks;
+  List<TableUpdate> flags() {
+    return flags;
   }
 
   /** Has readers judge a record of a series by itself. */
-  void mark(byte[] series, Slot slot) {
-    marks.add(new TableNews(series, slot, null));
-    pairs.add(new Pair(IndexKeys.mark(series, slot), new byte[0]));
+  void flag(byte[] series, Slot slot) {
+    flags.add(new TableUpdate(series, slot, null));
+    pairs.add(new Pair(IndexKeys.flag(series, slot), new byte[0]));
     if (HeavySeries.notesSeries(slot.position())) {
       pairs.add(new Pair(IndexKeys.heavy(series), new byte[0]));
     }
   }
 
   /** The same for a record that the hub lacks, in whichever series it turns out to be. */
-  void markUnknown(Slot slot) {
-    marks.add(new TableNews(new byte[0], slot, null));
-    pairs.add(new Pair(IndexKeys.mark(IndexKeys.unknownSeries(), slot), new byte[0]));
+  void flagUnknown(Slot slot) {
+    flags.add(new TableUpdate(new byte[0], slot, null));
+    pairs.add(new Pair(IndexKeys.flag(IndexKeys.unknownSeries(), slot), new byte[0]));
   }
 
   /** The same for one that they may have judged already. */
-  void markAgain(byte[] series, Slot slot) {
-    mark(series, slot);
+  void flagAgain(byte[] series, Slot slot) {
+    flag(series, slot);
     touched.add(slot);
   }
 
-  /** Lets readers find it without judging the sum's other marked records. */
-  void markSupersededAdd(byte[] sum, Slot slot) {
-    pairs.add(new Pair(IndexKeys.mark(IndexKeys.supersededIn(sum), slot), new byte[0]));
+  /** Lets readers find it without judging the sum's other flagged records. */
+  void flagSupersededAdd(byte[] sum, Slot slot) {
+    pairs.add(new Pair(IndexKeys.flag(IndexKeys.supersededIn(sum), slot), new byte[0]));
   }
 
   /** The value under a key that is only looked up. */

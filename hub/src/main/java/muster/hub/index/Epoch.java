@@ -128,7 +128,7 @@ final class Epoch {
         Fold.serves(IndexKeys.opOf(series)) && dice.nextInt(tuning.postingsPerFold()) < work;
     out.accept(new Pair(IndexKeys.epoch(series, number), PostingChunk.of(folded, leaves, added)));
     if (IndexKeys.opOf(series) == Op.SET) {
-      out.accept(new Pair(IndexKeys.setMark(series), new byte[0]));
+      out.accept(new Pair(IndexKeys.setKey(series), new byte[0]));
     }
     if (folded) {
       byte[] fold = reader.fold(_ -> Long.MAX_VALUE).encode();
@@ -136,10 +136,10 @@ final class Epoch {
     }
   }
 
-  /** Makes none of too few postings, since a reader looks for each strand's part of it. */
+  /** Makes none of too few postings, since a reader looks for each segment's part of it. */
   private static boolean list(byte[] series, SeriesReader reader, int least, Consumer<Pair> out) {
     SortedPostings listing = new SortedPostings();
-    reader.visitUnlisted(posting -> listing.add(posting.strand(), posting.position()));
+    reader.visitUnlisted(posting -> listing.add(posting.segment(), posting.position()));
     if (listing.size() < least) {
       return false;
     }

@@ -56,9 +56,9 @@ public record ExposedRecords(long count, List<Last> latest) {
     if (found == 0) {
       return this;
     }
-    Strand strand = run.gap().strand();
+    BranchSegment segment = run.gap().segment();
     Last newest =
-        new Last(strand.unit(), strand.end() + last, run.items().get(last).record().kind());
+        new Last(segment.unit(), segment.end() + last, run.items().get(last).record().kind());
     return new ExposedRecords(
         count + found,
         Stream.concat(Stream.of(newest), latest.stream().filter(one -> one.unit != newest.unit))

@@ -8,18 +8,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import muster.proof.field.FieldName;
+import muster.merge.Filter;
+import muster.merge.Grouping;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.RowReport;
+import muster.merge.SelectedRows;
+import muster.merge.Series;
+import muster.merge.field.FieldName;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Grouping;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.RowReport;
-import muster.proof.merge.SelectedRows;
-import muster.proof.merge.Series;
 
 /**
  * The new records that a follower with a filter must see: those that meet it, and those that may
@@ -82,9 +82,9 @@ public record FilteredChanges(List<Report> listed, Set<RecordId> unmatched, int 
     Selector.Range before =
         new Selector.Range(
             _ -> 0,
-            strand ->
-                scope.end(strand) > 0 && scope.unitOf(strand) == id.unit()
-                    ? Math.min(id.position(), scope.standingEnd(strand))
+            segment ->
+                scope.end(segment) > 0 && scope.unitOf(segment) == id.unit()
+                    ? Math.min(id.position(), scope.standingEnd(segment))
                     : 0);
     return source
         .withSeries(
@@ -93,7 +93,9 @@ public record FilteredChanges(List<Report> listed, Set<RecordId> unmatched, int 
         .values()
         .stream()
         .flatMap(some ->
-            Stream.of(new Spot(some.strand(), some.last()), new Spot(some.strand(), some.newest())))
-        .anyMatch(spot -> filter.matches(RowReport.of(source.read(spot))));
+            Stream.of(
+                new RecordAddress(some.segment(), some.last()),
+                new RecordAddress(some.segment(), some.newest())))
+        .anyMatch(address -> filter.matches(RowReport.of(source.read(address))));
   }
 }

@@ -10,37 +10,39 @@ import java.util.stream.Stream;
 final class FirstSlots {
   private final Slot from;
   private final int wanted;
-  private final NavigableMap<Slot, List<Integer>> strandsAt = new TreeMap<>();
+  private final NavigableMap<Slot, List<Integer>> segmentsAt = new TreeMap<>();
 
   FirstSlots(Slot from, int wanted) {
     this.from = from;
     this.wanted = wanted;
   }
 
-  /** The slots, each with the strands that have such a record there. */
-  NavigableMap<Slot, List<Integer>> strandsAt() {
-    return strandsAt;
+  /** The slots, each with the segments that have such a record there. */
+  NavigableMap<Slot, List<Integer>> segmentsAt() {
+    return segmentsAt;
   }
 
-  Stream<Spot> spots() {
-    return strandsAt.entrySet().stream()
+  Stream<RecordAddress> addresses() {
+    return segmentsAt.entrySet().stream()
         .flatMap(slot ->
-            slot.getValue().stream().map(strand -> new Spot(strand, slot.getKey().position())));
+            slot.getValue().stream()
+                .map(segment -> new RecordAddress(segment, slot.getKey().position())));
   }
 
   /** Whether a unit's record between these positions could still be among the first. */
   boolean mayTake(long unit, long first, long last) {
     return new Slot(unit, last).compareTo(from) >= 0
-        && (strandsAt.size() < wanted || new Slot(unit, first).compareTo(strandsAt.lastKey()) <= 0);
+        && (segmentsAt.size() < wanted
+            || new Slot(unit, first).compareTo(segmentsAt.lastKey()) <= 0);
   }
 
-  void add(Slot slot, int strand) {
-    List<Integer> strands = strandsAt.computeIfAbsent(slot, _ -> new ArrayList<>(1));
-    if (!strands.contains(strand)) {
-      strands.add(strand);
+  void add(Slot slot, int segment) {
+    List<Integer> segments = segmentsAt.computeIfAbsent(slot, _ -> new ArrayList<>(1));
+    if (!segments.contains(segment)) {
+      segments.add(segment);
     }
-    if (strandsAt.size() > wanted) {
-      strandsAt.pollLastEntry();
+    if (segmentsAt.size() > wanted) {
+      segmentsAt.pollLastEntry();
     }
   }
 }

@@ -19,16 +19,16 @@ import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Postings of one {@code set} or {@code add} series, reduced to one for each strand: its last, with
- * the sum of them all. Under {@code set} the one with the highest time is kept too. They may come
- * in any order. A fold is stored as postings, and so can be folded again.
+ * Postings of one {@code set} or {@code add} series, reduced to one for each segment: its last,
+ * with the sum of them all. Under {@code set} the one with the highest time is kept too. They may
+ * come in any order. A fold is stored as postings, and so can be folded again.
  *
- * <p>Phones' reports are in no tally. A fold only notes which strands have any.
+ * <p>Phones' reports are in no tally. A fold only notes which segments have any.
  */
 final class Fold {
-  /** What the postings of one strand come to. A hot key has thousands, so none is copied. */
+  /** What the postings of one segment come to. A hot key has thousands, so none is copied. */
   static final class Tally {
-    private final int strand;
+    private final int segment;
     private long position = -1;
 
     /** Those of the last {@code set} record, or of any in a sum. */
@@ -53,16 +53,16 @@ final class Fold {
     /** Its body, once it is no longer the last. */
     private byte[] newestBody = {};
 
-    private Tally(int strand) {
-      this.strand = strand;
+    private Tally(int segment) {
+      this.segment = segment;
     }
 
-    int strand() {
-      return strand;
+    int segment() {
+      return segment;
     }
 
     Group group() {
-      return new Group(strand, traits, batch);
+      return new Group(segment, traits, batch);
     }
 
     long position() {
@@ -137,10 +137,13 @@ final class Fold {
 
   private static final long MAX_PLAIN_SUM = 1L << 62;
 
-  private final boolean sums;
-  private final IntObjectMap<Tally> byStrand = new IntObjectHashMap<>();
+  /** With more tallies, looking up every unit is quicker than sorting. */
+  private static final int MAX_SORTED = 2_000;
 
-  /** The last report of a phone on each strand. */
+  private final boolean sums;
+  private final IntObjectMap<Tally> bySegment = new IntObjectHashMap<>();
+
+  /** The last report of a phone on each segment. */
   private final Map<Integer, DeviceReport> lastOfDevices = new HashMap<>();
 
   private int traitsOfSum;
@@ -160,15 +163,15 @@ final class Fold {
     }
     if (Trait.OF_DEVICE.in(posting.traits())) {
       lastOfDevices.merge(
-          posting.strand(),
+          posting.segment(),
           new DeviceReport(posting.group(), posting.position()),
           (one, other) -> one.position > other.position ? one : other);
       return;
     }
-    Tally tally = byStrand.get(posting.strand());
+    Tally tally = bySegment.get(posting.segment());
     if (tally == null) {
-      tally = new Tally(posting.strand());
-      byStrand.put(posting.strand(), tally);
+      tally = new Tally(posting.segment());
+      bySegment.put(posting.segment(), tally);
     }
     if (sums) {
       tally.addUp(posting);
@@ -198,30 +201,40 @@ final class Fold {
 
   /** In no order. */
   Collection<Tally> tallies() {
-    return byStrand.values();
+    return bySegment.values();
   }
 
-  Set<Integer> strandsWithDevices() {
+  Set<Integer> segmentsWithDevices() {
     return lastOfDevices.keySet();
   }
 
   List<Tally> inUnitOrder(Scope scope) {
-    long[] keys = new long[byStrand.size()];
+    List<Tally> inOrder = new ArrayList<>(bySegment.size());
+    if (bySegment.size() > MAX_SORTED && !scope.hasForks()) {
+      for (int segment : scope.segmentsInUnitOrder()) {
+        Tally tally = bySegment.get(segment);
+        if (tally != null) {
+          inOrder.add(tally);
+        }
+      }
+      return inOrder;
+    }
+    long[] keys = new long[bySegment.size()];
     int count = 0;
     for (Tally tally : tallies()) {
-      long ordinal = UnitId.ordinal(scope.unitOf(tally.strand));
-      keys[count++] = ordinal << Integer.SIZE | tally.strand;
+      long ordinal = UnitId.ordinal(scope.unitOf(tally.segment));
+      keys[count++] = ordinal << Integer.SIZE | tally.segment;
     }
     Arrays.sort(keys);
-    List<Tally> inOrder = new ArrayList<>(count);
+
     for (long key : keys) {
-      inOrder.add(byStrand.get((int) key));
+      inOrder.add(bySegment.get((int) key));
     }
     return inOrder;
   }
 
-  @Nullable Tally of(int strand) {
-    return byStrand.get(strand);
+  @Nullable Tally of(int segment) {
+    return bySegment.get(segment);
   }
 
   byte[] encode() {
@@ -233,7 +246,7 @@ final class Fold {
               : Arrays.copyOfRange(tally.bytes, tally.bodyStart, tally.bodyEnd);
       Postings.write(out, tally.group(), tally.position, body);
       if (!sums && tally.newestPosition != tally.position) {
-        Group group = new Group(tally.strand, tally.newestTraits, tally.newestBatch);
+        Group group = new Group(tally.segment, tally.newestTraits, tally.newestBatch);
         Postings.write(out, group, tally.newestPosition, tally.newestBody);
       }
     }

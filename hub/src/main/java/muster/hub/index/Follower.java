@@ -58,8 +58,8 @@ final class Follower {
   private final KindTables tables;
   private final Map<Long, IndexedLog> logs = new ConcurrentHashMap<>();
 
-  /** Strands from the store that have not yet been matched against the replica. */
-  private final Map<Long, List<Strand>> unmatched;
+  /** Segments from the store that have not yet been matched against the replica. */
+  private final Map<Long, List<BranchSegment>> unmatched;
 
   /** The ordinals of the logs of {@link #seen} that may have more to index. */
   private final BitSet unfinished = new BitSet();
@@ -72,7 +72,7 @@ final class Follower {
   private @Nullable Holdings seen;
   private final AtomicLong indexedRecords = new AtomicLong();
   private volatile ExposedRecords exposed;
-  private int strandCount;
+  private int segmentCount;
   private int lastOrdinal;
 
   /** Whether the last step left something. */
@@ -87,9 +87,9 @@ final class Follower {
     this.store = store;
     this.helpers = helpers;
     this.exposed = ExposedRecords.decode(store.uses(IndexKeys.exposed()));
-    this.unmatched = stored.strandsByUnit();
-    this.strandCount = stored.strands().size();
-    stored.strands().forEach(strand -> indexedRecords.addAndGet(strand.end() - strand.start()));
+    this.unmatched = stored.segmentsByUnit();
+    this.segmentCount = stored.segments().size();
+    stored.segments().forEach(segment -> indexedRecords.addAndGet(segment.end() - segment.start()));
   }
 
   /** What readers may rely on: indexed, and matched against the replica. Any thread. */
@@ -111,6 +111,10 @@ final class Follower {
   boolean step(Holdings holdings) {
     if (seen == null) {
       unfinished.set(0, holdings.count());
+      // Until a log is matched, all of it passes for a backlog.
+      for (int ordinal = 1; ordinal < holdings.count(); ordinal++) {
+        var _ = matched(holdings.unitAt(ordinal), holdings.branchesAt(ordinal));
+      }
     } else {
       unfinished.clear(Math.min(holdings.count(), seen.count()), seen.count());
       unfinished.or(holdings.changedSince(seen));
@@ -148,10 +152,10 @@ final class Follower {
   }
 
   Pair progress(long nextEpoch) {
-    List<Strand> strands = new ArrayList<>(strandCount);
-    unmatched.values().forEach(strands::addAll);
-    logs.values().forEach(log -> strands.addAll(log.strands()));
-    return new IndexProgress(nextEpoch, strands).toPair();
+    List<BranchSegment> segments = new ArrayList<>(segmentCount);
+    unmatched.values().forEach(segments::addAll);
+    logs.values().forEach(log -> segments.addAll(log.segments()));
+    return new IndexProgress(nextEpoch, segments).toPair();
   }
 
   private Visit plan(int ordinal, IndexedLog log) {
@@ -260,8 +264,9 @@ final class Follower {
   private IndexedLog matched(long unit, List<Branch> branches) {
     IndexedLog log = logs.get(unit);
     if (log == null || !log.branches().equals(branches)) {
-      List<Strand> strands = log == null ? unmatched.getOrDefault(unit, List.of()) : log.strands();
-      log = IndexedLog.match(unit, strands, branches);
+      List<BranchSegment> segments =
+          log == null ? unmatched.getOrDefault(unit, List.of()) : log.segments();
+      log = IndexedLog.match(unit, segments, branches);
       logs.put(unit, log);
       unmatched.remove(unit);
     }
@@ -271,24 +276,24 @@ final class Follower {
   /** Returns false if that needs a record that is damaged. */
   private boolean add(IndexedLog log, ReadRun run, Holdings holdings) {
     store.makeRoom(this::progress);
-    IndexedLog.Gap gap = run.gap().numbered(strandCount);
+    IndexedLog.Gap gap = run.gap().numbered(segmentCount);
     try {
       Entries entries =
           new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
-      Strand strand =
-          gap.strand()
-              .grownTo(gap.strand().end() + run.items().size(), run.root(), run.quotaBytes());
+      BranchSegment segment =
+          gap.segment()
+              .grownTo(gap.segment().end() + run.items().size(), run.root(), run.quotaBytes());
       ExposedRecords nowExposed = exposed.after(run, holdings.roster());
       if (nowExposed.count() > exposed.count()) {
         entries.put(IndexKeys.exposed(), nowExposed.encode());
       }
-      // All that can fail is done, so the entries and the strand's new end go in together.
+      // All that can fail is done, so the entries and the segment's new end go in together.
       store.add(entries);
       exposed = nowExposed;
       store.judgements().touches().note(entries.touched(), holdings);
       indexedRecords.addAndGet(run.items().size());
-      strandCount = Math.max(strandCount, strand.id() + 1);
-      tables.note(log.unit(), entries, () -> logs.put(log.unit(), log.with(strand, gap.branch())));
+      segmentCount = Math.max(segmentCount, segment.id() + 1);
+      tables.note(log.unit(), entries, () -> logs.put(log.unit(), log.with(segment, gap.branch())));
       return true;
     } catch (DamagedException _) {
       return false;

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import muster.merge.Answer;
+import muster.merge.BatchName;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Series;
 import muster.proof.log.Op;
-import muster.proof.merge.Answer;
-import muster.proof.merge.BatchName;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Series;
 
 /**
  * Answers a program of release 0.3 that asks for the doubts on a key. Hubs no longer run its rules.
@@ -47,7 +47,7 @@ final class FormerDoubts {
       return groups.isEmpty();
     }
     for (Group group : groups) {
-      if (source.scope().forked(group.strand())
+      if (source.scope().forked(group.segment())
           || source.batchOf(group) instanceof ImportBatch.Part
           || Stream.of(
                   Trait.COUNT,
@@ -57,7 +57,7 @@ final class FormerDoubts {
                   Trait.OLD_TAKE,
                   Trait.OF_DEVICE)
               .anyMatch(group::has)
-          || (group.has(Trait.NAMED) && series.hasMarks())) {
+          || (group.has(Trait.NAMED) && series.hasFlags())) {
         return false;
       }
     }
@@ -70,14 +70,14 @@ final class FormerDoubts {
     List<Group> batched = groups.stream().filter(one -> one.batch() != Group.NO_BATCH).toList();
     return batched.stream()
         .allMatch(one ->
-            one.strand() == batched.getFirst().strand()
+            one.segment() == batched.getFirst().segment()
                 && one.batch() == batched.getFirst().batch()
                 && !(source.batchOf(one) instanceof ImportBatch.Old old
                     && old.role() == BatchName.Role.UNDO)
                 && source
                     .scope()
                     .roster()
-                    .predecessors(source.scope().unitOf(one.strand()))
+                    .predecessors(source.scope().unitOf(one.segment()))
                     .isEmpty());
   }
 
@@ -87,10 +87,10 @@ final class FormerDoubts {
     return new SetReader(set)
         .candidates().stream()
             .anyMatch(tip -> {
-              Subtotal before = settled.get(tip.posting().strand());
+              Subtotal before = settled.get(tip.posting().segment());
               return before != null
                   && before.newestMillis() >= tip.mention().timeMillis()
-                  && set.source().read(tip.posting().spot()).supersedes().isEmpty();
+                  && set.source().read(tip.posting().address()).supersedes().isEmpty();
             });
   }
 }

@@ -9,16 +9,16 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import muster.merge.Revocation;
+import muster.merge.Series;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
-import muster.proof.merge.Revocation;
-import muster.proof.merge.Series;
 import muster.proof.roster.Grants;
 import muster.proof.roster.WriteGrant;
 
 /**
  * One unit's grants at a frontier, in the index's own terms. Each grant covers a prefix of each
- * strand, so of the records of one series and {@link Group}, those that are allowed are a prefix
+ * segment, so of the records of one series and {@link Group}, those that are allowed are a prefix
  * too.
  *
  * @param cutOffs the records within each ended grant's cut-off
@@ -30,8 +30,8 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
 
   /** The entries must be indexed. */
   static GrantScope of(Grants grants, IndexedLog log, List<Entry> entries, QuotaEnds quotas) {
-    List<Strand> tips =
-        entries.stream().map(entry -> Objects.requireNonNull(log.strandWith(entry))).toList();
+    List<BranchSegment> tips =
+        entries.stream().map(entry -> Objects.requireNonNull(log.segmentWith(entry))).toList();
     List<Span> all = spans(log, tips, entries.stream().mapToLong(Entry::size).toArray());
     List<Reach> reaches = new ArrayList<>();
     // These ends are not the frontier's, so that kept judgements outlast the log's growth.
@@ -71,16 +71,16 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
   long allowedEnd(Series series, Group group) {
     Op op = group.has(Trait.COUNT) ? Op.COUNT : series.op();
     return end(
-        group.strand(),
+        group.segment(),
         grant -> grant.allows(op, series.kind(), series.key(), group.has(Trait.OVERRULES)));
   }
 
-  /** How far the grants that pass a test reach on a strand. */
-  long end(int strand, Predicate<WriteGrant> test) {
+  /** How far the grants that pass a test reach on a segment. */
+  long end(int segment, Predicate<WriteGrant> test) {
     long end = 0;
     for (Reach reach : reaches) {
       for (Span span : reach.spans) {
-        if (span.strand() == strand && span.end() > end && test.test(reach.grant)) {
+        if (span.segment() == segment && span.end() > end && test.test(reach.grant)) {
           end = span.end();
         }
       }
@@ -89,18 +89,18 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
   }
 
   /** Of two uses of a request id, that within more cut-offs comes first. */
-  long cutOffsOver(Spot spot) {
-    return cutOffs.stream().filter(spans -> Span.include(spans, spot)).count();
+  long cutOffsOver(RecordAddress address) {
+    return cutOffs.stream().filter(spans -> Span.include(spans, address)).count();
   }
 
-  private static List<Span> spans(IndexedLog log, List<Strand> tips, long[] sizes) {
+  private static List<Span> spans(IndexedLog log, List<BranchSegment> tips, long[] sizes) {
     return UnitScope.union(
         IntStream.range(0, sizes.length).mapToObj(i -> log.path(tips.get(i), sizes[i])).toList());
   }
 
   private static List<Span> endingAt(List<Span> spans, ToLongFunction<Span> end) {
     return spans.stream()
-        .map(span -> new Span(span.strand(), span.start(), end.applyAsLong(span)))
+        .map(span -> new Span(span.segment(), span.start(), end.applyAsLong(span)))
         .filter(span -> span.end() > span.start())
         .toList();
   }

@@ -12,16 +12,16 @@ import muster.proof.log.FieldRecord;
  * @param batch the number of their {@link ImportBatch}, or {@link #NO_BATCH}
  * @param device the number of their phone, or 0
  */
-record Group(int strand, int traits, long batch, int device) {
+record Group(int segment, int traits, long batch, int device) {
   static final long NO_BATCH = 0;
 
-  Group(int strand, int traits, long batch) {
-    this(strand, traits, batch, 0);
+  Group(int segment, int traits, long batch) {
+    this(segment, traits, batch, 0);
   }
 
-  static Group of(int strand, int traits, long batch, FieldRecord record) {
+  static Group of(int segment, int traits, long batch, FieldRecord record) {
     Device device = record.details().device();
-    return new Group(strand, traits, batch, device == null ? 0 : device.number());
+    return new Group(segment, traits, batch, device == null ? 0 : device.number());
   }
 
   boolean has(Trait trait) {
@@ -30,7 +30,7 @@ record Group(int strand, int traits, long batch, int device) {
 
   /** One byte for a record with neither a batch nor a rare trait. */
   Encoder write(Encoder out) {
-    out.varint(strand).varint(2L * traits + (batch == NO_BATCH ? 0 : 1));
+    out.varint(segment).varint(2L * traits + (batch == NO_BATCH ? 0 : 1));
     if (has(Trait.OF_DEVICE)) {
       out.varint(device);
     }
@@ -38,9 +38,9 @@ record Group(int strand, int traits, long batch, int device) {
   }
 
   static Group read(Decoder in) {
-    int strand = in.count(Integer.MAX_VALUE);
+    int segment = in.count(Integer.MAX_VALUE);
     int flags = in.count(Integer.MAX_VALUE);
     int device = Trait.OF_DEVICE.in(flags / 2) ? in.count(Device.MAX_NUMBER) : 0;
-    return new Group(strand, flags / 2, flags % 2 == 0 ? NO_BATCH : in.varint(), device);
+    return new Group(segment, flags / 2, flags % 2 == 0 ? NO_BATCH : in.varint(), device);
   }
 }

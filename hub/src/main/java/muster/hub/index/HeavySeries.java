@@ -3,29 +3,29 @@ package muster.hub.index;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.hub.index.kv.OrderedStore;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Series;
 import muster.proof.log.Op;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The series that have many marks. They are read before anyone asks, so that no reader has to wait
+ * The series that have many flags. They are read before anyone asks, so that no reader has to wait
  * while their records are judged: after an import, a restore, a revocation or a restart.
  */
 final class HeavySeries {
-  /** One mark in this many notes its series, so those with many are noted with no counter. */
-  private static final int MARKS_PER_NOTE = 2048;
+  /** One flag in this many notes its series, so those with many are noted with no counter. */
+  private static final int FLAGS_PER_NOTE = 2048;
 
   private static final Page FIRST_ROW = Page.first(1).abridging();
 
   private HeavySeries() {}
 
-  /** Whether a mark at this position is one that notes its series. */
+  /** Whether a flag at this position is one that notes its series. */
   static boolean notesSeries(long position) {
-    return new SplittableRandom(position).nextInt(MARKS_PER_NOTE) == 0;
+    return new SplittableRandom(position).nextInt(FLAGS_PER_NOTE) == 0;
   }
 
   /** The first noted series after that one, if there is one. */

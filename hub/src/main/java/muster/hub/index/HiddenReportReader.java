@@ -13,15 +13,15 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import muster.hub.index.Selector.Range;
 import muster.hub.index.SetReader.Tip;
+import muster.merge.Content;
+import muster.merge.DoubtRules;
+import muster.merge.Fate;
+import muster.merge.Keys;
+import muster.merge.Series;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Content;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Fate;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Series;
 
 /** Finds the reports on a {@code set} value that a wrong clock or a withdrawal keeps from view. */
 final class HiddenReportReader {
@@ -49,7 +49,7 @@ final class HiddenReportReader {
 
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      return ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED);
+      return ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED);
     }
 
     @Override
@@ -71,7 +71,7 @@ final class HiddenReportReader {
   private final SetReader set;
   private final QuerySource source;
   private final Selector selector;
-  private final List<Spot> found = new ArrayList<>();
+  private final List<RecordAddress> found = new ArrayList<>();
 
   private HiddenReportReader(SetReader set) {
     this.set = set;
@@ -79,7 +79,7 @@ final class HiddenReportReader {
     this.selector = set.series().selector();
   }
 
-  static List<Spot> in(SetReader set) {
+  static List<RecordAddress> in(SetReader set) {
     HiddenReportReader reader = new HiddenReportReader(set);
     List<Tip> unsure =
         set.tips().stream()
@@ -111,15 +111,15 @@ final class HiddenReportReader {
     for (Tip tip : tips) {
       RecordId id = tip.mention().id();
       Objects.requireNonNull(source.pathOf(new Entry(id.unit(), id.position() + 1, id.root())))
-          .forEach(span -> ends.put(span.strand(), span.end()));
+          .forEach(span -> ends.put(span.segment(), span.end()));
     }
-    IntToLongFunction to = strand -> ends.getOrDefault(strand, 0L);
-    Function<Subtotal, Long> unitOf = some -> scope.unitOf(some.strand());
+    IntToLongFunction to = segment -> ends.getOrDefault(segment, 0L);
+    Function<Subtotal, Long> unitOf = some -> scope.unitOf(some.segment());
     Map<Long, Subtotal> settled =
         selector.totals(Settled.RECORDS.without(Trait.OF_DEVICE), new Range(_ -> 0, to), unitOf);
     IntToLongFunction from =
-        strand -> {
-          Subtotal some = ends.containsKey(strand) ? settled.get(scope.unitOf(strand)) : null;
+        segment -> {
+          Subtotal some = ends.containsKey(segment) ? settled.get(scope.unitOf(segment)) : null;
           return some == null ? 0 : some.last() + 1;
         };
     Map<Long, Subtotal> since =
@@ -130,18 +130,18 @@ final class HiddenReportReader {
     for (Tip tip : tips) {
       Subtotal some = since.get(tip.mention().id().unit());
       if (some != null) {
-        noteIfHidden(spotBefore(tip, some.newest()), tip);
+        noteIfHidden(addressBefore(tip, some.newest()), tip);
       }
     }
   }
 
-  private Spot spotBefore(Tip tip, long position) {
+  private RecordAddress addressBefore(Tip tip, long position) {
     long unit = tip.mention().id().unit();
-    Hash root = source.carrier(unit, tip.posting().strand()).rootAt(position + 1);
-    return Objects.requireNonNull(source.spotOf(new RecordId(unit, position, root)));
+    Hash root = source.carrier(unit, tip.posting().segment()).rootAt(position + 1);
+    return Objects.requireNonNull(source.addressOf(new RecordId(unit, position, root)));
   }
 
-  private void noteIfHidden(Spot newest, Tip last) {
+  private void noteIfHidden(RecordAddress newest, Tip last) {
     Content said = Content.of(source.read(newest), false);
     List<Tip> hiding =
         source.verdicts().isSuperseded(last.posting()) ? set.candidates() : List.of(last);

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.BatchName;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -7,12 +8,11 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
-import muster.proof.merge.BatchName;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records that one import wrote, which turn void together. Postings name a batch by a number that
- * holds for their strand, and are summed up by it.
+ * holds for their segment, and are summed up by it.
  */
 sealed interface ImportBatch {
   /** A part of a sheet. */
@@ -47,7 +47,7 @@ sealed interface ImportBatch {
   static @Nullable ImportBatch of(Group group, BufferedStore store) {
     return group.batch() == Group.NO_BATCH
         ? null
-        : decode(store.required(IndexKeys.batch(group.strand(), group.batch())));
+        : decode(store.required(IndexKeys.batch(group.segment(), group.batch())));
   }
 
   default byte[] encode() {

@@ -21,8 +21,8 @@ record IndexCoverage(Holdings holdings, Map<Long, IndexedLog> logs) {
   long backlogAt(int ordinal) {
     IndexedLog log = logs.get(holdings.unitAt(ordinal));
     long indexed = 0;
-    for (int i = 0; log != null && i < log.strands().size(); i++) {
-      indexed = Math.max(indexed, log.strands().get(i).end());
+    for (int i = 0; log != null && i < log.segments().size(); i++) {
+      indexed = Math.max(indexed, log.segments().get(i).end());
     }
     return Math.max(0, holdings.sizeAt(ordinal) - indexed);
   }

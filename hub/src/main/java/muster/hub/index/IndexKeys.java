@@ -4,44 +4,45 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import muster.merge.Cause;
+import muster.merge.Keys;
+import muster.merge.Series;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Cause;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the index. Epochs are inverted, so that the newest sorts first. A <i>link</i> is the
- * strand and position of another record, and its value is a {@link RecordLink}.
+ * segment and position of another record, and its value is a {@link RecordLink}.
  *
  * <pre>
  * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
- * d series              it has a take, a count or a batch, so it may be in doubt with no mark
+ * d series              it has a take, a count or a batch, so it may be in doubt with no flag
  * e series cause        two records with one label could be in doubt for that cause
  * f series epoch          a {@link Fold} of all chunks of the series up to and with that epoch
- * h series              it is likely to have many marks; see {@link HeavySeries}
- * l series strand last  part of a {@link SortedPostings}
- * m series slot         a mark: others may bear on a record there, so readers must judge it
+ * h series              it is likely to have many flags; see {@link HeavySeries}
+ * l series segment last  part of a {@link SortedPostings}
+ * m series slot         a flag: others may bear on a record there, so readers must judge it
  * n label bool link       a record with a {@link FactLabel} that many have, a copy, or a count that includes it
  * o unit id-prefix link a take of Muster 0.2, whose request id would start with that
  * p                     {@link IndexProgress}
- * r unit request-id     the spot and digest of its first use on each branch
+ * r unit request-id     the address and digest of its first use on each branch
  * r roster 0 label      its {@link LabelHolders}
- * r roster 1 strand b   the number of a {@link ImportBatch}
- * r roster 2 strand n   the batch with that number
+ * r roster 1 segment b   the number of a {@link ImportBatch}
+ * r roster 2 segment n   the batch with that number
  * r roster 3            {@link ExposedRecords}
+ * r roster 5 fold       the stamp of one of the {@link SavedTables}
  * s record-id link      a record that supersedes that id
  * t series              the series is a {@code set}; with these, a scan passes over all others
  * u series level index  a node of its {@link SubtotalTree}
  * v kind import link    a sheet record that replaces an import of version 1
  * w kind unit size link a count that covers an entry of that size; see {@link CoveredEntries}
- * x spot link           a record of another branch with the same request id and a lower id
+ * x address link           a record of another branch with the same request id and a lower id
  * </pre>
  */
 final class IndexKeys {
@@ -55,7 +56,7 @@ final class IndexKeys {
 
   private static final byte HEAVY = 'h';
   private static final byte LISTING = 'l';
-  private static final byte MARK = 'm';
+  private static final byte FLAG = 'm';
   private static final byte LABELLED = 'n';
   private static final byte OLD_TAKE = 'o';
   private static final byte PROGRESS = 'p';
@@ -105,13 +106,13 @@ final class IndexKeys {
     return text(pastKind, 1, pastKind.length - 1);
   }
 
-  /** The key that marks a series as a {@code set}. These sort as the series do. */
-  static byte[] setMark(byte[] series) {
+  /** The key that lists a series as a {@code set}. These sort as the series do. */
+  static byte[] setKey(byte[] series) {
     return retagged(series, SET);
   }
 
-  /** Null if the key is no mark. */
-  static byte @Nullable [] seriesOfSetMark(byte @Nullable [] key) {
+  /** Null if the key is none of those. */
+  static byte @Nullable [] seriesOfSetKey(byte @Nullable [] key) {
     return key != null && key[0] == SET ? retagged(key, CHUNK) : null;
   }
 
@@ -145,12 +146,12 @@ final class IndexKeys {
     return retagged(series, FOLD);
   }
 
-  /** The key of the part of a listing that ends at this position of a strand. */
-  static byte[] listing(byte[] series, int strand, long last) {
-    return link(retagged(series, LISTING), strand, last);
+  /** The key of the part of a listing that ends at this position of a segment. */
+  static byte[] listing(byte[] series, int segment, long last) {
+    return link(retagged(series, LISTING), segment, last);
   }
 
-  /** The last position in the listing with this key, or -1 if that is not of the same strand. */
+  /** The last position in the listing with this key, or -1 if that is not of the same segment. */
   static long lastListed(byte @Nullable [] key, byte[] listing) {
     int end = listing.length - Long.BYTES;
     return key != null
@@ -168,10 +169,10 @@ final class IndexKeys {
     return ~ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 
-  static byte[] link(byte[] prefix, int strand, long position) {
+  static byte[] link(byte[] prefix, int segment, long position) {
     return ByteBuffer.allocate(prefix.length + Integer.BYTES + Long.BYTES)
         .put(prefix)
-        .putInt(strand)
+        .putInt(segment)
         .putLong(position)
         .array();
   }
@@ -183,6 +184,10 @@ final class IndexKeys {
 
   static byte[] exposed() {
     return lookedUp(3).toByteArray();
+  }
+
+  static byte[] tableStamp(String fold) {
+    return lookedUp(5).text(fold).toByteArray();
   }
 
   static byte[] progress() {
@@ -201,19 +206,19 @@ final class IndexKeys {
     return link(retagged(series, NODE), level, index);
   }
 
-  /** Takes the marks of records that were superseded before the hub had them. */
+  /** Takes the flags of records that were superseded before the hub had them. */
   static byte[] unknownSeries() {
     return new byte[] {CHUNK, 0, 0, (byte) 0xff};
   }
 
-  /** What the marks of a series start with. These sort as the ids do. */
-  static byte[] marks(byte[] series) {
-    return retagged(series, MARK);
+  /** What the flags of a series start with. These sort as the ids do. */
+  static byte[] flags(byte[] series) {
+    return retagged(series, FLAG);
   }
 
-  static byte[] mark(byte[] series, Slot slot) {
+  static byte[] flag(byte[] series, Slot slot) {
     return new Encoder(series.length + 16)
-        .raw(marks(series))
+        .raw(flags(series))
         .i64(slot.unit())
         .i64(slot.position())
         .toByteArray();
@@ -240,7 +245,7 @@ final class IndexKeys {
     return new Encoder().raw(retagged(series, POSSIBLE)).text(cause.text()).toByteArray();
   }
 
-  /** In place of a sum, for a second mark on each record of it that is superseded. */
+  /** In place of a sum, for a second flag on each record of it that is superseded. */
   static byte[] supersededIn(byte[] sum) {
     Series series = parse(sum);
     // No series has this op, since a count is in its key's sum.
@@ -255,12 +260,12 @@ final class IndexKeys {
     return lookedUp(0).raw(label.bytes().toArray()).toByteArray();
   }
 
-  static byte[] numberOf(int strand, ImportBatch batch) {
-    return lookedUp(1).varint(strand).raw(batch.encode()).toByteArray();
+  static byte[] numberOf(int segment, ImportBatch batch) {
+    return lookedUp(1).varint(segment).raw(batch.encode()).toByteArray();
   }
 
-  static byte[] batch(int strand, long number) {
-    return lookedUp(2).varint(strand).varint(number).toByteArray();
+  static byte[] batch(int segment, long number) {
+    return lookedUp(2).varint(segment).varint(number).toByteArray();
   }
 
   static byte[] replacers(String kind, OldImport old) {
@@ -309,8 +314,8 @@ final class IndexKeys {
     return new Encoder(17).u8(SUPERSEDED).i64(slot.unit()).i64(slot.position()).toByteArray();
   }
 
-  static byte[] rivals(Spot loser) {
-    return link(new byte[] {RIVAL}, loser.strand(), loser.position());
+  static byte[] rivals(RecordAddress loser) {
+    return link(new byte[] {RIVAL}, loser.segment(), loser.position());
   }
 
   /** The roster has no request ids, so its place serves for other values. */

@@ -12,7 +12,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 
 /** How far the store goes. It is written with each epoch, so the two always agree. */
-record IndexProgress(long nextEpoch, List<Strand> strands) {
+record IndexProgress(long nextEpoch, List<BranchSegment> segments) {
   /** The version of everything in the index. An index of any other version is rebuilt. */
   private static final int VERSION = 19;
 
@@ -28,20 +28,20 @@ record IndexProgress(long nextEpoch, List<Strand> strands) {
   }
 
   Pair toPair() {
-    Encoder out = new Encoder().u8(VERSION).varint(nextEpoch).list(strands, Strand::write);
+    Encoder out = new Encoder().u8(VERSION).varint(nextEpoch).list(segments, BranchSegment::write);
     return new Pair(IndexKeys.progress(), out.toByteArray());
   }
 
-  Map<Long, List<Strand>> strandsByUnit() {
-    Map<Long, List<Strand>> byUnit = new HashMap<>();
-    for (Strand strand : strands) {
-      byUnit.computeIfAbsent(strand.unit(), _ -> new ArrayList<>(1)).add(strand);
+  Map<Long, List<BranchSegment>> segmentsByUnit() {
+    Map<Long, List<BranchSegment>> byUnit = new HashMap<>();
+    for (BranchSegment segment : segments) {
+      byUnit.computeIfAbsent(segment.unit(), _ -> new ArrayList<>(1)).add(segment);
     }
     return byUnit;
   }
 
   private static IndexProgress read(Decoder in) {
     in.version(VERSION, "the query index");
-    return new IndexProgress(in.varint(), in.list(in.remaining(), Strand::read));
+    return new IndexProgress(in.varint(), in.list(in.remaining(), BranchSegment::read));
   }
 }

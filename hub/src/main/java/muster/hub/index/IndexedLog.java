@@ -10,35 +10,36 @@ import org.jspecify.annotations.Nullable;
 /**
  * How much of one unit's log is indexed, and how that lies in the replica's branches. Immutable.
  *
- * @param strands oldest first
- * @param carriers for each strand, a branch that has its records
+ * @param segments oldest first
+ * @param carriers for each segment, a branch that has its records
  * @param branches all of the unit's durable branches
  */
-record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<Branch> branches) {
-  /** Records of a branch that are not yet indexed, from the end of a strand that may be new. */
-  record Gap(Strand strand, Branch branch) {
+record IndexedLog(
+    long unit, List<BranchSegment> segments, List<Branch> carriers, List<Branch> branches) {
+  /** Records of a branch that are not yet indexed, from the end of a segment that may be new. */
+  record Gap(BranchSegment segment, Branch branch) {
     long length() {
-      return branch.size() - strand.end();
+      return branch.size() - segment.end();
     }
 
-    /** The same, with this id for its strand if that is new. */
+    /** The same, with this id for its segment if that is new. */
     Gap numbered(int unusedId) {
-      return strand.id() == Strand.NONE ? new Gap(strand.withId(unusedId), branch) : this;
+      return segment.id() == BranchSegment.NONE ? new Gap(segment.withId(unusedId), branch) : this;
     }
   }
 
   /** Fails, as corrupt, if the index has a record that the branches do not. */
-  static IndexedLog match(long unit, List<Strand> strands, List<Branch> branches) {
-    List<Branch> carriers = new ArrayList<>(strands.size());
-    for (Strand strand : strands) {
-      carriers.add(carrierOf(strand, branches));
+  static IndexedLog match(long unit, List<BranchSegment> segments, List<Branch> branches) {
+    List<Branch> carriers = new ArrayList<>(segments.size());
+    for (BranchSegment segment : segments) {
+      carriers.add(carrierOf(segment, branches));
     }
-    return new IndexedLog(unit, strands, carriers, branches);
+    return new IndexedLog(unit, segments, carriers, branches);
   }
 
-  private static Branch carrierOf(Strand strand, List<Branch> branches) {
+  private static Branch carrierOf(BranchSegment segment, List<Branch> branches) {
     for (Branch branch : branches) {
-      if (branch.holds(strand.end(), strand.root())) {
+      if (branch.holds(segment.end(), segment.root())) {
         return branch;
       }
     }
@@ -46,39 +47,39 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
   }
 
   /**
-   * What is left to index, for each branch that has any. A new strand has no id yet. Filling one
+   * What is left to index, for each branch that has any. A new segment has no id yet. Filling one
    * gap outdates the others.
    */
   List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>(1);
     for (Branch branch : branches) {
       int carried = carriers.indexOf(branch);
-      Strand strand = carried >= 0 ? strands.get(carried) : strandFor(branch);
-      if (strand.end() < branch.size()) {
-        gaps.add(new Gap(strand, branch));
+      BranchSegment segment = carried >= 0 ? segments.get(carried) : segmentFor(branch);
+      if (segment.end() < branch.size()) {
+        gaps.add(new Gap(segment, branch));
       }
     }
     return gaps;
   }
 
-  IndexedLog with(Strand strand, Branch carrier) {
+  IndexedLog with(BranchSegment segment, Branch carrier) {
     return new IndexedLog(
         unit,
-        replaced(strands, indexOf(strand.id()), strand),
-        replaced(carriers, indexOf(strand.id()), carrier),
+        replaced(segments, indexOf(segment.id()), segment),
+        replaced(carriers, indexOf(segment.id()), carrier),
         branches);
   }
 
-  /** The strand on whose branch the entry lies, or null if the entry is not wholly indexed. */
-  @Nullable Strand strandWith(Entry entry) {
-    for (Strand strand : strands) {
+  /** The segment on whose branch the entry lies, or null if the entry is not wholly indexed. */
+  @Nullable BranchSegment segmentWith(Entry entry) {
+    for (BranchSegment segment : segments) {
       boolean holds =
-          entry.size() == strand.end()
-              ? entry.root().equals(strand.root())
-              : entry.size() < strand.end()
-                  && carrier(strand.id()).holds(entry.size(), entry.root());
+          entry.size() == segment.end()
+              ? entry.root().equals(segment.root())
+              : entry.size() < segment.end()
+                  && carrier(segment.id()).holds(entry.size(), entry.root());
       if (holds) {
-        return strand;
+        return segment;
       }
     }
     return null;
@@ -86,54 +87,55 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
 
   /** How many of a branch's first records are indexed. */
   long indexedSizeOf(Branch branch) {
-    return strandFor(branch).end();
+    return segmentFor(branch).end();
   }
 
-  /** The first {@code size} records of a strand's branch, newest span first. */
-  List<Span> path(Strand tip, long size) {
+  /** The first {@code size} records of a segment's branch, newest span first. */
+  List<Span> path(BranchSegment tip, long size) {
     List<Span> path = new ArrayList<>(1);
-    Strand strand = tip;
+    BranchSegment segment = tip;
     long end = size;
     while (true) {
-      if (end > strand.start()) {
-        path.add(new Span(strand.id(), strand.start(), end));
-        end = strand.start();
+      if (end > segment.start()) {
+        path.add(new Span(segment.id(), segment.start(), end));
+        end = segment.start();
       }
       if (end == 0) {
         return path;
       }
-      strand = strands.get(indexOf(strand.parent()));
+      segment = segments.get(indexOf(segment.parent()));
     }
   }
 
-  Branch carrier(int strand) {
-    return carriers.get(indexOf(strand));
+  Branch carrier(int segment) {
+    return carriers.get(indexOf(segment));
   }
 
-  /** A strand's place in the list, or the list's size if it is new. */
+  /** A segment's place in the list, or the list's size if it is new. */
   private int indexOf(int id) {
     int index = 0;
-    while (index < strands.size() && strands.get(index).id() != id) {
+    while (index < segments.size() && segments.get(index).id() != id) {
       index++;
     }
     return index;
   }
 
-  /** The strand that the branch continues, or else an empty one where it leaves them all. */
-  private Strand strandFor(Branch branch) {
-    int parent = Strand.NONE;
+  /** The segment that the branch continues, or else an empty one where it leaves them all. */
+  private BranchSegment segmentFor(Branch branch) {
+    int parent = BranchSegment.NONE;
     long start = 0;
-    for (Strand strand : strands) {
-      long shared = branch.sharedSize(carrier(strand.id()), strand.end());
-      if (shared == strand.end()) {
-        return strand;
+    for (BranchSegment segment : segments) {
+      long shared = branch.sharedSize(carrier(segment.id()), segment.end());
+      if (shared == segment.end()) {
+        return segment;
       }
       if (shared > start) {
-        parent = strand.id();
+        parent = segment.id();
         start = shared;
       }
     }
-    return new Strand(unit, Strand.NONE, parent, start, start, branch.rootAt(start), 0);
+    return new BranchSegment(
+        unit, BranchSegment.NONE, parent, start, start, branch.rootAt(start), 0);
   }
 
   private static <T> List<T> replaced(List<T> items, int index, T item) {

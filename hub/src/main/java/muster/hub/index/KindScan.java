@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import muster.proof.merge.Keys;
+import muster.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Lists kinds in the order of their bytes, with one seek for each. */
@@ -42,5 +42,15 @@ final class KindScan {
       }
     }
     return kinds;
+  }
+
+  static boolean has(BufferedStore store, String kind) {
+    byte[] prefix = IndexKeys.prefix(Keys.all(kind));
+    if (!store.unstoredSeries(prefix).isEmpty()) {
+      return true;
+    }
+    try (Relations stored = new Relations(store)) {
+      return stored.hasKeys(prefix);
+    }
   }
 }

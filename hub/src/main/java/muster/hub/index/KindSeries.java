@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import muster.proof.merge.Keys;
+import muster.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Names the series of some kinds, in order. It keeps no cursor open between calls. */
@@ -14,6 +14,7 @@ final class KindSeries {
   private final Deque<byte[]> prefixes = new ArrayDeque<>();
   private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
   private byte[] from = {};
+  private long newestEpoch;
 
   /** The kinds must be in order. */
   KindSeries(BufferedStore store, List<String> kinds) {
@@ -27,6 +28,11 @@ final class KindSeries {
     return prefixes.isEmpty();
   }
 
+  /** The last epoch in which the series that was just named may have postings. */
+  long newestEpoch() {
+    return newestEpoch;
+  }
+
   /** The view must be newer than this object. */
   byte @Nullable [] next(StoreView view) {
     for (; !isDone(); prefixes.removeFirst()) {
@@ -36,10 +42,12 @@ final class KindSeries {
           chunk != null && IndexKeys.startsWith(chunk, prefix)
               ? IndexKeys.seriesOfChunk(chunk)
               : null;
+      newestEpoch = series == null || chunk == null ? 0 : IndexKeys.epochOf(chunk);
       if (!ahead.isEmpty()
           && IndexKeys.startsWith(ahead.first(), prefix)
           && (series == null || Arrays.compareUnsigned(ahead.first(), series) <= 0)) {
         series = ahead.removeFirst();
+        newestEpoch = Long.MAX_VALUE;
       }
       if (series != null) {
         from = IndexKeys.pastSeries(series);

@@ -10,21 +10,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import muster.hub.index.column.ColumnFile;
 import muster.hub.index.column.ColumnRows;
 import muster.hub.index.column.ColumnSpace;
 import muster.hub.index.column.FieldColumns;
 import muster.hub.index.column.IntColumn;
 import muster.hub.index.column.LongColumn;
 import muster.hub.index.column.SeriesNumbers;
+import muster.merge.Content;
+import muster.merge.Keys;
+import muster.merge.RowReport;
+import muster.merge.Series;
+import muster.merge.Spelling;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Content;
-import muster.proof.merge.Keys;
-import muster.proof.merge.RowReport;
-import muster.proof.merge.Series;
-import muster.proof.merge.Spelling;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class KindTable implements ColumnRows {
   /**
    * Of a row: others may bear on its record. Of a series: on some record, or it has a look-alike.
    */
-  private static final int MARKED = 1;
+  private static final int FLAGGED = 1;
 
   /** Of a row: see {@link #hasEarlier}. Of a series: see {@link #opaque}. */
   private static final int INCOMPLETE = 2;
@@ -54,6 +55,12 @@ final class KindTable implements ColumnRows {
 
   /** Of the first series of a fold: another is spelt otherwise, and not just of another op. */
   private static final int SPELT_OTHERWISE = 16;
+
+  /** Of a row: its time and fields are in the columns. */
+  private static final int FILLED = 32;
+
+  /** Of a series: see {@link #abridge}. */
+  private static final int ABRIDGED = 64;
 
   /** What many rows share. */
   record Origin(long unit, Group group, @Nullable ImportBatch batch) {}
@@ -81,7 +88,7 @@ final class KindTable implements ColumnRows {
   private final LongColumn newest;
 
   /** Units must not be able to make two reports that differ and have one digest. */
-  private final long digestKey = new SplittableRandom().nextLong();
+  private long digestKey = new SplittableRandom().nextLong();
 
   private final IntColumn opaque;
   private int opaqueCount;
@@ -121,7 +128,7 @@ final class KindTable implements ColumnRows {
     }
     for (int number : new int[] {first, other}) {
       if (!seriesFlags.has(number, ALIKE)) {
-        seriesFlags.flag(number, MARKED | ALIKE);
+        seriesFlags.flag(number, FLAGGED | ALIKE);
         firstOfFold.set(number, first);
         alike.set(alikeCount++, number);
       }
@@ -173,25 +180,32 @@ final class KindTable implements ColumnRows {
   }
 
   void fill(int row, FieldRecord record) {
-    long millis = record.timeMillis();
+    fill(row, RowReport.of(record), isSet(row) ? Content.of(record, false) : null);
+  }
+
+  /** Only a {@code set} record needs its content. */
+  void fill(int row, RowReport report, @Nullable Content content) {
     int zone = row / ZONE_ROWS;
-    times.set(row, millis);
-    newest.set(zone, Math.max(newestIn(zone), millis) ^ Long.MIN_VALUE);
-    fields.put(row, RowReport.of(record));
-    if (isSet(row)) {
-      digests.set(
-          row,
-          Hash.of(Content.of(record, false).writeWhatItSays(new Encoder().i64(digestKey))).w0());
+    times.set(row, report.timeMillis());
+    newest.set(zone, Math.max(newestIn(zone), report.timeMillis()) ^ Long.MIN_VALUE);
+    fields.put(row, report);
+    if (content != null) {
+      digests.set(row, Hash.of(content.writeWhatItSays(new Encoder().i64(digestKey))).w0());
     }
+    flags.flag(row, FILLED);
   }
 
-  void mark(int row) {
-    flags.flag(row, MARKED);
-    markSeries(series.get(row));
+  boolean isFilled(int row) {
+    return flags.has(row, FILLED);
   }
 
-  void markSeries(int number) {
-    seriesFlags.flag(number, MARKED);
+  void flag(int row) {
+    flags.flag(row, FLAGGED);
+    flagSeries(series.get(row));
+  }
+
+  void flagSeries(int number) {
+    seriesFlags.flag(number, FLAGGED);
   }
 
   void noteEarlier(int row) {
@@ -199,10 +213,63 @@ final class KindTable implements ColumnRows {
   }
 
   void makeOpaque(int number) {
-    if (!seriesFlags.has(number, INCOMPLETE)) {
-      seriesFlags.flag(number, INCOMPLETE);
+    listAsOpaque(number, INCOMPLETE);
+  }
+
+  /** Notes that a series may have repeats with no rows, which only a history lists. */
+  void abridge(int number) {
+    listAsOpaque(number, ABRIDGED);
+  }
+
+  private void listAsOpaque(int number, int why) {
+    if (!seriesFlags.has(number, INCOMPLETE | ABRIDGED)) {
       opaque.set(opaqueCount++, number);
     }
+    seriesFlags.flag(number, why);
+  }
+
+  /** All rows must be filled. */
+  void save(ColumnFile.Saving out) {
+    out.head()
+        .i64(digestKey)
+        .varint(added)
+        .varint(opaqueCount)
+        .varint(alikeCount)
+        .optional(onlyKind, (kind, to) -> to.bytes(kind));
+    numbers.save(out);
+    fields.save(out);
+    intColumns().forEach(column -> column.save(out));
+    longColumns().forEach(column -> column.save(out));
+  }
+
+  /** Into a table that has nothing but the saved one's origins. */
+  void load(ColumnFile.Loading in) {
+    digestKey = in.head().i64();
+    added = in.head().count(Integer.MAX_VALUE);
+    opaqueCount = in.head().count(Integer.MAX_VALUE);
+    alikeCount = in.head().count(Integer.MAX_VALUE);
+    onlyKind = in.head().optional(from -> from.bytes(from.remaining()));
+    numbers.load(in);
+    fields.load(in);
+    intColumns().forEach(column -> column.load(in));
+    longColumns().forEach(column -> column.load(in));
+  }
+
+  private List<IntColumn> intColumns() {
+    return List.of(
+        series,
+        originNumbers,
+        flags,
+        previousPlusOne,
+        lastPlusOne,
+        seriesFlags,
+        firstOfFold,
+        opaque,
+        alike);
+  }
+
+  private List<LongColumn> longColumns() {
+    return List.of(positions, times, digests, newest);
   }
 
   int added() {
@@ -220,18 +287,21 @@ final class KindTable implements ColumnRows {
 
   /**
    * The series whose rows say nothing: sums, sheets, and those with a record that could not be
-   * read.
+   * read. For a history, also the abridged ones.
    */
-  BitSet opaque(Extent within) {
+  BitSet opaque(Extent within, boolean history) {
     BitSet numbered = new BitSet();
-    IntStream.range(0, within.opaque).map(opaque::get).forEach(numbered::set);
+    IntStream.range(0, within.opaque)
+        .map(opaque::get)
+        .filter(number -> history || seriesFlags.has(number, INCOMPLETE))
+        .forEach(numbered::set);
     return numbered;
   }
 
   /** The series that may have a record whose fields are in no column. */
   BitSet incomplete() {
     Extent within = extent;
-    BitSet numbered = opaque(within);
+    BitSet numbered = opaque(within, true);
     IntStream.range(0, within.rows)
         .filter(this::hasEarlier)
         .map(series::get)
@@ -255,24 +325,24 @@ final class KindTable implements ColumnRows {
     return positions.get(row);
   }
 
-  Spot spot(int row) {
-    return new Spot(origin(row).group.strand(), position(row));
+  RecordAddress address(int row) {
+    return new RecordAddress(origin(row).group.segment(), position(row));
   }
 
   Branch carrier(int row) {
     Origin origin = origin(row);
-    return Objects.requireNonNull(logs.get(origin.unit)).carrier(origin.group.strand());
+    return Objects.requireNonNull(logs.get(origin.unit)).carrier(origin.group.segment());
   }
 
   boolean isSet(int row) {
     return flags.has(row, IS_SET);
   }
 
-  boolean isMarked(int row) {
-    return flags.has(row, MARKED);
+  boolean isFlagged(int row) {
+    return flags.has(row, FLAGGED);
   }
 
-  /** Whether older {@code set} records before it in its strand and series have no rows. */
+  /** Whether older {@code set} records before it in its segment and series have no rows. */
   boolean hasEarlier(int row) {
     return flags.has(row, INCOMPLETE);
   }
@@ -296,8 +366,8 @@ final class KindTable implements ColumnRows {
         : IndexedRows.DoubtSearch.OWN_SERIES;
   }
 
-  boolean isSeriesMarked(int number) {
-    return seriesFlags.has(number, MARKED);
+  boolean isSeriesFlagged(int number) {
+    return seriesFlags.has(number, FLAGGED);
   }
 
   /** With {@link #previous}, it gives the rows of a series, in no order of their records. */

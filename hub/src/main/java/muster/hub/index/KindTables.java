@@ -15,8 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.hub.index.kv.OrderedStore;
-import muster.hub.index.kv.StoreHome;
-import muster.proof.merge.Spelling;
+import muster.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LiveTable}s of one opening of the index, by the folds of their kinds. Thread-safe. */
@@ -27,8 +26,7 @@ final class KindTables implements AutoCloseable {
   private static final int MAX_NEWS_BYTES = 24 << 20;
   private static final int MAX_FOLDS = 1024;
 
-  private final StoreHome home;
-  private final BufferedStore store;
+  private final TableSources sources;
 
   /** The one that was asked about last comes last. */
   private final SequencedMap<String, LiveTable> tables = new LinkedHashMap<>();
@@ -38,9 +36,8 @@ final class KindTables implements AutoCloseable {
   private final AtomicBoolean warned = new AtomicBoolean();
   private int notedSinceCheck;
 
-  KindTables(StoreHome home, BufferedStore store) {
-    this.home = home;
-    this.store = store;
+  KindTables(TableSources sources) {
+    this.sources = sources;
   }
 
   /**
@@ -58,16 +55,17 @@ final class KindTables implements AutoCloseable {
       if (table != null) {
         Postings posting = new Postings(pair.value(), 0);
         posting.next();
-        table.note(new TableNews(pair.key(), new Slot(unit, posting.position()), posting.group()));
+        table.note(
+            new TableUpdate(pair.key(), new Slot(unit, posting.position()), posting.group()));
       }
     }
-    for (TableNews mark : entries.marks()) {
-      (mark.series().length == 0
+    for (TableUpdate flag : entries.flags()) {
+      (flag.series().length == 0
               ? tables.values().stream()
-              : Stream.ofNullable(tableOf(mark.series())))
-          .forEach(table -> table.note(mark));
+              : Stream.ofNullable(tableOf(flag.series())))
+          .forEach(table -> table.note(flag));
     }
-    notedSinceCheck += entries.postings().size() + entries.marks().size();
+    notedSinceCheck += entries.postings().size() + entries.flags().size();
     if (notedSinceCheck > 1024) {
       notedSinceCheck = 0;
       if (tables.values().stream().mapToInt(LiveTable::newsBytes).sum() > MAX_NEWS_BYTES) {
@@ -80,9 +78,18 @@ final class KindTables implements AutoCloseable {
     return tables.containsKey(foldOf(kind));
   }
 
+  /** Whether it has one, or is likely to find one saved. */
+  boolean hasAtHand(String kind) {
+    return has(kind) || sources.saved().mayHave(Spelling.fold(kind));
+  }
+
   /** The table for a question, which must close it. It is begun if there is none. */
   synchronized LiveTable ask(String kind, Map<Long, IndexedLog> logs) {
     String fold = foldOf(kind);
+    LiveTable known = tables.get(fold);
+    if (known != null && known.lacksAnyOf(logs)) {
+      drop(known);
+    }
     if (!tables.containsKey(fold) && tables.size() == MAX_TABLES) {
       drop(tables.firstEntry().getValue());
     }
@@ -96,7 +103,7 @@ final class KindTables implements AutoCloseable {
   /** Begins one that nobody has asked for yet, if there is room. */
   synchronized void begin(String kind, Map<Long, IndexedLog> logs) {
     if (!has(kind) && tables.size() < MAX_TABLES) {
-      tables.putFirst(foldOf(kind), new LiveTable(foldOf(kind), home, store, logs));
+      tables.putFirst(foldOf(kind), new LiveTable(foldOf(kind), sources, logs, true));
     }
   }
 
@@ -114,7 +121,7 @@ final class KindTables implements AutoCloseable {
   synchronized void renew(Map<Long, IndexedLog> logs) {
     for (Map.Entry<String, LiveTable> one : tables.entrySet()) {
       if (one.getValue().isSpent()) {
-        one.setValue(new LiveTable(one.getKey(), home, store, logs)).close();
+        one.setValue(new LiveTable(one.getKey(), sources, logs, false)).close();
       }
     }
   }

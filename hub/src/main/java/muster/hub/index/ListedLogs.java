@@ -14,10 +14,10 @@ import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that the count at a spot covers, or has checked, and which records lie within them.
- * An entry that the frontier lacks passes for having its unit's positions below its size.
+ * The entries that the count at an address covers, or has checked, and which records lie within
+ * them. An entry that the frontier lacks passes for having its unit's positions below its size.
  */
-record ListedLogs(Spot count, boolean checked) {
+record ListedLogs(RecordAddress count, boolean checked) {
   /** Where the records of a subtotal lie, leaving aside that a copy may lie there by its origin. */
   enum Extent {
     INSIDE,
@@ -28,11 +28,11 @@ record ListedLogs(Spot count, boolean checked) {
       return some.last() < end ? INSIDE : some.first() >= end ? OUTSIDE : ACROSS;
     }
 
-    /** The rule for the records that lie within. Every copy is marked. */
+    /** The rule for the records that lie within. Every copy is flagged. */
     Rule within() {
       return switch (this) {
-        case INSIDE -> Rule.UNLESS_MARKED;
-        case OUTSIDE -> Rule.ONLY_IF_MARKED;
+        case INSIDE -> Rule.UNLESS_FLAGGED;
+        case OUTSIDE -> Rule.ONLY_IF_FLAGGED;
         case ACROSS -> Rule.MIXED;
       };
     }
@@ -40,7 +40,7 @@ record ListedLogs(Spot count, boolean checked) {
     Rule beyond() {
       return switch (this) {
         case INSIDE -> Rule.NEVER;
-        case OUTSIDE -> Rule.UNLESS_MARKED;
+        case OUTSIDE -> Rule.UNLESS_FLAGGED;
         case ACROSS -> Rule.MIXED;
       };
     }
@@ -74,41 +74,41 @@ record ListedLogs(Spot count, boolean checked) {
   }
 
   Extent extentOf(Subtotal some, Verdicts verdicts) {
-    long unit = verdicts.source().scope().unitOf(some.strand());
+    long unit = verdicts.source().scope().unitOf(some.segment());
     Function<Integer, Long> end =
-        strand -> Math.max(heldEnd(strand, verdicts), lackedEnd(unit, verdicts));
+        segment -> Math.max(heldEnd(segment, verdicts), lackedEnd(unit, verdicts));
     return Extent.of(
         some,
         verdicts.tracer().notes()
-            ? end.apply(some.strand())
-            : verdicts.source().locate(this).ends.computeIfAbsent(some.strand(), end));
+            ? end.apply(some.segment())
+            : verdicts.source().locate(this).ends.computeIfAbsent(some.segment(), end));
   }
 
   /** Whether the record or its origin lies within, or may. */
   boolean has(Posting record, Verdicts verdicts) {
-    return surelyHas(record.spot(), verdicts.originOf(record), verdicts)
+    return surelyHas(record.address(), verdicts.originOf(record), verdicts)
         || mayHave(record, verdicts);
   }
 
   /** Whether the record or its origin is in an entry that the frontier has. */
-  boolean surelyHas(Spot spot, @Nullable RecordId origin, Verdicts verdicts) {
-    return surelyHas(spot, verdicts) || (origin != null && surelyHas(origin, verdicts));
+  boolean surelyHas(RecordAddress address, @Nullable RecordId origin, Verdicts verdicts) {
+    return surelyHas(address, verdicts) || (origin != null && surelyHas(origin, verdicts));
   }
 
   boolean surelyHas(RecordId id, Verdicts verdicts) {
-    Spot spot = verdicts.tracer().find(id);
-    return spot != null && surelyHas(spot, verdicts);
+    RecordAddress address = verdicts.tracer().find(id);
+    return address != null && surelyHas(address, verdicts);
   }
 
   /** Whether the record itself is in an entry that the frontier has. */
-  boolean surelyHas(Spot spot, Verdicts verdicts) {
-    return spot.position() < heldEnd(spot.strand(), verdicts);
+  boolean surelyHas(RecordAddress address, Verdicts verdicts) {
+    return address.position() < heldEnd(address.segment(), verdicts);
   }
 
   /** Whether a lacked entry reaches past the position of the record, or of its origin. */
   boolean mayHave(Posting record, Verdicts verdicts) {
     RecordId origin = verdicts.originOf(record);
-    long unit = verdicts.source().scope().unitOf(record.strand());
+    long unit = verdicts.source().scope().unitOf(record.segment());
     return record.position() < lackedEnd(unit, verdicts)
         || (origin != null && origin.position() < lackedEnd(origin.unit(), verdicts));
   }
@@ -127,17 +127,17 @@ record ListedLogs(Spot count, boolean checked) {
     return end;
   }
 
-  /** How much of a strand lies in the entries that the frontier has. */
-  long heldEnd(int strand, Verdicts verdicts) {
+  /** How much of a segment lies in the entries that the frontier has. */
+  long heldEnd(int segment, Verdicts verdicts) {
     QuerySource source = verdicts.source();
     Located located = source.locate(this);
     long end = 0;
-    for (Entry entry : located.of(source.scope().unitOf(strand))) {
+    for (Entry entry : located.of(source.scope().unitOf(segment))) {
       if (verdicts.tracer().holds(new IsHeld(entry))) {
         for (Span span :
             located.paths.computeIfAbsent(
                 entry, _ -> Objects.requireNonNull(source.pathOf(entry)))) {
-          end = span.strand() == strand ? Math.max(end, span.end()) : end;
+          end = span.segment() == segment ? Math.max(end, span.end()) : end;
         }
       }
     }

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import muster.merge.PageBuilder;
+import muster.merge.Report;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.merge.PageBuilder;
-import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +50,11 @@ final class Lister {
           if (next.isEmpty()) {
             long to = Math.min(span.end(), position + page.rowsWanted());
             next.addAll(
-                source.carrier(unit.unit(), span.strand()).read(position, to, READ_AHEAD_BYTES));
+                source.carrier(unit.unit(), span.segment()).read(position, to, READ_AHEAD_BYTES));
           }
-          here.add(source.report(new Spot(span.strand(), position), next.removeFirst(), blobs));
+          here.add(
+              source.report(
+                  new RecordAddress(span.segment(), position), next.removeFirst(), blobs));
         }
       }
       addInIdOrder(here);
@@ -84,13 +86,13 @@ final class Lister {
 
   /** Lists a selection of one series together with a few more of its records. */
   void listBoth(
-      OpenSeries series, Selection selection, List<Spot> more, @Nullable RecordId resume) {
+      OpenSeries series, Selection selection, List<RecordAddress> more, @Nullable RecordId resume) {
     FirstSlots first = series.selector().first(selection, Slot.of(resume), slotsWanted());
-    for (Spot spot : more) {
-      Slot slot = source.slotOf(spot);
+    for (RecordAddress address : more) {
+      Slot slot = source.slotOf(address);
       if (first.mayTake(slot.unit(), slot.position(), slot.position())
-          && !first.strandsAt().getOrDefault(slot, List.of()).contains(spot.strand())) {
-        first.add(slot, spot.strand());
+          && !first.segmentsAt().getOrDefault(slot, List.of()).contains(address.segment())) {
+        first.add(slot, address.segment());
       }
     }
     list(first, _ -> true);
@@ -105,22 +107,22 @@ final class Lister {
     Scope scope = source.scope();
     FirstSlots first = new FirstSlots(from, slotsWanted());
     SortedPostings.Visitor offer =
-        (strand, position) -> {
-          if (position < ends.applyAsLong(strand)
-              && first.mayTake(scope.unitOf(strand), position, position)) {
-            first.add(new Slot(scope.unitOf(strand), position), strand);
+        (segment, position) -> {
+          if (position < ends.applyAsLong(segment)
+              && first.mayTake(scope.unitOf(segment), position, position)) {
+            first.add(new Slot(scope.unitOf(segment), position), segment);
           }
         };
-    if (series.reader().visitUnlisted(one -> offer.visit(one.strand(), one.position())) > 0) {
-      for (int strand : scope.strandsInUnitOrder()) {
-        long unit = scope.unitOf(strand);
+    if (series.reader().visitUnlisted(one -> offer.visit(one.segment(), one.position())) > 0) {
+      for (int segment : scope.segmentsInUnitOrder()) {
+        long unit = scope.unitOf(segment);
         series
             .reader()
             .visitListed(
-                strand,
+                segment,
                 unit == from.unit() ? from.position() : 0,
                 position ->
-                    position < ends.applyAsLong(strand) && first.mayTake(unit, position, position),
+                    position < ends.applyAsLong(segment) && first.mayTake(unit, position, position),
                 offer);
       }
     }
@@ -129,13 +131,13 @@ final class Lister {
 
   /** Returns the slot at which it stopped for a record that fails the test, if it did. */
   private @Nullable Slot list(FirstSlots first, Predicate<Report> test) {
-    for (Map.Entry<Slot, List<Integer>> next : first.strandsAt().entrySet()) {
+    for (Map.Entry<Slot, List<Integer>> next : first.segmentsAt().entrySet()) {
       if (page.closed()) {
         break;
       }
       List<Report> here = new ArrayList<>(1);
-      for (int strand : next.getValue()) {
-        here.add(source.report(new Spot(strand, next.getKey().position()), blobs));
+      for (int segment : next.getValue()) {
+        here.add(source.report(new RecordAddress(segment, next.getKey().position()), blobs));
       }
       if (!here.stream().allMatch(test)) {
         return next.getKey();

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the reads that have many records to judge from holding up any other. They give up their
- * turns, and go on one at a time in slices. {@link Judgements} carries each slice's work to the
+ * turns, and go on one at a time in slices. {@link VerdictCache} carries each slice's work to the
  * next, and to all others who read that key. Thread-safe.
  */
 final class LongReads {

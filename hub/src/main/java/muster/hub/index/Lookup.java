@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import muster.merge.Answer;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.merge.PageBuilder;
+import muster.merge.Place;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.merge.Series;
+import muster.merge.SheetChoice;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Keys;
-import muster.proof.merge.PageBuilder;
-import muster.proof.merge.Place;
-import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
-import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one query at one frontier, by visiting its series in order. */
@@ -109,21 +109,24 @@ final class Lookup {
 
   private void findRequested(Query.Requested asked) {
     Stream.concat(RequestIds.firstUses(source.store(), asked).stream(), oldTakes(asked).stream())
-        .filter(spot -> spot.position() < source.scope().standingEnd(spot.strand()))
-        .map(spot -> source.report(spot, asked.page().blobs()))
+        .filter(address -> address.position() < source.scope().standingEnd(address.segment()))
+        .map(address -> source.report(address, asked.page().blobs()))
         .filter(use -> use.status().stands() && wants(use.series().op()))
         .filter(use -> asked.keys().contains(use.series()))
         .sorted(Comparator.comparing(use -> page.placeOf(use.series(), use.id())))
         .forEach(page::add);
   }
 
-  private List<Spot> oldTakes(Query.Requested asked) {
+  private List<RecordAddress> oldTakes(Query.Requested asked) {
     byte[] prefix = IndexKeys.oldTakes(asked.unit(), asked.requestId());
-    List<Spot> found = new ArrayList<>();
+    List<RecordAddress> found = new ArrayList<>();
     for (RecordLink take = source.relations().next(prefix, 0, 0);
         take != null;
-        take = source.relations().next(prefix, take.spot().strand(), take.spot().position() + 1)) {
-      found.add(take.spot());
+        take =
+            source
+                .relations()
+                .next(prefix, take.address().segment(), take.address().position() + 1)) {
+      found.add(take.address());
     }
     return found;
   }
@@ -148,7 +151,7 @@ final class Lookup {
         next = scan.next();
         boolean twoOps = series.op() == Op.SET && Arrays.equals(next, IndexKeys.pastSeries(key));
         boolean maybeSuperseded =
-            series.op() == Op.ADD && source.relations().hasMarksOfUnknownSeries();
+            series.op() == Op.ADD && source.relations().hasFlagsOfUnknownSeries();
         if (twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
           visit(scan.view(), series);
         }
@@ -193,7 +196,7 @@ final class Lookup {
     return !page.closed();
   }
 
-  private void list(@Nullable Spot record) {
+  private void list(@Nullable RecordAddress record) {
     if (record != null) {
       page.add(source.report(record, query.page().blobs()));
     }
@@ -202,8 +205,9 @@ final class Lookup {
   private void listSheet(Series sheet) {
     SheetChoice choice = source.sheets().choice(sheet);
     for (Report candidate : choice.candidates()) {
-      Spot spot = Objects.requireNonNull(source.spotOf(candidate.id()));
-      page.add(source.report(spot, query.page().blobs()).marked(choice.statusOf(candidate), false));
+      RecordAddress address = Objects.requireNonNull(source.addressOf(candidate.id()));
+      page.add(
+          source.report(address, query.page().blobs()).marked(choice.statusOf(candidate), false));
     }
   }
 
@@ -214,7 +218,7 @@ final class Lookup {
     if (source.scope().hasGrants()) {
       open.selector().lastDeniedOfEachUnit().stream()
           .takeWhile(_ -> !page.closed())
-          .forEach(spot -> page.addDenied(source.report(spot, query.page().blobs())));
+          .forEach(address -> page.addDenied(source.report(address, query.page().blobs())));
     }
   }
 

@@ -3,15 +3,15 @@ package muster.hub.index;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import muster.merge.BatchName;
+import muster.merge.NewestReport;
+import muster.merge.Query;
 import muster.proof.log.OldImport;
-import muster.proof.merge.BatchName;
-import muster.proof.merge.NewestReport;
-import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link Query.Newest}: the highest record that qualifies, if few enough are higher. */
 final class NewestReader {
-  private record Dated(long timeMillis, Spot spot) {}
+  private record Dated(long timeMillis, RecordAddress address) {}
 
   /**
    * The records that report how a sum stands.
@@ -51,7 +51,7 @@ final class NewestReader {
       return all.oldestMillis() > millis
           ? Rule.NEVER
           : base.ruleFor(series, all, verdicts)
-              .and(all.newestMillis() > millis ? Rule.MIXED : Rule.UNLESS_MARKED);
+              .and(all.newestMillis() > millis ? Rule.MIXED : Rule.UNLESS_FLAGGED);
     }
 
     @Override
@@ -75,10 +75,10 @@ final class NewestReader {
     this.source = sum.source();
     this.untilMillis = untilMillis;
     this.rank =
-        Comparator.comparingLong(Dated::timeMillis).thenComparing(Dated::spot, source.idOrder());
+        Comparator.comparingLong(Dated::timeMillis).thenComparing(Dated::address, source.idOrder());
   }
 
-  static @Nullable Spot find(OpenSeries sum, Query.Newest query) {
+  static @Nullable RecordAddress find(OpenSeries sum, Query.Newest query) {
     NewestReader reader = new NewestReader(sum, query.untilMillis());
     Selection wanted =
         query.anyChange() ? ByStatus.COUNTED_AND_NOT_SUPERSEDED : new Reports(reader.undoneAt());
@@ -89,11 +89,11 @@ final class NewestReader {
     }
     sum.selector()
         .walk(reader.withoutFarFuture(ByStatus.STANDING), some -> reader.countHigher(some, found));
-    return reader.higher < NewestReport.MAX_RECORDS ? found.spot() : null;
+    return reader.higher < NewestReport.MAX_RECORDS ? found.address() : null;
   }
 
   private static OldImport atUnitOf(Group group, ImportBatch.Old batch, QuerySource source) {
-    return new OldImport(source.scope().unitOf(group.strand()), batch.of().name());
+    return new OldImport(source.scope().unitOf(group.segment()), batch.of().name());
   }
 
   private Selection withoutFarFuture(Selection selection) {
@@ -139,6 +139,6 @@ final class NewestReader {
   }
 
   private static Dated newestOf(Subtotal some) {
-    return new Dated(some.newestMillis(), new Spot(some.strand(), some.newest()));
+    return new Dated(some.newestMillis(), new RecordAddress(some.segment(), some.newest()));
   }
 }

@@ -5,8 +5,8 @@ import java.util.function.Function;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
+import muster.merge.Series;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +17,7 @@ final class OpenIndex implements AutoCloseable {
   private final Follower follower;
   private final Scopes scopes;
   private final KindTables tables;
+  private final SavedTables saved;
   private volatile @Nullable StoreException corruption;
 
   OpenIndex(StoreHome home, Tuning tuning, IndexHelpers helpers) {
@@ -29,7 +30,11 @@ final class OpenIndex implements AutoCloseable {
       throw e;
     }
     store = new BufferedStore(opened, stored.nextEpoch(), tuning, helpers.writer());
-    tables = new KindTables(home, store);
+    saved = new SavedTables(home, store);
+    tables =
+        new KindTables(
+            new TableSources(
+                home, store, saved, stored.segmentsByUnit().keySet(), helpers.prefetchers()));
     follower = new Follower(store, stored, helpers, tables);
     scopes = new Scopes(follower.logs());
   }
@@ -38,6 +43,9 @@ final class OpenIndex implements AutoCloseable {
     StoreException found = corruption;
     if (found != null) {
       throw found;
+    }
+    if (saved.addStamps()) {
+      store.endEpoch(follower::progress);
     }
     return follower.step(holdings);
   }
@@ -89,6 +97,7 @@ final class OpenIndex implements AutoCloseable {
   @Override
   public void close() {
     tables.close();
+    var _ = saved.addStamps();
     store.close(follower::progress);
   }
 

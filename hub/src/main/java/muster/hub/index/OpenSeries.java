@@ -1,7 +1,7 @@
 package muster.hub.index;
 
 import java.util.stream.Stream;
-import muster.proof.merge.Series;
+import muster.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** One series as one query reads it. It serves until the next is opened on the same view. */
@@ -59,7 +59,7 @@ final class OpenSeries {
     return fold().hasBatches();
   }
 
-  boolean hasMarks() {
-    return source.relations().hasMarks(key);
+  boolean hasFlags() {
+    return source.relations().hasFlags(key);
   }
 }

@@ -11,11 +11,17 @@ import muster.proof.log.Op;
  *
  * @param timeMillis 0 unless it is a {@code set}, an {@code add} or a count, and no repeat
  * @param amount 0 unless it is an {@code add}, and no repeat
- * @param marked true if its mark need not be looked for; taking a record for marked is never wrong
+ * @param flagged true if its flag need not be looked for; taking a record for flagged is never
+ *     wrong
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Posting(
-    byte[] series, Group group, long position, long timeMillis, BigInteger amount, boolean marked) {
+    byte[] series,
+    Group group,
+    long position,
+    long timeMillis,
+    BigInteger amount,
+    boolean flagged) {
   Posting(byte[] series, Group group, long position, long timeMillis, BigInteger amount) {
     this(series, group, position, timeMillis, amount, false);
   }
@@ -26,7 +32,7 @@ record Posting(
     return device == null ? record.timeMillis() : device.clockMillis();
   }
 
-  Posting asMarked() {
+  Posting asFlagged() {
     return new Posting(series, group, position, timeMillis, amount, true);
   }
 
@@ -46,15 +52,15 @@ record Posting(
   static Posting of(byte[] series, RecordLink labelled) {
     Postings walk = new Postings(labelled.detail(), 0);
     walk.next();
-    return at(series, walk).asMarked();
+    return at(series, walk).asFlagged();
   }
 
-  int strand() {
-    return group.strand();
+  int segment() {
+    return group.segment();
   }
 
-  Spot spot() {
-    return new Spot(strand(), position);
+  RecordAddress address() {
+    return new RecordAddress(segment(), position);
   }
 
   boolean has(Trait trait) {

@@ -1,10 +1,10 @@
 package muster.hub.index;
 
 import java.math.BigInteger;
+import muster.merge.Content;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
-import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ final class Postings {
 
   private final byte[] bytes;
   private final Decoder in;
-  private int strand;
+  private int segment;
   private int traits;
   private long batch;
   private int device;
@@ -61,7 +61,7 @@ final class Postings {
       return false;
     }
     Group group = Group.read(in);
-    strand = group.strand();
+    segment = group.segment();
     traits = group.traits();
     batch = group.batch();
     device = group.device();
@@ -70,8 +70,8 @@ final class Postings {
     return true;
   }
 
-  int strand() {
-    return strand;
+  int segment() {
+    return segment;
   }
 
   int traits() {
@@ -83,7 +83,7 @@ final class Postings {
   }
 
   Group group() {
-    return new Group(strand, traits, batch, device);
+    return new Group(segment, traits, batch, device);
   }
 
   long position() {

@@ -4,10 +4,12 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,11 +24,14 @@ import muster.hub.index.CoveredEntries.Growth;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
+import muster.merge.Answer;
+import muster.merge.Filter;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.merge.Series;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Query;
-import muster.proof.merge.Series;
+import muster.proof.log.RecordId;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -65,6 +70,8 @@ public final class QueryIndex implements AutoCloseable {
   /** More would outrun the thread that writes epochs. */
   private static final int MAX_READERS = 4;
 
+  private static final int MAX_KNOWN_KINDS = 1024;
+
   /** An epoch takes a quarter of a second of CPU, and nobody waits for it. */
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private final ExecutorService writer =
@@ -88,7 +95,7 @@ public final class QueryIndex implements AutoCloseable {
 
   private final ExecutorService prefetchers =
       Executors.newFixedThreadPool(
-          PagePrefetch.THREADS, Thread.ofPlatform().daemon().name("query-prefetch-", 1).factory());
+          Prefetch.THREADS, Thread.ofPlatform().daemon().name("query-prefetch-", 1).factory());
 
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
@@ -101,6 +108,7 @@ public final class QueryIndex implements AutoCloseable {
           .priority(Thread.MIN_PRIORITY)
           .unstarted(this::keepTables);
 
+  private final Set<String> knownKinds = ConcurrentHashMap.newKeySet();
   private final LongReads longReads;
   private final QuestionThreads questions;
   private final AtomicInteger waiting = new AtomicInteger();
@@ -120,7 +128,7 @@ public final class QueryIndex implements AutoCloseable {
         new Index(
             home,
             Tuning.DEFAULT.staggered(new SplittableRandom()),
-            new IndexHelpers(writer, readers, MAX_AWAITED_RECORDS));
+            new IndexHelpers(writer, readers, prefetchers, MAX_AWAITED_RECORDS));
   }
 
   /**
@@ -234,12 +242,31 @@ public final class QueryIndex implements AutoCloseable {
    * that.
    */
   public boolean changesEarlier(List<HeldRecord> records, Frontier frontier, Roster roster) {
+    return anyOf(records, FeedEffects::changesEarlier, frontier, roster);
+  }
+
+  /**
+   * Whether another record may decide the state of one of these {@code add} or {@code log} records
+   * of the frontier: one with its name or identity, a correction, or a version of its sheet.
+   */
+  public boolean anyIsMarkedByOthers(List<HeldRecord> records, Frontier frontier, Roster roster) {
+    return anyOf(records, FeedEffects::isMarkedByOthers, frontier, roster);
+  }
+
+  private boolean anyOf(
+      List<HeldRecord> records,
+      BiPredicate<FeedEffects, HeldRecord> test,
+      Frontier frontier,
+      Roster roster) {
     return !records.isEmpty()
         && read(
             frontier,
             roster,
             Duration.ZERO,
-            source -> records.stream().anyMatch(new FeedEffects(source)::changesEarlier));
+            source -> {
+              FeedEffects effects = new FeedEffects(source);
+              return records.stream().anyMatch(held -> test.test(effects, held));
+            });
   }
 
   /**
@@ -265,6 +292,17 @@ public final class QueryIndex implements AutoCloseable {
   public boolean anyHasRivals(List<ChangeScan.UnitsId> ids, Frontier frontier, Roster roster) {
     return !ids.isEmpty()
         && read(frontier, roster, Duration.ZERO, source -> source.anyHasRivals(ids));
+  }
+
+  /** Whether any record has that kind, at the frontier or beyond it. */
+  public boolean hasKind(String kind, Frontier frontier, Roster roster) {
+    boolean found =
+        knownKinds.contains(kind)
+            || read(frontier, roster, Duration.ZERO, source -> KindScan.has(source.store(), kind));
+    if (found && knownKinds.size() < MAX_KNOWN_KINDS) {
+      knownKinds.add(kind);
+    }
+    return found;
   }
 
   /** The first wanted kinds after that one, if any. They include all those of the frontier. */
@@ -355,6 +393,22 @@ public final class QueryIndex implements AutoCloseable {
   public long roughBacklogRecords() {
     Holdings held = holdings;
     return held == null ? 0 : index.roughBacklogRecords(held);
+  }
+
+  /**
+   * For each row of an answer at this frontier, any records that it lists and may not supersede. It
+   * throws as {@link #answer} does, at once.
+   */
+  public Map<RecordId, List<RecordId>> supersedesDenied(
+      Answer answer, Frontier frontier, Roster roster) {
+    boolean ofLimitedUnit =
+        answer.results().stream()
+            .filter(row -> row instanceof Report || row instanceof Result.Log)
+            .flatMap(Result::ids)
+            .anyMatch(id -> roster.grants(id.unit()) != null);
+    return ofLimitedUnit
+        ? read(frontier, roster, Duration.ZERO, source -> DeniedSupersedes.in(answer, source))
+        : Map.of();
   }
 
   /** Among those that were indexed while their kinds were protected. It never waits. */

@@ -7,15 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
+import muster.merge.Report;
+import muster.merge.Series;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Report;
-import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +33,18 @@ final class QuerySource implements AutoCloseable {
   private final Relations relations;
   private final Verdicts verdicts;
   private final SheetReader sheets = new SheetReader(this);
-  private final BoundedCache<Spot, FieldRecord> records =
+  private final BoundedCache<RecordAddress, FieldRecord> records =
       new BoundedCache<>(KEPT_RECORD_BYTES, record -> RECORD_OVERHEAD_BYTES + record.encodedSize());
-  private final BoundedCache<Spot, ImportBatch> batches = new BoundedCache<>(KEPT_FINDINGS);
+  private final BoundedCache<RecordAddress, ImportBatch> batches =
+      new BoundedCache<>(KEPT_FINDINGS);
   private final BoundedCache<Dependencies.Condition, Boolean> conditions =
       new BoundedCache<>(KEPT_FINDINGS);
-  private final BoundedCache<Object, Tracer.Finding> findings =
+  private final BoundedCache<Object, LinkResolver.Finding> findings =
       new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
   private long workLeft = Long.MAX_VALUE;
-  private LongConsumer onRead = _ -> {};
+  private @Nullable Prefetch prefetch;
   private Runnable pace = () -> {};
 
   QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs, KindTables tables) {
@@ -77,11 +78,11 @@ final class QuerySource implements AutoCloseable {
     return sheets;
   }
 
-  BoundedCache<Object, Tracer.Finding> findings() {
+  BoundedCache<Object, LinkResolver.Finding> findings() {
     return findings;
   }
 
-  /** The {@link Touches#now} from before it looked at the store. */
+  /** The {@link LastAffected#now} from before it looked at the store. */
   long since() {
     return since;
   }
@@ -103,9 +104,8 @@ final class QuerySource implements AutoCloseable {
     pace.run();
   }
 
-  /** The listener is told how many nanoseconds each record took to read. */
-  QuerySource timingReads(LongConsumer listener) {
-    onRead = listener;
+  QuerySource readingThrough(Prefetch reader) {
+    prefetch = reader;
     return this;
   }
 
@@ -142,55 +142,57 @@ final class QuerySource implements AutoCloseable {
     }
   }
 
-  Branch carrier(long unit, int strand) {
-    return Objects.requireNonNull(logs.get(unit)).carrier(strand);
+  Branch carrier(long unit, int segment) {
+    return Objects.requireNonNull(logs.get(unit)).carrier(segment);
   }
 
   /** The records of an entry, newest span first. Null if the frontier lacks it. */
   @Nullable List<Span> pathOf(Entry entry) {
     IndexedLog log = logs.get(entry.unit());
-    Strand tip = log == null ? null : log.strandWith(entry);
+    BranchSegment tip = log == null ? null : log.segmentWith(entry);
     if (log == null || tip == null) {
       return null;
     }
     List<Span> path = log.path(tip, entry.size());
-    return path.getFirst().end() <= scope.end(path.getFirst().strand()) ? path : null;
+    return path.getFirst().end() <= scope.end(path.getFirst().segment()) ? path : null;
   }
 
   /** Null if the frontier lacks that record. */
-  @Nullable Spot spotOf(RecordId id) {
+  @Nullable RecordAddress addressOf(RecordId id) {
     List<Span> path =
         id.position() == Long.MAX_VALUE
             ? null
             : pathOf(new Entry(id.unit(), id.position() + 1, id.root()));
-    return path == null ? null : new Spot(path.getFirst().strand(), id.position());
+    return path == null ? null : new RecordAddress(path.getFirst().segment(), id.position());
   }
 
   /** A record of the frontier. */
-  FieldRecord read(Spot spot) {
+  FieldRecord read(RecordAddress address) {
     return records.get(
-        spot,
+        address,
         () -> {
-          long startNanos = System.nanoTime();
-          Branch branch = carrier(scope.unitOf(spot.strand()), spot.strand());
-          FieldRecord record = branch.read(spot.position(), spot.position() + 1, 1).getFirst();
-          onRead.accept(System.nanoTime() - startNanos);
-          return record;
+          Branch branch = carrier(scope.unitOf(address.segment()), address.segment());
+          return prefetch == null
+              ? Prefetch.readNow(address, branch)
+              : prefetch.read(address, branch);
         });
   }
 
-  RecordId idAt(Spot spot) {
-    long unit = scope.unitOf(spot.strand());
+  RecordId idAt(RecordAddress address) {
+    long unit = scope.unitOf(address.segment());
+    Hash root = prefetch == null ? null : prefetch.rootAfter(address);
     return new RecordId(
-        unit, spot.position(), carrier(unit, spot.strand()).rootAt(spot.position() + 1));
+        unit,
+        address.position(),
+        root != null ? root : carrier(unit, address.segment()).rootAt(address.position() + 1));
   }
 
-  Slot slotOf(Spot spot) {
-    return new Slot(scope.unitOf(spot.strand()), spot.position());
+  Slot slotOf(RecordAddress address) {
+    return new Slot(scope.unitOf(address.segment()), address.position());
   }
 
   /** The order of ids, which needs a root only where branches have a record each. */
-  Comparator<Spot> idOrder() {
+  Comparator<RecordAddress> idOrder() {
     return (one, other) ->
         one.equals(other)
             ? 0
@@ -202,46 +204,50 @@ final class QuerySource implements AutoCloseable {
       return null;
     }
     return batches.get(
-        new Spot(group.strand(), group.batch()),
+        new RecordAddress(group.segment(), group.batch()),
         () -> Objects.requireNonNull(ImportBatch.of(group, store)));
   }
 
   /** Made from the record, so it lacks the traits that only doubts and dates go by. */
-  Posting postingAt(Spot spot) {
-    FieldRecord record = read(spot);
-    long unit = scope.unitOf(spot.strand());
+  Posting postingAt(RecordAddress address) {
+    FieldRecord record = read(address);
+    long unit = scope.unitOf(address.segment());
     boolean repeat =
         !record.requestId().isEmpty()
-            && !RequestIds.firstUses(store, unit, record.requestId()).contains(spot);
+            && !RequestIds.firstUses(store, unit, record.requestId()).contains(address);
     ImportBatch batch = ImportBatch.of(unit, record);
     long number =
         batch == null
             ? Group.NO_BATCH
-            : new Decoder(store.required(IndexKeys.numberOf(spot.strand(), batch))).varint();
+            : new Decoder(store.required(IndexKeys.numberOf(address.segment(), batch))).varint();
     int traits = Trait.of(unit, record, false) | (repeat ? Trait.REPEAT.bit() : 0);
     return new Posting(
         IndexKeys.series(Series.of(record)),
-        Group.of(spot.strand(), traits, number, record),
-        spot.position(),
+        Group.of(address.segment(), traits, number, record),
+        address.position(),
         Posting.timeOf(record),
         record.op() == Op.ADD ? new BigInteger(record.valueText()) : BigInteger.ZERO);
   }
 
   /** A record of the frontier, with what the merge makes of it there. */
-  Report report(Spot spot, boolean blobs) {
-    Posting posting = postingAt(spot);
+  Report report(RecordAddress address, boolean blobs) {
+    Posting posting = postingAt(address);
     return Report.of(
-        idAt(spot), read(spot), blobs, verdicts.statusOf(posting), verdicts.isSuperseded(posting));
+        idAt(address),
+        read(address),
+        blobs,
+        verdicts.statusOf(posting),
+        verdicts.isSuperseded(posting));
   }
 
   /** The same for one that has been read already. */
-  Report report(Spot spot, FieldRecord record, boolean blobs) {
-    records.put(spot, record);
-    return report(spot, blobs);
+  Report report(RecordAddress address, FieldRecord record, boolean blobs) {
+    records.put(address, record);
+    return report(address, blobs);
   }
 
   Report report(HeldRecord held, boolean blobs) {
-    return report(spotOf(held), blobs);
+    return report(addressOf(held), blobs);
   }
 
   boolean anyHasRivals(List<ChangeScan.UnitsId> ids) {
@@ -250,15 +256,15 @@ final class QuerySource implements AutoCloseable {
   }
 
   /** The record must be in the frontier. */
-  Spot spotOf(HeldRecord held) {
+  RecordAddress addressOf(HeldRecord held) {
     RecordId id = held.id();
-    List<Strand> strands = Objects.requireNonNull(logs.get(id.unit())).strands();
-    Spot spot =
-        strands.size() == 1
-            ? new Spot(strands.getFirst().id(), id.position())
-            : Objects.requireNonNull(spotOf(id));
-    records.put(spot, held.record());
-    return spot;
+    List<BranchSegment> segments = Objects.requireNonNull(logs.get(id.unit())).segments();
+    RecordAddress address =
+        segments.size() == 1
+            ? new RecordAddress(segments.getFirst().id(), id.position())
+            : Objects.requireNonNull(addressOf(id));
+    records.put(address, held.record());
+    return address;
   }
 
   @Override

@@ -9,15 +9,15 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Place;
-import muster.proof.merge.Query;
-import muster.proof.merge.RowCounter;
-import muster.proof.merge.RowSource;
-import muster.proof.merge.SelectedRows;
-import muster.proof.merge.Series;
+import muster.merge.Answer;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Place;
+import muster.merge.Query;
+import muster.merge.RowCounter;
+import muster.merge.RowSource;
+import muster.merge.SelectedRows;
+import muster.merge.Series;
 
 /**
  * Answers a {@link Query.Select}. A few series are read from the index. For more, it scans their
@@ -41,7 +41,7 @@ final class QuestionReader implements RowSource {
 
   static Answer answer(Query.Select query, QuerySource source) {
     Keys keys = query.keys();
-    if (keys.exact() || !keys.text().isEmpty() || !source.tables().has(keys.kind())) {
+    if (keys.exact() || !keys.text().isEmpty() || !source.tables().hasAtHand(keys.kind())) {
       try {
         return SelectedRows.answer(
             query, new IndexedRows(source, source.store().tuning().postingsPerBlock()));
@@ -115,7 +115,7 @@ final class QuestionReader implements RowSource {
         .forEach(row -> {
           Slot slot = states.slotOf(row);
           if (first.mayTake(slot.unit(), slot.position(), slot.position()) && scan.isListed(row)) {
-            first.add(slot, table.spot(row).strand());
+            first.add(slot, table.address(row).segment());
           }
         });
   }

@@ -14,7 +14,7 @@ import muster.proof.roster.Grants;
 final class QuotaEnds {
   private static final int READ_BYTES = 1 << 20;
 
-  private record Limit(int strand, long quotaBytes) {}
+  private record Limit(int segment, long quotaBytes) {}
 
   private final Map<Limit, Grants.Used> counted = new ConcurrentHashMap<>();
 
@@ -23,15 +23,15 @@ final class QuotaEnds {
    * one.
    */
   long of(IndexedLog log, Span span, long quotaBytes) {
-    if (log.strands().stream().mapToLong(Strand::bytes).sum() <= quotaBytes) {
+    if (log.segments().stream().mapToLong(BranchSegment::bytes).sum() <= quotaBytes) {
       return Long.MAX_VALUE;
     }
-    Limit limit = new Limit(span.strand(), quotaBytes);
+    Limit limit = new Limit(span.segment(), quotaBytes);
     Grants.Used used = counted.getOrDefault(limit, Grants.Used.NOTHING);
     Iterator<FieldRecord> next = Collections.emptyIterator();
     while (used.bytes() <= quotaBytes && used.records() < span.end()) {
       if (!next.hasNext()) {
-        next = log.carrier(span.strand()).read(used.records(), span.end(), READ_BYTES).iterator();
+        next = log.carrier(span.segment()).read(used.records(), span.end(), READ_BYTES).iterator();
       }
       used = used.plus(next.next());
     }

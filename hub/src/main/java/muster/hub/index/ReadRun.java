@@ -4,11 +4,11 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import muster.merge.Content;
+import muster.merge.OldTakes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Content;
-import muster.proof.merge.OldTakes;
 import muster.proof.roster.WriteGrant;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
@@ -43,7 +43,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
    */
   static ReadRun of(IndexedLog.Gap gap, int maxRecords, ByteBuffer scratch, Encoder out) {
     Branch branch = gap.branch();
-    long position = gap.strand().end();
+    long position = gap.segment().end();
     List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES, scratch);
     List<Item> items = new ArrayList<>(records.size());
     OldTakes oldTakes =

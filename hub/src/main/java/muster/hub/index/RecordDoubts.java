@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import muster.merge.Content;
+import muster.merge.Report.Status;
+import muster.merge.Series;
+import muster.merge.Spelling;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
-import muster.proof.merge.Content;
-import muster.proof.merge.Report.Status;
-import muster.proof.merge.Series;
-import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of records that are in doubt for a cause that any op can have. */
@@ -32,8 +32,8 @@ final class RecordDoubts {
         return Rule.NEVER;
       }
       return covers == null
-          ? Rule.ONLY_IF_MARKED
-          : Rule.ONLY_IF_MARKED.and(covers.extentOf(all, verdicts).beyond());
+          ? Rule.ONLY_IF_FLAGGED
+          : Rule.ONLY_IF_FLAGGED.and(covers.extentOf(all, verdicts).beyond());
     }
 
     @Override
@@ -44,7 +44,7 @@ final class RecordDoubts {
       boolean clashes =
           record.has(Trait.REPEAT)
               ? record.has(Trait.REUSES_ID)
-              : verdicts.tracer().isOutranked(record.spot(), RequestIds::differs);
+              : verdicts.tracer().isOutranked(record.address(), RequestIds::differs);
       if (!verdicts.isSuperseded(record)) {
         return clashes;
       }
@@ -56,27 +56,27 @@ final class RecordDoubts {
 
     private static Posting firstUseOf(Posting repeat, Verdicts verdicts) {
       QuerySource source = verdicts.source();
-      long unit = source.scope().unitOf(repeat.strand());
-      List<Spot> uses =
-          RequestIds.firstUses(source.store(), unit, source.read(repeat.spot()).requestId());
+      long unit = source.scope().unitOf(repeat.segment());
+      List<RecordAddress> uses =
+          RequestIds.firstUses(source.store(), unit, source.read(repeat.address()).requestId());
       uses.forEach(use -> verdicts.tracer().note(new Slot(unit, use.position())));
       GrantScope grants = source.scope().grantsOf(unit);
-      Comparator<Spot> byCutOffs =
+      Comparator<RecordAddress> byCutOffs =
           Comparator.comparingLong(use -> grants == null ? 0 : -grants.cutOffsOver(use));
       return source.postingAt(
           uses.stream()
-              .filter(use -> use.position() < source.scope().standingEnd(use.strand()))
+              .filter(use -> use.position() < source.scope().standingEnd(use.segment()))
               .min(byCutOffs.thenComparing(source.idOrder()))
               .orElseThrow());
     }
   }
 
   /** For {@link Cause#NAME_CONFLICT}. */
-  record NameConflict(OnTop onTop) implements Selection {
+  record NameConflict(AddsAfterCount onTop) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.NAMED)
-          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED)
+          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
           : Rule.NEVER;
     }
 
@@ -86,10 +86,9 @@ final class RecordDoubts {
         return false;
       }
       QuerySource source = verdicts.source();
-      Spot holder = verdicts.holderOfNameOf(record);
-      return !holder.equals(record.spot())
-          && !Content.of(source.read(holder), false)
-              .equals(Content.of(source.read(record.spot()), false))
+      RecordAddress holder = verdicts.holderOfNameOf(record);
+      return !holder.equals(record.address())
+          && !Content.isSame(source.read(holder), source.read(record.address()))
           && !onTop.takesIn(record, verdicts);
     }
   }
@@ -99,7 +98,7 @@ final class RecordDoubts {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.NAMED)
-          ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED)
+          ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
           : Rule.NEVER;
     }
 
@@ -134,10 +133,10 @@ final class RecordDoubts {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       QuerySource source = verdicts.source();
-      long writer = source.scope().unitOf(all.strand());
+      long writer = source.scope().unitOf(all.segment());
       if (source.batchOf(all.group()) instanceof ImportBatch.Part(SheetRow row)
           && verdicts.tracer().holds(new Inherited(IndexKeys.kindOf(series), row, writer))) {
-        return covers == null ? Rule.UNLESS_MARKED : covers.extentOf(all, verdicts).beyond();
+        return covers == null ? Rule.UNLESS_FLAGGED : covers.extentOf(all, verdicts).beyond();
       }
       return Rule.NEVER;
     }
@@ -150,6 +149,25 @@ final class RecordDoubts {
               : verdicts.isSuperseded(record);
       return !settled
           && !verdicts.anyWithIdentity(record.series(), verdicts.identityOf(record), _ -> true);
+    }
+  }
+
+  /**
+   * For {@link Cause#DENIED_TAKE}, among denied records. {@code covers} is null unless the series
+   * has a count.
+   */
+  record UncoveredTakes(@Nullable ListedLogs covers) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      if (!all.group().has(Trait.TAKE)) {
+        return Rule.NEVER;
+      }
+      return covers == null ? Rule.UNLESS_FLAGGED : covers.extentOf(all, verdicts).beyond();
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return covers == null || !covers.has(record, verdicts);
     }
   }
 
@@ -168,7 +186,7 @@ final class RecordDoubts {
               source.holds(new SuspectSheet(SheetReader.seriesOf(kind, row)));
           case ImportBatch.Old(OldImport old, _) ->
               SheetReader.anyReplacing(
-                  source, kind, unit, old, by -> source.scope().lacksCutOff(by.strand()));
+                  source, kind, unit, old, by -> source.scope().lacksCutOff(by.segment()));
         };
       }
     }
@@ -188,7 +206,10 @@ final class RecordDoubts {
       }
       return ByStatus.STANDING
           .ruleFor(series, all, verdicts)
-          .and(isSuspect(series, all.group(), verdicts) ? Rule.UNLESS_MARKED : Rule.ONLY_IF_MARKED);
+          .and(
+              isSuspect(series, all.group(), verdicts)
+                  ? Rule.UNLESS_FLAGGED
+                  : Rule.ONLY_IF_FLAGGED);
     }
 
     @Override
@@ -196,19 +217,19 @@ final class RecordDoubts {
       Scope scope = verdicts.source().scope();
       return verdicts.stands(record)
           && (isSuspect(record.series(), record.group(), verdicts)
-              || verdicts.anySuperseding(record, by -> scope.lacksCutOff(by.spot().strand())));
+              || verdicts.anySuperseding(record, by -> scope.lacksCutOff(by.address().segment())));
     }
 
     private static boolean isSuspect(byte[] series, Group group, Verdicts verdicts) {
       Scope scope = verdicts.source().scope();
       ImportBatch batch = verdicts.source().batchOf(group);
-      return scope.lacksCutOff(group.strand())
+      return scope.lacksCutOff(group.segment())
           || (batch != null
               && verdicts
                   .tracer()
                   .holds(
                       new OfSuspect(
-                          IndexKeys.kindOf(series), scope.unitOf(group.strand()), batch)));
+                          IndexKeys.kindOf(series), scope.unitOf(group.segment()), batch)));
     }
   }
 }

@@ -6,28 +6,30 @@ import muster.proof.codec.Encoder;
 
 /**
  * Names a record that bears on another, or on a label. The links under one prefix of keys are in
- * order of strand and position.
+ * order of segment and position.
  *
  * @param detail what more a reader needs of that record, which depends on the prefix
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record RecordLink(long unit, Spot spot, byte[] detail) {
+record RecordLink(long unit, RecordAddress address, byte[] detail) {
   Slot slot() {
-    return new Slot(unit, spot.position());
+    return new Slot(unit, address.position());
   }
 
   Pair under(byte[] prefix) {
-    return new Pair(IndexKeys.link(prefix, spot.strand(), spot.position()), encode());
+    return new Pair(IndexKeys.link(prefix, address.segment(), address.position()), encode());
   }
 
   byte[] encode() {
     Encoder out = new Encoder(24 + detail.length).i64(unit);
-    return out.varint(spot.strand()).varint(spot.position()).raw(detail).toByteArray();
+    return out.varint(address.segment()).varint(address.position()).raw(detail).toByteArray();
   }
 
   static RecordLink decode(byte[] bytes) {
     Decoder in = new Decoder(bytes);
     return new RecordLink(
-        in.i64(), new Spot(in.count(Integer.MAX_VALUE), in.varint()), in.raw(in.remaining()));
+        in.i64(),
+        new RecordAddress(in.count(Integer.MAX_VALUE), in.varint()),
+        in.raw(in.remaining()));
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read's cursors over the marks and the {@link RecordLink}s. Each opens when it is first used.
+ * One read's cursors over the flags and the {@link RecordLink}s. Each opens when it is first used.
  */
 final class Relations implements AutoCloseable {
   /** Asks once about a series, for as long as no other comes between. */
@@ -32,19 +32,19 @@ final class Relations implements AutoCloseable {
   private final BufferedStore store;
 
   /** By the first byte of the keys, since each kind of key is mostly asked for in order. */
-  private final Map<Byte, Seeker> seekers = new HashMap<>();
+  private final Map<Byte, SkippingCursor> seekers = new HashMap<>();
 
-  private final LastAnswer marks = new LastAnswer(series -> hasKeys(IndexKeys.marks(series)));
+  private final LastAnswer flags = new LastAnswer(series -> hasKeys(IndexKeys.flags(series)));
   private final LastAnswer origins =
       new LastAnswer(series -> hasKeys(IndexKeys.labelled(FactLabel.ofAnyOrigin(series))));
-  private @Nullable Boolean hasMarksOfUnknownSeries;
+  private @Nullable Boolean hasFlagsOfUnknownSeries;
 
   Relations(BufferedStore store) {
     this.store = store;
   }
 
-  boolean hasMarks(byte[] series) {
-    return marks.test(series);
+  boolean hasFlags(byte[] series) {
+    return flags.test(series);
   }
 
   /** Whether a series has a copy, or a count that includes a record by its id. */
@@ -56,14 +56,14 @@ final class Relations implements AutoCloseable {
    * Whether others may bear on a unit's records of a series between two positions. If not, those
    * are judged by their traits and batch alone, at every frontier.
    */
-  boolean isMarked(byte[] series, long unit, long first, long last) {
-    return hasMarks(series) && hasMarkIn(series, unit, first, last);
+  boolean isFlagged(byte[] series, long unit, long first, long last) {
+    return hasFlags(series) && hasFlagIn(series, unit, first, last);
   }
 
   /** The same, or a record of another series that came before them may supersede them. */
-  boolean mayBeMarked(byte[] series, long unit, long first, long last) {
-    return isMarked(series, unit, first, last)
-        || (hasMarksOfUnknownSeries() && hasMarkIn(IndexKeys.unknownSeries(), unit, first, last));
+  boolean mayBeFlagged(byte[] series, long unit, long first, long last) {
+    return isFlagged(series, unit, first, last)
+        || (hasFlagsOfUnknownSeries() && hasFlagIn(IndexKeys.unknownSeries(), unit, first, last));
   }
 
   boolean hasKeys(byte[] prefix) {
@@ -71,10 +71,10 @@ final class Relations implements AutoCloseable {
     return key != null && IndexKeys.startsWith(key, prefix);
   }
 
-  /** The first link under a prefix that is at or after a spot. */
-  @Nullable RecordLink next(byte[] prefix, int strand, long position) {
-    Seeker seeker = seekerFor(prefix);
-    byte[] key = seeker.moveTo(IndexKeys.link(prefix, strand, position));
+  /** The first link under a prefix that is at or after an address. */
+  @Nullable RecordLink next(byte[] prefix, int segment, long position) {
+    SkippingCursor seeker = seekerFor(prefix);
+    byte[] key = seeker.moveTo(IndexKeys.link(prefix, segment, position));
     return key != null && IndexKeys.startsWith(key, prefix)
         ? RecordLink.decode(seeker.value())
         : null;
@@ -82,24 +82,24 @@ final class Relations implements AutoCloseable {
 
   @Override
   public void close() {
-    seekers.values().forEach(Seeker::close);
+    seekers.values().forEach(SkippingCursor::close);
   }
 
-  boolean hasMarksOfUnknownSeries() {
-    if (hasMarksOfUnknownSeries == null) {
-      hasMarksOfUnknownSeries = hasKeys(IndexKeys.marks(IndexKeys.unknownSeries()));
+  boolean hasFlagsOfUnknownSeries() {
+    if (hasFlagsOfUnknownSeries == null) {
+      hasFlagsOfUnknownSeries = hasKeys(IndexKeys.flags(IndexKeys.unknownSeries()));
     }
-    return hasMarksOfUnknownSeries;
+    return hasFlagsOfUnknownSeries;
   }
 
-  private boolean hasMarkIn(byte[] series, long unit, long first, long last) {
-    byte[] from = IndexKeys.mark(series, new Slot(unit, first));
+  private boolean hasFlagIn(byte[] series, long unit, long first, long last) {
+    byte[] from = IndexKeys.flag(series, new Slot(unit, first));
     byte[] key = seekerFor(from).moveTo(from);
     return key != null
-        && Arrays.compareUnsigned(key, IndexKeys.mark(series, new Slot(unit, last))) <= 0;
+        && Arrays.compareUnsigned(key, IndexKeys.flag(series, new Slot(unit, last))) <= 0;
   }
 
-  private Seeker seekerFor(byte[] key) {
-    return seekers.computeIfAbsent(key[0], _ -> new Seeker(store.cursor()));
+  private SkippingCursor seekerFor(byte[] key) {
+    return seekers.computeIfAbsent(key[0], _ -> new SkippingCursor(store.cursor()));
   }
 }

@@ -5,13 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.merge.Query;
+import muster.merge.Retries;
+import muster.merge.Series;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Query;
-import muster.proof.merge.Retries;
-import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 
 /**
@@ -19,18 +19,18 @@ import muster.protocol.replica.Branch;
  *
  * <p>A repeat of an earlier record of its own branch never counts. Two uses on different branches
  * are <i>rivals</i>: the one with the higher id counts only at frontiers where the other does not
- * stand. That is left for {@link Tracer} to decide.
+ * stand. That is left for {@link LinkResolver} to decide.
  *
- * <p>A grant's cut-off can turn that order round, so each is marked, with a link to the other.
+ * <p>A grant's cut-off can turn that order round, so each is flagged, with a link to the other.
  */
 final class RequestIds {
-  private record Use(int strand, long position, long digest) {
-    Spot spot() {
-      return new Spot(strand, position);
+  private record Use(int segment, long position, long digest) {
+    RecordAddress address() {
+      return new RecordAddress(segment, position);
     }
 
     void write(Encoder out) {
-      out.varint(strand).varint(position).i64(digest);
+      out.varint(segment).varint(position).i64(digest);
     }
 
     static Use read(Decoder in) {
@@ -61,7 +61,7 @@ final class RequestIds {
     if (requestId.isEmpty()) {
       return 0;
     }
-    Held mine = new Held(new Use(gap.strand().id(), position, Retries.digest(record)), record);
+    Held mine = new Held(new Use(gap.segment().id(), position, Retries.digest(record)), record);
     Use first = inRun.computeIfAbsent(requestId, _ -> firstUse(mine));
     if (first.equals(mine.use())) {
       return 0;
@@ -73,7 +73,7 @@ final class RequestIds {
     byte[] key = IndexKeys.request(log.unit(), mine.record().requestId());
     List<Use> uses = usesIn(store, key);
     for (Use use : uses) {
-      if (Span.include(log.path(gap.strand(), mine.use().position()), use.spot())) {
+      if (Span.include(log.path(gap.segment(), mine.use().position()), use.address())) {
         return use;
       }
     }
@@ -88,15 +88,15 @@ final class RequestIds {
   }
 
   /** Each branch's first indexed record with a unit's request id. */
-  static List<Spot> firstUses(BufferedStore store, long unit, String requestId) {
-    return usesIn(store, IndexKeys.request(unit, requestId)).stream().map(Use::spot).toList();
+  static List<RecordAddress> firstUses(BufferedStore store, long unit, String requestId) {
+    return usesIn(store, IndexKeys.request(unit, requestId)).stream().map(Use::address).toList();
   }
 
   /** Each branch's first indexed record with each request id that is asked for. */
-  static List<Spot> firstUses(BufferedStore store, Query.Requested asked) {
+  static List<RecordAddress> firstUses(BufferedStore store, Query.Requested asked) {
     byte[] key = IndexKeys.request(asked.unit(), asked.requestId());
     return (asked.isPrefix() ? store.requestKeys(key) : List.of(key))
-        .stream().flatMap(each -> usesIn(store, each).stream()).map(Use::spot).toList();
+        .stream().flatMap(each -> usesIn(store, each).stream()).map(Use::address).toList();
   }
 
   /** Of a link from a record to its rival. */
@@ -117,7 +117,7 @@ final class RequestIds {
   }
 
   private void noteRivals(Held mine, Use use) {
-    Branch carrier = log.carrier(use.strand());
+    Branch carrier = log.carrier(use.segment());
 
     boolean isLower = idOf(use, carrier).compareTo(idOf(mine.use(), gap.branch())) < 0;
     noteRival(mine, use, isLower);
@@ -135,9 +135,9 @@ final class RequestIds {
   private void noteRival(Held own, Use rival, boolean isLower) {
     byte[] detail =
         new Encoder(2).bool(own.use().digest() != rival.digest()).bool(isLower).toByteArray();
-    RecordLink link = new RecordLink(log.unit(), rival.spot(), detail);
-    entries.pairs().add(link.under(IndexKeys.rivals(own.use().spot())));
-    entries.markAgain(
+    RecordLink link = new RecordLink(log.unit(), rival.address(), detail);
+    entries.pairs().add(link.under(IndexKeys.rivals(own.use().address())));
+    entries.flagAgain(
         IndexKeys.series(Series.of(own.record())), new Slot(log.unit(), own.use().position()));
   }
 }

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import muster.merge.Keys;
+import muster.merge.Series;
+import muster.merge.SheetChoice;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Series;
-import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ final class RowStates {
   /** The series with a row that is unsure for its origin's sake. */
   private final BitSet unsure = new BitSet();
 
-  /** By strand, the last row of the series in hand, plus one, and its highest time. */
+  /** By segment, the last row of the series in hand, plus one, and its highest time. */
   private final int[] lastPlusOne;
 
   private final long[] newest;
@@ -67,7 +67,7 @@ final class RowStates {
     this.kind = kind;
     this.source = source;
     extent = table.extent();
-    opaque = table.opaque(extent);
+    opaque = table.opaque(extent, false);
     origins = table.origins();
     ends = new long[origins.size()];
     standingEnds = new long[ends.length];
@@ -77,24 +77,24 @@ final class RowStates {
     ifExcluded = new State[ends.length];
     oneVoice = new boolean[ends.length];
     boolean anyUnsure = false;
-    int strands = 0;
+    int segments = 0;
     for (int i = 0; i < ends.length; i++) {
       KindTable.Origin origin = origins.get(i);
-      int strand = origin.group().strand();
-      ends[i] = source.scope().end(strand);
-      standingEnds[i] = source.scope().standingEnd(strand);
+      int segment = origin.group().segment();
+      ends[i] = source.scope().end(segment);
+      standingEnds[i] = source.scope().standingEnd(segment);
       allowedEnds[i] = source.scope().allowedEnd(anyKey, origin.group());
       ifStanding[i] = ends[i] == 0 ? State.ABSENT : ifStanding(origin);
       ifExcluded[i] = origin.batch() == null ? State.UNCOUNTED : State.UNSURE;
       oneVoice[i] =
-          ends[i] > 0 && source.scope().isAlone(strand) && !origin.group().has(Trait.OF_DEVICE);
+          ends[i] > 0 && source.scope().isAlone(segment) && !origin.group().has(Trait.OF_DEVICE);
       anyUnsure |=
           ifStanding[i] == State.UNSURE
               || (standingEnds[i] < ends[i] && ifExcluded[i] == State.UNSURE);
-      strands = Math.max(strands, strand + 1);
+      segments = Math.max(segments, segment + 1);
     }
-    lastPlusOne = new int[strands];
-    newest = new long[strands];
+    lastPlusOne = new int[segments];
+    newest = new long[segments];
     IntStream.range(0, anyUnsure ? extent.rows() : 0)
         .filter(row -> of(row) == State.UNSURE)
         .map(table::seriesOf)
@@ -106,8 +106,8 @@ final class RowStates {
   }
 
   /** See {@link KindTable#opaque}. */
-  BitSet opaque() {
-    return opaque;
+  BitSet opaque(boolean history) {
+    return history ? table.opaque(extent, true) : opaque;
   }
 
   /** See {@link KindTable#withLookAlikes}. */
@@ -139,17 +139,17 @@ final class RowStates {
                 .allowedEnd(table.name(table.seriesOf(row)), origins.get(origin).group())) {
       return State.UNCOUNTED;
     }
-    return table.isMarked(row)
+    return table.isFlagged(row)
         ? State.UNSURE
         : position < standingEnds[origin] ? ifStanding[origin] : ifExcluded[origin];
   }
 
   /** False if only a wrong clock can put the series' key in doubt. */
   boolean mayBeInDoubt(int series) {
-    return table.isSeriesMarked(series) || unsure.get(series);
+    return table.isSeriesFlagged(series) || unsure.get(series);
   }
 
-  /** Whether the row surely overtakes the older {@code set} records before it in its strand. */
+  /** Whether the row surely overtakes the older {@code set} records before it in its segment. */
   boolean overtakesEarlier(int row) {
     return of(row) == State.COUNTED && oneVoice[table.originNumber(row)];
   }
@@ -158,35 +158,52 @@ final class RowStates {
    * The rows of a {@code set} value's candidates. Null if it is unsure, or a report may be hidden.
    */
   int @Nullable [] candidates(int series) {
-    int[] strands = new int[4];
+    return candidatesAfter(KindTable.NO_ROW, series);
+  }
+
+  /** Those of them that come after a row. It looks at no other. */
+  int @Nullable [] candidatesAfter(int past, int series) {
+    int[] segments = new int[4];
     int count = 0;
     boolean sure = !opaque.get(series);
-    for (int row = table.last(series, extent);
-        sure && row != KindTable.NO_ROW;
-        row = table.previous(row)) {
+    for (int row = table.last(series, extent); sure && row > past; row = table.previous(row)) {
       if (!overtakesEarlier(row)) {
         sure = (of(row) == State.ABSENT || of(row) == State.UNCOUNTED) && !table.hasEarlier(row);
         continue;
       }
-      int strand = origins.get(table.originNumber(row)).group().strand();
-      int last = lastPlusOne[strand] - 1;
+      int segment = origins.get(table.originNumber(row)).group().segment();
+      int last = lastPlusOne[segment] - 1;
       if (last == KindTable.NO_ROW) {
-        strands = count < strands.length ? strands : Arrays.copyOf(strands, 4 * count);
-        strands[count++] = strand;
-        newest[strand] = Long.MIN_VALUE;
+        segments = count < segments.length ? segments : Arrays.copyOf(segments, 4 * count);
+        segments[count++] = segment;
+        newest[segment] = Long.MIN_VALUE;
       }
       if (last == KindTable.NO_ROW || table.position(last) < table.position(row)) {
-        lastPlusOne[strand] = row + 1;
+        lastPlusOne[segment] = row + 1;
       }
-      newest[strand] = Math.max(newest[strand], table.timeMillis(row));
+      newest[segment] = Math.max(newest[segment], table.timeMillis(row));
     }
     int[] lasts = new int[count];
     for (int i = 0; i < count; i++) {
-      lasts[i] = lastPlusOne[strands[i]] - 1;
-      lastPlusOne[strands[i]] = 0;
-      sure &= table.timeMillis(lasts[i]) == newest[strands[i]];
+      lasts[i] = lastPlusOne[segments[i]] - 1;
+      lastPlusOne[segments[i]] = 0;
+      sure &= table.timeMillis(lasts[i]) == newest[segments[i]];
     }
     return sure ? lasts : null;
+  }
+
+  int last(int series) {
+    return table.last(series, extent);
+  }
+
+  /** By origin: below these, each row that is not flagged {@link #overtakesEarlier}. */
+  long[] plainEnds() {
+    return IntStream.range(0, ends.length)
+        .mapToLong(i ->
+            oneVoice[i] && ifStanding[i] == State.COUNTED
+                ? Math.min(ends[i], Math.min(standingEnds[i], allowedEnds[i]))
+                : 0)
+        .toArray();
   }
 
   /** The higher of two candidates, of which the first may be {@link KindTable#NO_ROW}. */
@@ -203,7 +220,7 @@ final class RowStates {
   private State ifStanding(KindTable.Origin origin) {
     Scope scope = source.scope();
     if (origin.batch() == null
-        ? scope.lacksCutOff(origin.group().strand())
+        ? scope.lacksCutOff(origin.group().segment())
         : !scope.lackingCutOff().isEmpty()) {
       return State.UNSURE;
     }

@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.merge.Cause;
+import muster.merge.Series;
+import muster.merge.Subtraction;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -17,16 +20,13 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Cause;
-import muster.proof.merge.Series;
-import muster.proof.merge.Subtraction;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the next records of one strand into entries. A record with no request id and no details,
+ * Turns the next records of one segment into entries. A record with no request id and no details,
  * which supersedes nothing, is one posting and reads nothing.
  */
 final class RunIndexer {
@@ -36,7 +36,7 @@ final class RunIndexer {
       Trait.REPEAT.bit() | Trait.TAKE.bit() | Trait.COUNT.bit() | Trait.OLD_CORRECTION.bit();
 
   private final Holdings holdings;
-  private final Strand strand;
+  private final BranchSegment segment;
   private final Encoder scratch;
   private final Entries entries;
   private final RequestIds requestIds;
@@ -47,13 +47,13 @@ final class RunIndexer {
       BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap, Encoder scratch) {
     this.scratch = scratch;
     this.holdings = holdings;
-    this.strand = gap.strand();
+    this.segment = gap.segment();
     this.entries = new Entries(store);
     this.requestIds = new RequestIds(store, log, gap, entries);
   }
 
   Entries index(List<ReadRun.Item> items) {
-    long position = strand.end();
+    long position = segment.end();
     for (ReadRun.Item item : items) {
       index(item, position++);
     }
@@ -64,7 +64,7 @@ final class RunIndexer {
     FieldRecord record = item.record();
     int traits = item.traits() | requestIds.traitsOf(record, position);
     boolean repeat = Trait.REPEAT.in(traits);
-    Group group = Group.of(strand.id(), traits, numberOf(item.batch(), position), record);
+    Group group = Group.of(segment.id(), traits, numberOf(item.batch(), position), record);
     byte[] body = repeat ? Postings.NO_BODY : item.body();
     byte[] posting = Postings.write(scratch.clear(), group, position, body).toByteArray();
     entries.postings().add(new Pair(item.series(), posting));
@@ -87,7 +87,7 @@ final class RunIndexer {
   private void noteOwnDoubts(ReadRun.Item item, Group group, long position) {
     boolean corrects = item.record().op() == Op.ADD && !item.record().supersedes().isEmpty();
     if (corrects || (group.traits() & JUDGED_TRAITS) != 0) {
-      entries.mark(item.series(), new Slot(strand.unit(), position));
+      entries.flag(item.series(), new Slot(segment.unit(), position));
     }
     if (group.batch() != Group.NO_BATCH || (group.traits() & DOUBTFUL_TRAITS) != 0) {
       noteOnce(IndexKeys.doubtful(item.series()));
@@ -102,7 +102,7 @@ final class RunIndexer {
     for (RecordId target : record.supersedes()) {
       byte[] detail = Superseder.encode(series, record);
       entries.pairs().add(link(position, detail).under(IndexKeys.superseded(target)));
-      markSuperseded(series, target);
+      flagSuperseded(series, target);
     }
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
       RecordLink own = link(position, posting);
@@ -134,7 +134,7 @@ final class RunIndexer {
         || other.has(Trait.NAME_AND_BLOB);
   }
 
-  /** Without this note, readers spare themselves a pass over the series' marked records. */
+  /** Without this note, readers spare themselves a pass over the series' flagged records. */
   private void notePossible(byte[] series, Cause cause) {
     noteOnce(IndexKeys.possible(series, cause));
   }
@@ -158,17 +158,18 @@ final class RunIndexer {
     }
     String oldTakeId = item.oldTakeId();
     if (oldTakeId != null) {
-      byte[] prefix = IndexKeys.oldTakes(strand.unit(), oldTakeId);
+      byte[] prefix = IndexKeys.oldTakes(segment.unit(), oldTakeId);
       entries.pairs().add(link(position, Postings.NO_BODY).under(prefix));
     }
-    Subtraction taken = Subtraction.of(strand.unit(), Op.ADD, item.record().requestId(), oldTakeId);
+    Subtraction taken =
+        Subtraction.of(segment.unit(), Op.ADD, item.record().requestId(), oldTakeId);
     if (taken != null) {
       join(FactLabel.ofRef(item.series(), taken), false, item.series(), link(position, posting));
     }
   }
 
   /**
-   * The first record with a label costs one look-up and one entry. Only a second marks them.
+   * The first record with a label costs one look-up and one entry. Only a second flags them.
    * Returns those that had it before.
    */
   private LabelHolders join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
@@ -177,8 +178,8 @@ final class RunIndexer {
     List<LabelHolders.Holder> all = new ArrayList<>(before.first());
     all.add(new LabelHolders.Holder(includes, own));
     if (all.size() > 1) {
-      entries.markAgain(series, all.getFirst().link().slot());
-      entries.mark(series, own.slot());
+      entries.flagAgain(series, all.getFirst().link().slot());
+      entries.flag(series, own.slot());
     }
     if (all.size() <= LabelHolders.MAX_LISTED) {
       entries.put(key, new LabelHolders(all, false).encode());
@@ -211,17 +212,17 @@ final class RunIndexer {
   /** The record with that id stands in for the first with the label, whether or not it has come. */
   private void joinOrigin(RecordId id, boolean includes, byte[] series, RecordLink own) {
     entries.pairs().add(own.under(IndexKeys.labelled(FactLabel.ofOrigin(series, id), includes)));
-    entries.markAgain(series, Slot.of(id));
+    entries.flagAgain(series, Slot.of(id));
   }
 
-  private void markSuperseded(byte[] ownSeries, RecordId target) {
+  private void flagSuperseded(byte[] ownSeries, RecordId target) {
     byte[] series = seriesOf(target);
     if (series == null) {
-      entries.markUnknown(Slot.of(target));
+      entries.flagUnknown(Slot.of(target));
     } else if (IndexKeys.opOf(series) == Op.ADD) {
-      entries.markSupersededAdd(series, Slot.of(target));
+      entries.flagSupersededAdd(series, Slot.of(target));
     }
-    entries.markAgain(series == null ? ownSeries : series, Slot.of(target));
+    entries.flagAgain(series == null ? ownSeries : series, Slot.of(target));
   }
 
   /** Null if the hub cannot read that record yet. */
@@ -241,7 +242,7 @@ final class RunIndexer {
     }
   }
 
-  /** A batch's number is one more than the position of its first record on the strand. */
+  /** A batch's number is one more than the position of its first record on the segment. */
   private long numberOf(@Nullable ImportBatch batch, long position) {
     if (batch == null) {
       return Group.NO_BATCH;
@@ -249,18 +250,18 @@ final class RunIndexer {
     return batchNumbers.computeIfAbsent(
         batch,
         _ -> {
-          byte[] key = IndexKeys.numberOf(strand.id(), batch);
+          byte[] key = IndexKeys.numberOf(segment.id(), batch);
           byte[] known = entries.get(key);
           if (known != null) {
             return new Decoder(known).varint();
           }
           entries.put(key, new Encoder().varint(position + 1).toByteArray());
-          entries.put(IndexKeys.batch(strand.id(), position + 1), batch.encode());
+          entries.put(IndexKeys.batch(segment.id(), position + 1), batch.encode());
           return position + 1;
         });
   }
 
   private RecordLink link(long position, byte[] detail) {
-    return new RecordLink(strand.unit(), new Spot(strand.id(), position), detail);
+    return new RecordLink(segment.unit(), new RecordAddress(segment.id(), position), detail);
   }
 }

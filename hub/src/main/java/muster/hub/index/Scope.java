@@ -8,44 +8,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import muster.merge.Revocation;
 import muster.proof.log.Entry;
-import muster.proof.merge.Revocation;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A frontier in the index's own terms. It stays true while the index grows.
  *
- * <p>Scopes are cached and replaced many times a second, so a unit with one strand is kept only in
+ * <p>Scopes are cached and replaced many times a second, so a unit with one segment is kept only in
  * flat arrays, which cost the collector nothing.
  */
 final class Scope {
-  private final Map<Long, UnitScope> withSeveralStrands = new HashMap<>();
+  private final Map<Long, UnitScope> withSeveralSegments = new HashMap<>();
 
   private final Set<Long> lackingCutOff = new HashSet<>();
   private final Map<Long, GrantScope> grants = new HashMap<>();
 
-  // By strand id.
+  // By segment id.
   private long[] units = {};
   private long[] ends = {};
   private long[] standingEnds = {};
 
   private int[] inUnitOrder = {};
-  private int strandCount;
+  private int segmentCount;
   private final AtomicLong epochGuess = new AtomicLong(Long.MAX_VALUE);
 
   private final Roster roster;
 
-  /** An empty scope, with room for about so many strands. {@link Scopes} fills it. */
-  Scope(Roster roster, int strands) {
+  /** An empty scope, with room for about so many segments. {@link Scopes} fills it. */
+  Scope(Roster roster, int segments) {
     this.roster = roster;
-    resize(strands);
+    resize(segments);
   }
 
   /** Null if the frontier has no record of the unit. */
   @Nullable UnitScope unit(long id) {
     int low = 0;
-    for (int high = strandCount; low < high; ) {
+    for (int high = segmentCount; low < high; ) {
       int middle = (low + high) >>> 1;
       if (Long.compareUnsigned(units[inUnitOrder[middle]], id) < 0) {
         low = middle + 1;
@@ -53,10 +53,10 @@ final class Scope {
         high = middle;
       }
     }
-    return low < strandCount && units[inUnitOrder[low]] == id ? ownerOf(inUnitOrder[low]) : null;
+    return low < segmentCount && units[inUnitOrder[low]] == id ? ownerOf(inUnitOrder[low]) : null;
   }
 
-  /** The sum of the strands' ends: the number of records, or more if logs have forked. */
+  /** The sum of the segments' ends: the number of records, or more if logs have forked. */
   long records() {
     return Arrays.stream(ends).sum();
   }
@@ -66,47 +66,47 @@ final class Scope {
     return epochGuess;
   }
 
-  /** The strands that have records in the frontier. */
-  int[] strandsInUnitOrder() {
-    return Arrays.copyOf(inUnitOrder, strandCount);
+  /** The segments that have records in the frontier. */
+  int[] segmentsInUnitOrder() {
+    return Arrays.copyOf(inUnitOrder, segmentCount);
   }
 
-  /** The unit of a strand that has records in the frontier. */
-  long unitOf(int strand) {
-    return units[strand];
+  /** The unit of a segment that has records in the frontier. */
+  long unitOf(int segment) {
+    return units[segment];
   }
 
   /** All that the frontier has of that unit. */
-  UnitScope ownerOf(int strand) {
-    UnitScope known = withSeveralStrands.get(units[strand]);
+  UnitScope ownerOf(int segment) {
+    UnitScope known = withSeveralSegments.get(units[segment]);
     if (known != null) {
       return known;
     }
-    List<Span> all = List.of(new Span(strand, 0, ends[strand]));
-    if (standingEnds[strand] == 0) {
-      return new UnitScope(units[strand], all, List.of(), List.of());
+    List<Span> all = List.of(new Span(segment, 0, ends[segment]));
+    if (standingEnds[segment] == 0) {
+      return new UnitScope(units[segment], all, List.of(), List.of());
     }
-    List<Span> standing = List.of(new Span(strand, 0, standingEnds[strand]));
-    return new UnitScope(units[strand], all, standing, List.of(standing));
+    List<Span> standing = List.of(new Span(segment, 0, standingEnds[segment]));
+    return new UnitScope(units[segment], all, standing, List.of(standing));
   }
 
-  /** Whether the frontier has no other strand of that unit. */
-  boolean isAlone(int strand) {
-    return withSeveralStrands.isEmpty() || !withSeveralStrands.containsKey(units[strand]);
+  /** Whether the frontier has no other segment of that unit. */
+  boolean isAlone(int segment) {
+    return withSeveralSegments.isEmpty() || !withSeveralSegments.containsKey(units[segment]);
   }
 
   /** Whether that unit has more than one standing branch. */
-  boolean forked(int strand) {
-    return !isAlone(strand) && isForked(units[strand]);
+  boolean forked(int segment) {
+    return !isAlone(segment) && isForked(units[segment]);
   }
 
-  /** Whether any unit has several strands. */
+  /** Whether any unit has several segments. */
   boolean hasForks() {
-    return !withSeveralStrands.isEmpty();
+    return !withSeveralSegments.isEmpty();
   }
 
   boolean isForked(long id) {
-    UnitScope unit = withSeveralStrands.get(id);
+    UnitScope unit = withSeveralSegments.get(id);
     return unit != null && unit.branches().size() > 1;
   }
 
@@ -120,18 +120,18 @@ final class Scope {
   }
 
   /** Whether that unit is revoked or narrowed at a record that the frontier lacks. */
-  boolean lacksCutOff(int strand) {
-    return lackingCutOff.contains(units[strand]);
+  boolean lacksCutOff(int segment) {
+    return lackingCutOff.contains(units[segment]);
   }
 
-  /** The frontier has the strand's records below this position. */
-  long end(int strand) {
-    return strand < ends.length ? ends[strand] : 0;
+  /** The frontier has the segment's records below this position. */
+  long end(int segment) {
+    return segment < ends.length ? ends[segment] : 0;
   }
 
-  /** The strand's records below this position are in the frontier, and not excluded. */
-  long standingEnd(int strand) {
-    return strand < standingEnds.length ? standingEnds[strand] : 0;
+  /** The segment's records below this position are in the frontier, and not excluded. */
+  long standingEnd(int segment) {
+    return segment < standingEnds.length ? standingEnds[segment] : 0;
   }
 
   boolean hasGrants() {
@@ -143,14 +143,14 @@ final class Scope {
     return grants.isEmpty() ? null : grants.get(unit);
   }
 
-  /** The same for the unit of a strand. */
-  @Nullable GrantScope grantsOn(int strand) {
-    return grants.isEmpty() || end(strand) == 0 ? null : grants.get(units[strand]);
+  /** The same for the unit of a segment. */
+  @Nullable GrantScope grantsOn(int segment) {
+    return grants.isEmpty() || end(segment) == 0 ? null : grants.get(units[segment]);
   }
 
   /** The group's records in the series are denied from this position on. */
   long allowedEnd(byte[] series, Group group) {
-    GrantScope limits = grantsOn(group.strand());
+    GrantScope limits = grantsOn(group.segment());
     return limits == null ? Long.MAX_VALUE : limits.allowedEnd(IndexKeys.parse(series), group);
   }
 
@@ -165,10 +165,10 @@ final class Scope {
     }
   }
 
-  /** Takes the next unit, which has just this entry, on one strand, and is not revoked. */
-  void addStanding(Entry entry, int strand) {
-    add(entry.unit(), strand, entry.size());
-    standingEnds[strand] = entry.size();
+  /** Takes the next unit, which has just this entry, on one segment, and is not revoked. */
+  void addStanding(Entry entry, int segment) {
+    add(entry.unit(), segment, entry.size());
+    standingEnds[segment] = entry.size();
   }
 
   /** Takes the next unit. Returns false, with nothing changed, unless its entries are indexed. */
@@ -177,32 +177,32 @@ final class Scope {
     if (unit == null) {
       return false;
     }
-    unit.all().forEach(span -> add(unit.unit(), span.strand(), span.end()));
-    unit.standing().forEach(span -> standingEnds[span.strand()] = span.end());
+    unit.all().forEach(span -> add(unit.unit(), span.segment(), span.end()));
+    unit.standing().forEach(span -> standingEnds[span.segment()] = span.end());
     if (revocation != null
         && revocation.cutOff().size() > 0
         && unit.standing().stream().allMatch(span -> span.end() < revocation.cutOff().size())) {
       lackingCutOff.add(unit.unit());
     }
     if (unit.all().size() > 1) {
-      withSeveralStrands.put(unit.unit(), unit);
+      withSeveralSegments.put(unit.unit(), unit);
     }
     return true;
   }
 
-  private void add(long unit, int strand, long end) {
-    if (strand >= units.length) {
-      resize(2 * strand + 1);
+  private void add(long unit, int segment, long end) {
+    if (segment >= units.length) {
+      resize(2 * segment + 1);
     }
-    inUnitOrder[strandCount++] = strand;
-    units[strand] = unit;
-    ends[strand] = end;
+    inUnitOrder[segmentCount++] = segment;
+    units[segment] = unit;
+    ends[segment] = end;
   }
 
-  private void resize(int strands) {
-    units = Arrays.copyOf(units, strands);
-    ends = Arrays.copyOf(ends, strands);
-    standingEnds = Arrays.copyOf(standingEnds, strands);
-    inUnitOrder = Arrays.copyOf(inUnitOrder, strands);
+  private void resize(int segments) {
+    units = Arrays.copyOf(units, segments);
+    ends = Arrays.copyOf(ends, segments);
+    standingEnds = Arrays.copyOf(standingEnds, segments);
+    inUnitOrder = Arrays.copyOf(inUnitOrder, segments);
   }
 }

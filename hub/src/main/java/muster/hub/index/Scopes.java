@@ -3,12 +3,12 @@ package muster.hub.index;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import muster.merge.Revocation;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Revocation;
 import muster.proof.roster.Grants;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,11 @@ final class Scopes {
   /**
    * A frontier that is wholly indexed.
    *
-   * @param strands by place, the only strand of a log that is not revoked, or {@link Strand#NONE}
+   * @param segments by place, the only segment of a log that is not revoked, or {@link
+   *     BranchSegment#NONE}
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Matched(List<Entry> entries, int[] strands, Scope scope) {}
+  private record Matched(List<Entry> entries, int[] segments, Scope scope) {}
 
   private final Map<Long, IndexedLog> logs;
   private final BoundedCache<Name, Matching> recent = new BoundedCache<>(MAX_SCOPES);
@@ -50,37 +51,37 @@ final class Scopes {
   /** A scope, as far as the index has reached its entries. */
   private final class Matching {
     private final Scope scope;
-    private final int[] strands;
+    private final int[] segments;
     private int next;
 
     Matching(Roster roster, int entryCount) {
       scope = new Scope(roster, logs.size());
-      strands = new int[entryCount];
-      Arrays.fill(strands, Strand.NONE);
+      segments = new int[entryCount];
+      Arrays.fill(segments, BranchSegment.NONE);
     }
 
     synchronized @Nullable Scope resume(List<Entry> entries) {
-      if (next == strands.length) {
+      if (next == segments.length) {
         return scope;
       }
       Entry roster = scope.roster().entry();
       Matched known = last;
       if (known != null
           && !(known.scope.roster().entry().equals(roster)
-              && known.strands.length == strands.length)) {
+              && known.segments.length == segments.length)) {
         known = null;
       }
-      while (next < strands.length) {
+      while (next < segments.length) {
         Entry entry = entries.get(next);
         int past = next + 1;
-        while (past < strands.length && entries.get(past).unit() == entry.unit()) {
+        while (past < segments.length && entries.get(past).unit() == entry.unit()) {
           past++;
         }
         if (past == next + 1
             && known != null
-            && known.strands[next] != Strand.NONE
+            && known.segments[next] != BranchSegment.NONE
             && known.entries.get(next).equals(entry)) {
-          takeWhole(entry, known.strands[next]);
+          takeWhole(entry, known.segments[next]);
           GrantScope same = known.scope.grantsOf(entry.unit());
           if (same != null) {
             scope.limit(entry.unit(), same);
@@ -92,7 +93,7 @@ final class Scopes {
         }
         next = past;
       }
-      last = new Matched(entries, strands, scope);
+      last = new Matched(entries, segments, scope);
       return scope;
     }
 
@@ -105,25 +106,25 @@ final class Scopes {
       }
       Grants grants = scope.roster().grants(first.unit());
       if (grants != null) {
-        if (branches.stream().anyMatch(entry -> log.strandWith(entry) == null)) {
+        if (branches.stream().anyMatch(entry -> log.segmentWith(entry) == null)) {
           return false;
         }
         scope.limit(first.unit(), GrantScope.of(grants, log, branches, quotas));
       }
       Revocation revocation = Revocation.of(scope.roster(), first.unit());
-      if (revocation != null || branches.size() > 1 || log.strands().size() != 1) {
+      if (revocation != null || branches.size() > 1 || log.segments().size() != 1) {
         return scope.add(log, branches, revocation);
       }
-      Strand only = log.strandWith(first);
+      BranchSegment only = log.segmentWith(first);
       if (only != null) {
         takeWhole(first, only.id());
       }
       return only != null;
     }
 
-    private void takeWhole(Entry entry, int strand) {
-      strands[next] = strand;
-      scope.addStanding(entry, strand);
+    private void takeWhole(Entry entry, int segment) {
+      segments[next] = segment;
+      scope.addStanding(entry, segment);
     }
   }
 }

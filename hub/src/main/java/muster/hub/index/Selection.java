@@ -2,17 +2,17 @@ package muster.hub.index;
 
 /**
  * Some of the records of a series, which are not excluded unless it says so. Equal selections share
- * their {@link Judgements}, so one is a small value, and learns of the frontier only from the
+ * their {@link VerdictCache}, so one is a small value, and learns of the frontier only from the
  * verdicts given.
  */
 interface Selection {
   /** What a selection makes of all the records of a subtotal. */
   enum Rule {
     NEVER,
-    /** It has none of them but for marked ones, which are judged. */
-    ONLY_IF_MARKED,
-    /** It has them all but for marked ones, which are judged. */
-    UNLESS_MARKED,
+    /** It has none of them but for flagged ones, which are judged. */
+    ONLY_IF_FLAGGED,
+    /** It has them all but for flagged ones, which are judged. */
+    UNLESS_FLAGGED,
     /** It takes a look at fewer at a time. A single record is judged. */
     MIXED;
 
@@ -21,10 +21,10 @@ interface Selection {
       if (this == NEVER || other == NEVER) {
         return NEVER;
       }
-      if (this == ONLY_IF_MARKED || other == ONLY_IF_MARKED) {
-        return ONLY_IF_MARKED;
+      if (this == ONLY_IF_FLAGGED || other == ONLY_IF_FLAGGED) {
+        return ONLY_IF_FLAGGED;
       }
-      return this == MIXED || other == MIXED ? MIXED : UNLESS_MARKED;
+      return this == MIXED || other == MIXED ? MIXED : UNLESS_FLAGGED;
     }
   }
 
@@ -33,8 +33,8 @@ interface Selection {
   /** Asked only of a record of which the rule was not {@code NEVER}. */
   boolean includes(Posting record, Verdicts verdicts);
 
-  /** The series whose marks its rules go by. */
-  default byte[] marksOf(byte[] series) {
+  /** The series whose flags its rules go by. */
+  default byte[] flagsOf(byte[] series) {
     return series;
   }
 

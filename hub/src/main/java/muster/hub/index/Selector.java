@@ -21,23 +21,38 @@ import org.jspecify.annotations.Nullable;
  * Sums up and searches a {@link Selection} of one series. It looks into a stretch only if that has
  * records to judge and no kept judgement, lies across an end of the range, or may hold what is
  * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width. No
- * selection meets a denied record.
+ * selection meets a denied record, but in {@link #firstDenied}.
  */
 final class Selector {
   /** Judging a record costs about as much as passing this many by their postings. */
   private static final int WORK_OF_JUDGING = 32;
 
-  /** The positions from {@code from} up to but not including {@code to}, by strand. */
-  record Range(IntToLongFunction from, IntToLongFunction to) {
-    private boolean overlaps(Subtotal some, long limit) {
-      long start = from.applyAsLong(some.strand());
-      long end = Math.min(limit, to.applyAsLong(some.strand()));
+  /**
+   * The positions from {@code from} up to but not including {@code to}, by segment.
+   *
+   * @param denied whether it has the denied records there, in place of the allowed ones
+   */
+  record Range(IntToLongFunction from, IntToLongFunction to, boolean denied) {
+    Range(IntToLongFunction from, IntToLongFunction to) {
+      this(from, to, false);
+    }
+
+    private boolean overlaps(Subtotal some, long allowedEnd) {
+      long start = start(some, allowedEnd);
+      long end = end(some, allowedEnd);
       return start < end && some.last() >= start && some.first() < end;
     }
 
-    private boolean includes(Subtotal some, long limit) {
-      return some.first() >= from.applyAsLong(some.strand())
-          && some.last() < Math.min(limit, to.applyAsLong(some.strand()));
+    private boolean includes(Subtotal some, long allowedEnd) {
+      return some.first() >= start(some, allowedEnd) && some.last() < end(some, allowedEnd);
+    }
+
+    private long start(Subtotal some, long allowedEnd) {
+      return Math.max(denied ? allowedEnd : 0, from.applyAsLong(some.segment()));
+    }
+
+    private long end(Subtotal some, long allowedEnd) {
+      return Math.min(denied ? Long.MAX_VALUE : allowedEnd, to.applyAsLong(some.segment()));
     }
   }
 
@@ -67,7 +82,7 @@ final class Selector {
       source.spend(more);
     }
 
-    void add(Judgements.Judgement judgement) {
+    void add(VerdictCache.Judgement judgement) {
       add(judgement.selected());
       work += judgement.work();
       if (dependencies != null) {
@@ -107,9 +122,9 @@ final class Selector {
         .orElse(Long.MIN_VALUE);
   }
 
-  /** What the selected records come to, by strand. */
+  /** What the selected records come to, by segment. */
   Map<Integer, Subtotal> totals(Selection selection) {
-    return totals(selection, standing(), Subtotal::strand);
+    return totals(selection, standing(), Subtotal::segment);
   }
 
   Map<Group, Subtotal> totalsByGroup(Selection selection) {
@@ -130,23 +145,19 @@ final class Selector {
   }
 
   /** The last selected record of each branch, each once, in id order. */
-  List<Spot> lastOnEachBranch(Selection selection) {
+  List<RecordAddress> lastOnEachBranch(Selection selection) {
     return lastOnEachBranch(selection, _ -> true);
   }
 
   /** The same for some units. */
-  List<Spot> lastOnEachBranch(Selection selection, LongPredicate units) {
-    IntToLongFunction ends =
-        strand ->
-            scope.end(strand) > 0 && units.test(scope.unitOf(strand))
-                ? scope.standingEnd(strand)
-                : 0;
-    Map<Integer, Subtotal> totals = totals(selection, new Range(_ -> 0, ends), Subtotal::strand);
-    Set<Spot> lasts = new TreeSet<>(source.idOrder());
+  List<RecordAddress> lastOnEachBranch(Selection selection, LongPredicate units) {
+    Map<Integer, Subtotal> totals =
+        totals(selection, new Range(_ -> 0, standingEndsOf(units)), Subtotal::segment);
+    Set<RecordAddress> lasts = new TreeSet<>(source.idOrder());
     for (long unit : totals.keySet().stream().map(scope::unitOf).distinct().toList()) {
       for (List<Span> branch : Objects.requireNonNull(scope.unit(unit)).branches()) {
         branch.stream()
-            .map(span -> lastIn(span, selection, totals.get(span.strand())))
+            .map(span -> lastIn(span, selection, totals.get(span.segment())))
             .filter(Objects::nonNull)
             .findFirst()
             .ifPresent(lasts::add);
@@ -158,24 +169,25 @@ final class Selector {
   /**
    * Each unit's denied record with the highest id, of those that no revocation cuts off, in order.
    */
-  List<Spot> lastDeniedOfEachUnit() {
-    Map<Long, Spot> lasts = new HashMap<>();
+  List<RecordAddress> lastDeniedOfEachUnit() {
+    Map<Long, RecordAddress> lasts = new HashMap<>();
     stretches().forEach(stretch -> findDenied(stretch, _ -> true, lasts));
     return lasts.values().stream().sorted(source.idOrder()).toList();
   }
 
-  private void findDenied(SeriesStretch stretch, Predicate<Group> groups, Map<Long, Spot> lasts) {
+  private void findDenied(
+      SeriesStretch stretch, Predicate<Group> groups, Map<Long, RecordAddress> lasts) {
     Set<Group> opened = new HashSet<>();
     for (Subtotal some : stretch.subtotals()) {
       long from = scope.allowedEnd(series, some.group());
-      long to = scope.standingEnd(some.strand());
+      long to = scope.standingEnd(some.segment());
       if (!groups.test(some.group()) || from >= to || some.last() < from || some.first() >= to) {
         continue;
       }
       if (some.last() < to) {
         lasts.merge(
-            scope.unitOf(some.strand()),
-            new Spot(some.strand(), some.last()),
+            scope.unitOf(some.segment()),
+            new RecordAddress(some.segment(), some.last()),
             BinaryOperator.maxBy(source.idOrder()));
       } else {
         opened.add(some.group());
@@ -196,16 +208,28 @@ final class Selector {
     return firstIn(selection, new Range(scope::standingEnd, scope::end), from, wanted);
   }
 
+  /** The same among the denied records that no revocation cuts off. */
+  FirstSlots firstDenied(Selection selection, Slot from, int wanted) {
+    return firstIn(selection, new Range(_ -> 0, scope::standingEnd, true), from, wanted);
+  }
+
+  private IntToLongFunction standingEndsOf(LongPredicate units) {
+    return segment ->
+        scope.end(segment) > 0 && units.test(scope.unitOf(segment))
+            ? scope.standingEnd(segment)
+            : 0;
+  }
+
   private FirstSlots firstIn(Selection selection, Range range, Slot from, int wanted) {
     FirstSlots found = new FirstSlots(from, wanted);
     walk(
         selection,
         range,
         some -> {
-          long unit = scope.unitOf(some.strand());
+          long unit = scope.unitOf(some.segment());
           boolean promising = found.mayTake(unit, some.first(), some.last());
           if (promising && some.count() == 1) {
-            found.add(new Slot(unit, some.first()), some.strand());
+            found.add(new Slot(unit, some.first()), some.segment());
           }
           return promising;
         });
@@ -225,13 +249,14 @@ final class Selector {
     stretches().forEach(stretch -> walk.visit(stretch, _ -> true));
   }
 
-  private @Nullable Spot lastIn(Span span, Selection selection, @Nullable Subtotal ofStrand) {
-    Subtotal last = ofStrand;
+  private @Nullable RecordAddress lastIn(
+      Span span, Selection selection, @Nullable Subtotal ofSegment) {
+    Subtotal last = ofSegment;
     if (last != null && last.last() >= span.end()) {
-      Range below = new Range(_ -> 0, strand -> strand == span.strand() ? span.end() : 0);
-      last = totals(selection, below, Subtotal::strand).get(span.strand());
+      Range below = new Range(_ -> 0, segment -> segment == span.segment() ? span.end() : 0);
+      last = totals(selection, below, Subtotal::segment).get(span.segment());
     }
-    return last == null ? null : new Spot(span.strand(), last.last());
+    return last == null ? null : new RecordAddress(span.segment(), last.last());
   }
 
   private Range standing() {
@@ -247,18 +272,18 @@ final class Selector {
 
   private final class Walk {
     private final Selection selection;
-    private final byte[] marks;
+    private final byte[] flags;
     private final Range range;
     private final Predicate<Subtotal> visitor;
-    private final Judgements judgements = source.store().judgements();
-    private final Judgements.Question question;
+    private final VerdictCache judgements = source.store().judgements();
+    private final VerdictCache.Question question;
 
     Walk(Selection selection, Range range, Predicate<Subtotal> visitor) {
       this.selection = selection;
-      this.marks = selection.marksOf(series);
+      this.flags = selection.flagsOf(series);
       this.range = range;
       this.visitor = visitor;
-      this.question = new Judgements.Question(Bytes.of(series), selection);
+      this.question = new VerdictCache.Question(Bytes.of(series), selection);
     }
 
     void visit(SeriesStretch stretch, Predicate<Group> groups) {
@@ -304,7 +329,7 @@ final class Selector {
         if (made != null) {
           Dependencies.Frozen dependencies = Objects.requireNonNull(made.dependencies).at(scope);
           var judgement =
-              new Judgements.Judgement(made.selected, made.work, dependencies, source.since());
+              new VerdictCache.Judgement(made.selected, made.work, dependencies, source.since());
           Draft whole = Objects.requireNonNull(drafts.get(all.group()));
           // A stretch that only lay across some end is cheap to look into again.
           if (made.work > 2L * source.store().tuning().postingsPerBlock()
@@ -319,20 +344,20 @@ final class Selector {
     /** Returns false if it takes a look at the parts. */
     private boolean addAtOnce(SeriesStretch stretch, Subtotal all, Draft draft) {
       if (draft.dependencies != null) {
-        draft.dependencies.addJudged(scope.unitOf(all.strand()), all.first(), all.last());
+        draft.dependencies.addJudged(scope.unitOf(all.segment()), all.first(), all.last());
       }
       Rule rule = ruleFor(all, draft.verdicts);
-      if (rule == Rule.NEVER || (rule != Rule.MIXED && !isMarked(all))) {
+      if (rule == Rule.NEVER || (rule != Rule.MIXED && !isFlagged(all))) {
         draft.spend(stretch instanceof SeriesStretch.Single ? 1 : 0);
-        draft.add(rule == Rule.UNLESS_MARKED ? all : null);
+        draft.add(rule == Rule.UNLESS_FLAGGED ? all : null);
         return true;
       }
       if (stretch instanceof SeriesStretch.Single(Posting record)) {
         draft.spend(WORK_OF_JUDGING);
-        draft.add(selection.includes(record.asMarked(), draft.verdicts) ? all : null);
+        draft.add(selection.includes(record.asFlagged(), draft.verdicts) ? all : null);
         return true;
       }
-      Judgements.Judgement known = judgements.get(question, all, source);
+      VerdictCache.Judgement known = judgements.get(question, all, source);
       if (known != null) {
         draft.add(known);
       }
@@ -343,9 +368,9 @@ final class Selector {
       return selection.ruleFor(series, all, verdicts);
     }
 
-    private boolean isMarked(Subtotal all) {
-      long unit = scope.unitOf(all.strand());
-      return source.relations().mayBeMarked(marks, unit, all.first(), all.last());
+    private boolean isFlagged(Subtotal all) {
+      long unit = scope.unitOf(all.segment());
+      return source.relations().mayBeFlagged(flags, unit, all.first(), all.last());
     }
   }
 }

@@ -5,12 +5,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the postings of one series, from the store and from memory.
  *
- * <p>The value at a recent frontier is the newest stored fold, plus the chunks after it. A strand
+ * <p>The value at a recent frontier is the newest stored fold, plus the chunks after it. A segment
  * whose part of that fold is beyond the frontier needs an older one, found by bisection. So the
  * work depends on the number of writers, and hardly on the length of the series.
  */
@@ -47,10 +48,48 @@ final class SeriesReader {
 
   /** Visits every posting, newest first. */
   void visitAll(Consumer<Postings> visitor) {
+    visitFrom(0, visitor);
+  }
+
+  /** Visits the postings of this epoch and later ones, newest first. */
+  void visitFrom(long epoch, Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);
-    for (byte[] key = newestChunk(); isChunk(key); key = view.chunks().step()) {
+    for (byte[] key = newestChunk();
+        key != null && isChunk(key) && IndexKeys.epochOf(key) >= epoch;
+        key = view.chunks().step()) {
       visitChunk(view.chunks().value(), visitor);
     }
+  }
+
+  /**
+   * As {@link #visitAll}, but the first fold whose postings all pass a test stands in for its chunk
+   * and the older ones. Returns whether one did.
+   */
+  boolean visitFolding(Predicate<Postings> usable, Consumer<Postings> visitor) {
+    visit(unstored, 0, visitor);
+    for (byte[] key = newestChunk(); key != null && isChunk(key); key = view.chunks().step()) {
+      byte[] chunk = view.chunks().value();
+      byte[] fold = PostingChunk.isFolded(chunk) ? foldAt(IndexKeys.epochOf(key)) : null;
+      if (fold != null && allPass(fold, usable)) {
+        visit(fold, 0, visitor);
+        return true;
+      }
+      visitChunk(chunk, visitor);
+    }
+    return false;
+  }
+
+  private static boolean allPass(byte[] bytes, Predicate<Postings> test) {
+    for (Postings postings = new Postings(bytes, 0); postings.next(); ) {
+      if (!test.test(postings)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private byte[] foldAt(long epoch) {
+    return view.get(IndexKeys.epoch(IndexKeys.folds(series), epoch));
   }
 
   SubtotalTree tree(Tuning tuning) {
@@ -58,24 +97,24 @@ final class SeriesReader {
   }
 
   /**
-   * Visits at least those listed postings of a strand, from a position on, that are wanted. A
+   * Visits at least those listed postings of a segment, from a position on, that are wanted. A
    * listing that is newer than the view may repeat postings that passed as unlisted.
    *
    * @param wanted false of all positions from some point on
    */
-  void visitListed(int strand, long from, LongPredicate wanted, SortedPostings.Visitor visitor) {
+  void visitListed(int segment, long from, LongPredicate wanted, SortedPostings.Visitor visitor) {
     for (long next = from; wanted.test(next); ) {
-      byte[] target = IndexKeys.listing(series, strand, next);
+      byte[] target = IndexKeys.listing(series, segment, next);
       long last = IndexKeys.lastListed(view.summaries().moveTo(target), target);
       if (last < 0) {
         return;
       }
-      SortedPostings.read(strand, last, view.summaries().value(), visitor);
+      SortedPostings.read(segment, last, view.summaries().value(), visitor);
       next = last + 1;
     }
   }
 
-  /** Folds the postings of each strand that are below its end. An end of 0 leaves it out. */
+  /** Folds the postings of each segment that are below its end. An end of 0 leaves it out. */
   Fold fold(IntToLongFunction ends) {
     return fold(ends, new AtomicLong(Long.MAX_VALUE));
   }
@@ -92,7 +131,7 @@ final class SeriesReader {
     return fold;
   }
 
-  /** Finds the right checkpoint for each strand that the newest one overshoots. */
+  /** Finds the right checkpoint for each segment that the newest one overshoots. */
   private final class Search {
     private final Fold fold;
     private final IntToLongFunction ends;
@@ -107,15 +146,16 @@ final class SeriesReader {
     }
 
     /**
-     * Folds strands that {@code base} does not overshoot, and the checkpoint at {@code high} does.
+     * Folds segments that {@code base} does not overshoot, and the checkpoint at {@code high} does.
      *
      * @param low no checkpoint lies after the base and before this epoch
      */
-    void fold(BitSet strands, Checkpoint base, long low, long high) {
-      if (strands.isEmpty()) {
+    void fold(BitSet segments, Checkpoint base, long low, long high) {
+      if (segments.isEmpty()) {
         return;
       }
-      IntToLongFunction theirEnds = strand -> strands.get(strand) ? ends.applyAsLong(strand) : 0;
+      IntToLongFunction theirEnds =
+          segment -> segments.get(segment) ? ends.applyAsLong(segment) : 0;
       if (low >= high) {
         Consumer<Postings> add = adder(fold, theirEnds);
         visit(base.postings(), 0, add);
@@ -126,7 +166,7 @@ final class SeriesReader {
       long probe = probeIn(low, high);
       Checkpoint found = checkpointAtOrBefore(probe);
       BitSet earlier = overshot(found, theirEnds);
-      BitSet later = (BitSet) strands.clone();
+      BitSet later = (BitSet) segments.clone();
       later.andNot(earlier);
       fold(earlier, base, low, found.epoch());
       fold(later, found, probe + 1, high);
@@ -144,25 +184,25 @@ final class SeriesReader {
 
   private static Consumer<Postings> adder(Fold fold, IntToLongFunction ends) {
     return posting -> {
-      if (posting.position() < ends.applyAsLong(posting.strand())) {
+      if (posting.position() < ends.applyAsLong(posting.segment())) {
         fold.add(posting);
       }
     };
   }
 
-  /** The wanted strands of which the checkpoint includes too much. */
+  /** The wanted segments of which the checkpoint includes too much. */
   private static BitSet overshot(Checkpoint checkpoint, IntToLongFunction ends) {
-    BitSet strands = new BitSet();
+    BitSet segments = new BitSet();
     visit(
         checkpoint.postings(),
         0,
         posting -> {
-          long end = ends.applyAsLong(posting.strand());
+          long end = ends.applyAsLong(posting.segment());
           if (end > 0 && posting.position() >= end) {
-            strands.set(posting.strand());
+            segments.set(posting.segment());
           }
         });
-    return strands;
+    return segments;
   }
 
   private Checkpoint checkpointAtOrBefore(long epoch) {
@@ -192,7 +232,7 @@ final class SeriesReader {
       byte[] chunk = view.chunks().value();
       if (PostingChunk.isFolded(chunk)) {
         long epoch = IndexKeys.epochOf(key);
-        return new Checkpoint(epoch, view.get(IndexKeys.epoch(IndexKeys.folds(series), epoch)));
+        return new Checkpoint(epoch, foldAt(epoch));
       }
       visitChunk(chunk, visitor);
     }

@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class SeriesScan implements AutoCloseable {
   private final byte[] prefix;
   private final boolean setsOnly;
   private final StoreView view;
-  private final @Nullable Seeker setMarks;
+  private final @Nullable SkippingCursor setKeys;
   private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
   private byte[] from;
   private long leftFromIndex;
@@ -44,7 +44,7 @@ final class SeriesScan implements AutoCloseable {
     source.store().unstoredSeries(prefix).forEach(this::offer);
     // Only now, so that it has every series that memory no longer had.
     this.view = source.store().view();
-    this.setMarks = setsOnly ? new Seeker(source.store().cursor()) : null;
+    this.setKeys = setsOnly ? new SkippingCursor(source.store().cursor()) : null;
   }
 
   /** For reading the series, since its cursor is already there. */
@@ -72,14 +72,14 @@ final class SeriesScan implements AutoCloseable {
   @Override
   public void close() {
     view.close();
-    if (setMarks != null) {
-      setMarks.close();
+    if (setKeys != null) {
+      setKeys.close();
     }
   }
 
   private byte @Nullable [] nextStored() {
-    if (setMarks != null) {
-      return IndexKeys.seriesOfSetMark(setMarks.moveTo(IndexKeys.setMark(from)));
+    if (setKeys != null) {
+      return IndexKeys.seriesOfSetKey(setKeys.moveTo(IndexKeys.setKey(from)));
     }
     byte[] chunk = view.chunks().moveTo(from);
     return chunk != null && IndexKeys.startsWith(chunk, prefix)
@@ -89,9 +89,9 @@ final class SeriesScan implements AutoCloseable {
 
   private void findInRecords() {
     ahead.clear();
-    for (int strand : source.scope().strandsInUnitOrder()) {
-      Branch branch = source.carrier(source.scope().unitOf(strand), strand);
-      long end = source.scope().end(strand);
+    for (int segment : source.scope().segmentsInUnitOrder()) {
+      Branch branch = source.carrier(source.scope().unitOf(segment), segment);
+      long end = source.scope().end(segment);
       for (long position = 0; position < end; ) {
         List<FieldRecord> records = branch.read(position, end, READ_BYTES);
         position += records.size();

@@ -7,12 +7,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import muster.merge.Content;
+import muster.merge.Mention;
+import muster.merge.Query;
+import muster.merge.Result;
+import muster.merge.SetRow;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Content;
-import muster.proof.merge.Mention;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
-import muster.proof.merge.SetRow;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code set} value. Its fold serves, but for phones, forks and lasts that do not count. */
@@ -72,19 +72,19 @@ final class SetReader {
   Content contentOf(Tip tip, boolean blobs) {
     return tip.content() != null && !blobs
         ? tip.content()
-        : Content.of(source.read(tip.posting().spot()), blobs);
+        : Content.of(source.read(tip.posting().address()), blobs);
   }
 
   private List<Tip> findTips() {
     List<Tip> found = new ArrayList<>(set.fold().tallies().size());
     Set<Long> unsure = new HashSet<>();
     for (Fold.Tally tally : set.fold().inUnitOrder(source.scope())) {
-      long unit = source.scope().unitOf(tally.strand());
+      long unit = source.scope().unitOf(tally.segment());
       Postings.Assigned last = tally.assigned();
       Posting posting =
           new Posting(
               set.key(), tally.group(), tally.position(), last.timeMillis(), BigInteger.ZERO);
-      if (source.scope().isAlone(tally.strand()) && source.verdicts().counts(posting)) {
+      if (source.scope().isAlone(tally.segment()) && source.verdicts().counts(posting)) {
         Mention mention =
             new Mention(new RecordId(unit, tally.position(), last.root()), last.timeMillis());
         found.add(
@@ -93,7 +93,7 @@ final class SetReader {
         unsure.add(unit);
       }
     }
-    if (unsure.isEmpty() && set.fold().strandsWithDevices().isEmpty()) {
+    if (unsure.isEmpty() && set.fold().segmentsWithDevices().isEmpty()) {
       return found;
     }
     if (!unsure.isEmpty()) {
@@ -106,7 +106,7 @@ final class SetReader {
     return found;
   }
 
-  private Tip tipAt(Spot last) {
+  private Tip tipAt(RecordAddress last) {
     Mention mention = new Mention(source.idAt(last), source.read(last).timeMillis());
     return new Tip(mention, source.postingAt(last), null, false);
   }

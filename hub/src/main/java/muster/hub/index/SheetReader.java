@@ -4,16 +4,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.merge.Keys;
+import muster.merge.Report;
+import muster.merge.Report.Status;
+import muster.merge.Series;
+import muster.merge.SheetChoice;
 import muster.proof.cache.BoundedCache;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Report;
-import muster.proof.merge.Report.Status;
-import muster.proof.merge.Series;
-import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /** The current version of each sheet that one read meets, and which batches are void. */
@@ -56,7 +56,7 @@ final class SheetReader {
     @Override
     public boolean holdsIn(QuerySource source) {
       return source.sheets().choice(sheet).agreeing().stream()
-          .map(one -> source.postingAt(Objects.requireNonNull(source.spotOf(one.id()))))
+          .map(one -> source.postingAt(Objects.requireNonNull(source.addressOf(one.id()))))
           .anyMatch(source.verdicts()::isSuperseded);
     }
   }
@@ -103,21 +103,21 @@ final class SheetReader {
             .holds(
                 new LeftOut(
                     IndexKeys.kindOf(series),
-                    source.scope().unitOf(group.strand()),
+                    source.scope().unitOf(group.segment()),
                     batch,
                     within));
   }
 
   /** Whether a standing sheet record that passes a test replaces what a unit has of an import. */
   static boolean anyReplacing(
-      QuerySource source, String kind, long unit, OldImport old, Predicate<Spot> test) {
-    Tracer tracer = source.verdicts().tracer();
+      QuerySource source, String kind, long unit, OldImport old, Predicate<RecordAddress> test) {
+    LinkResolver tracer = source.verdicts().tracer();
     return Stream.of(old, new OldImport(unit, old.name()))
         .distinct()
         .anyMatch(one ->
             tracer.any(
                 IndexKeys.replacers(kind, one),
-                link -> tracer.stands(link.spot()) && test.test(link.spot())));
+                link -> tracer.stands(link.address()) && test.test(link.address())));
   }
 
   SheetChoice choice(Series sheet) {
@@ -140,14 +140,15 @@ final class SheetReader {
                         source.postingAt(last),
                         by ->
                             IndexKeys.opOf(by.series()) == Op.SHEET
-                                && isKnown(source, by.spot(), within)))
+                                && isKnown(source, by.address(), within)))
             .map(last ->
                 Report.of(source.idAt(last), source.read(last), false, Status.COUNTED, false))
             .toList());
   }
 
-  private static boolean isKnown(QuerySource source, Spot spot, @Nullable ListedLogs within) {
-    return within == null || within.has(source.postingAt(spot), source.verdicts());
+  private static boolean isKnown(
+      QuerySource source, RecordAddress address, @Nullable ListedLogs within) {
+    return within == null || within.has(source.postingAt(address), source.verdicts());
   }
 
   private static long heldBytes(SheetChoice choice) {

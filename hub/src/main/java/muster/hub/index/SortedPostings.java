@@ -8,17 +8,17 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 
 /**
- * The postings of a stretch of a series' chunks, sorted by strand and without their bodies. Chunks
+ * The postings of a stretch of a series' chunks, sorted by segment and without their bodies. Chunks
  * are in order of time and pages are in order of unit, so without listings each page of a key's
  * records would read all of its chunks.
  *
- * <p>Each strand has an entry under its last position. The value has a number for each posting,
+ * <p>Each segment has an entry under its last position. The value has a number for each posting,
  * from the last back: its distance from the one before.
  */
 final class SortedPostings {
-  /** Takes the spots of postings. */
+  /** Takes the addresses of postings. */
   interface Visitor {
-    void visit(int strand, long position);
+    void visit(int segment, long position);
   }
 
   private static final class Positions {
@@ -32,12 +32,12 @@ final class SortedPostings {
     }
   }
 
-  private final Map<Integer, Positions> byStrand = new TreeMap<>();
+  private final Map<Integer, Positions> bySegment = new TreeMap<>();
   private int size;
 
-  /** Takes the postings of each strand newest first. */
-  void add(int strand, long position) {
-    Positions positions = byStrand.computeIfAbsent(strand, _ -> new Positions(position));
+  /** Takes the postings of each segment newest first. */
+  void add(int segment, long position) {
+    Positions positions = bySegment.computeIfAbsent(segment, _ -> new Positions(position));
     positions.distances.varint(positions.lowest - position);
     positions.lowest = position;
     size++;
@@ -48,19 +48,19 @@ final class SortedPostings {
   }
 
   Stream<Pair> pairs(byte[] series) {
-    return byStrand.entrySet().stream()
-        .map(strand ->
+    return bySegment.entrySet().stream()
+        .map(segment ->
             new Pair(
-                IndexKeys.listing(series, strand.getKey(), strand.getValue().last),
-                strand.getValue().distances.toByteArray()));
+                IndexKeys.listing(series, segment.getKey(), segment.getValue().last),
+                segment.getValue().distances.toByteArray()));
   }
 
   /** Visits the postings of one entry, newest first. */
-  static void read(int strand, long last, byte[] value, Visitor visitor) {
+  static void read(int segment, long last, byte[] value, Visitor visitor) {
     Decoder in = new Decoder(value);
     for (long position = last; in.remaining() > 0; ) {
       position -= in.varint();
-      visitor.visit(strand, position);
+      visitor.visit(segment, position);
     }
   }
 }

@@ -16,7 +16,7 @@ final class SortedTableRows {
   /** For each: its series, origin and whether it is a {@code set}, and then its position. */
   private long[] rows = {};
 
-  /** For each: enough of its strand and position to sort by, and its place among them. */
+  /** For each: enough of its segment and position to sort by, and its place among them. */
   private long[] order = {};
 
   private int count;
@@ -25,14 +25,15 @@ final class SortedTableRows {
     this.table = table;
   }
 
-  void add(int series, Op op, int origin, Spot spot) {
+  void add(int series, Op op, int origin, RecordAddress address) {
     if (count == order.length) {
       order = Arrays.copyOf(order, Math.max(2 * count, 1024));
       rows = Arrays.copyOf(rows, 2 * order.length);
     }
     rows[2 * count] = (long) series << Integer.SIZE | (long) origin << 1 | (op == Op.SET ? 1 : 0);
-    rows[2 * count + 1] = spot.position();
-    order[count] = ((long) spot.strand() << POSITION_BITS ^ spot.position()) << ROW_BITS | count;
+    rows[2 * count + 1] = address.position();
+    order[count] =
+        ((long) address.segment() << POSITION_BITS ^ address.position()) << ROW_BITS | count;
     if (++count == 1 << ROW_BITS) {
       flush();
     }

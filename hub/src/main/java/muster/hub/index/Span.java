@@ -2,12 +2,12 @@ package muster.hub.index;
 
 import java.util.List;
 
-/** The records {@code [start, end)} of one strand, from the strand's own start. Never empty. */
-record Span(int strand, long start, long end) {
-  static boolean include(List<Span> spans, Spot spot) {
+/** The records {@code [start, end)} of one segment, from the segment's own start. Never empty. */
+record Span(int segment, long start, long end) {
+  static boolean include(List<Span> spans, RecordAddress address) {
     for (Span span : spans) {
-      if (span.strand == spot.strand()) {
-        return spot.position() < span.end;
+      if (span.segment == address.segment()) {
+        return address.position() < span.end;
       }
     }
     return false;

@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import muster.merge.Keys;
+import muster.merge.Series;
+import muster.merge.Spelling;
 import muster.proof.log.Op;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Series;
-import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** Names, in order, the series with some ops that one key and those that look like it may have. */
@@ -16,7 +16,7 @@ final class SpellingScan implements AutoCloseable {
   private final List<Op> ops;
   private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
   private final byte[] prefix;
-  private final Seeker stored;
+  private final SkippingCursor stored;
   private byte[] from = {};
 
   SpellingScan(BufferedStore store, Keys key, List<Op> ops) {
@@ -30,7 +30,7 @@ final class SpellingScan implements AutoCloseable {
     }
     ahead.addAll(store.unstoredSpellings(prefix));
     // Only now, so that it has every spelling that memory no longer had.
-    stored = new Seeker(store.cursor());
+    stored = new SkippingCursor(store.cursor());
   }
 
   @Nullable Series next() {

@@ -7,15 +7,15 @@ import muster.hub.index.kv.StoreException;
 final class StoreView implements AutoCloseable {
   private final OrderedStore store;
   private long lastEpoch;
-  private Seeker chunks;
-  private Seeker summaries;
+  private SkippingCursor chunks;
+  private SkippingCursor summaries;
 
   /** The store must already have {@code lastEpoch}. */
   StoreView(OrderedStore store, long lastEpoch) {
     this.store = store;
     this.lastEpoch = lastEpoch;
-    this.chunks = new Seeker(store.cursor());
-    this.summaries = new Seeker(store.cursor());
+    this.chunks = new SkippingCursor(store.cursor());
+    this.summaries = new SkippingCursor(store.cursor());
   }
 
   /** The cursors see all epochs up to this one. Readers ignore what they see of later ones. */
@@ -23,12 +23,12 @@ final class StoreView implements AutoCloseable {
     return lastEpoch;
   }
 
-  Seeker chunks() {
+  SkippingCursor chunks() {
     return chunks;
   }
 
   /** For folds and listings. */
-  Seeker summaries() {
+  SkippingCursor summaries() {
     return summaries;
   }
 
@@ -45,8 +45,8 @@ final class StoreView implements AutoCloseable {
   void advanceTo(long epoch) {
     if (epoch > lastEpoch) {
       close();
-      chunks = new Seeker(store.cursor());
-      summaries = new Seeker(store.cursor());
+      chunks = new SkippingCursor(store.cursor());
+      summaries = new SkippingCursor(store.cursor());
       lastEpoch = epoch;
     }
   }

@@ -5,7 +5,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 
 /**
- * What some records of one series on one strand come to. There is at least one.
+ * What some records of one series on one segment come to. There is at least one.
  *
  * @param group that of them all, or of one if they differ
  * @param first the lowest position
@@ -22,11 +22,11 @@ record Subtotal(
     long oldestMillis,
     long newestMillis,
     long newest) {
-  int strand() {
-    return group.strand();
+  int segment() {
+    return group.segment();
   }
 
-  /** With other records of the same strand. */
+  /** With other records of the same segment. */
   Subtotal plus(Subtotal other) {
     Subtotal later = last > other.last ? this : other;
     boolean newer =

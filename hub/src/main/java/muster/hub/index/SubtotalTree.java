@@ -71,7 +71,7 @@ final class SubtotalTree {
     this.blockSize = tuning.postingsPerBlock();
   }
 
-  /** Every posting of the series once, oldest first on each strand. */
+  /** Every posting of the series once, oldest first on each segment. */
   List<SeriesStretch> stretches() {
     List<SeriesStretch.Block> unlisted = unlisted();
     List<SeriesStretch> all = new ArrayList<>();

@@ -6,17 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import muster.merge.CountChoice;
+import muster.merge.Mention;
+import muster.merge.Part;
+import muster.merge.Result;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.CountChoice;
-import muster.proof.merge.Mention;
-import muster.proof.merge.Part;
-import muster.proof.merge.Result;
 
 /** One sum: the count that it starts from, if it has one, and what comes on top of that. */
 final class SumReader {
   private final OpenSeries sum;
   private final QuerySource source;
-  private final CountChoice.Chosen<Spot> chosen;
+  private final CountChoice.Chosen<RecordAddress> chosen;
 
   SumReader(OpenSeries sum) {
     this.sum = sum;
@@ -32,45 +32,46 @@ final class SumReader {
   }
 
   /** The candidates among its counts, the winner first. */
-  List<Spot> counts() {
+  List<RecordAddress> counts() {
     return chosen.counts();
   }
 
-  List<Spot> countsInDoubt() {
+  List<RecordAddress> countsInDoubt() {
     return chosen.inDoubt(this::totalFrom);
   }
 
-  OnTop onTop() {
-    return new OnTop(counts().isEmpty() ? null : counts().getFirst());
+  AddsAfterCount onTop() {
+    return new AddsAfterCount(counts().isEmpty() ? null : counts().getFirst());
   }
 
   /** It has no parts if no record stands. */
   Result.Sum value() {
-    boolean mayDeny = mayHaveDenied();
-    boolean plain = !mayDeny && !sum.hasAny(Trait.COUNT) && !sum.hasBatches() && !sum.hasMarks();
+    boolean mayDeny = source.scope().hasGrants() && mayHaveDenied();
+    boolean plain = !mayDeny && !sum.hasAny(Trait.COUNT) && !sum.hasBatches() && !sum.hasFlags();
     Map<Integer, BigInteger> amounts = plain ? null : amounts(onTop());
-    List<Part> ofStrands = new ArrayList<>(sum.fold().tallies().size());
+    List<Part> ofSegments = new ArrayList<>(sum.fold().tallies().size());
     Map<Integer, Subtotal> standing =
         mayDeny || mayHaveRivals() ? sum.selector().totals(ByStatus.STANDING) : null;
     for (Fold.Tally tally : sum.fold().inUnitOrder(source.scope())) {
-      int strand = tally.strand();
-      long unit = source.scope().unitOf(strand);
+      int segment = tally.segment();
+      long unit = source.scope().unitOf(segment);
       Postings.Added all = tally.added();
       BigInteger amount =
-          amounts == null ? all.sum() : amounts.getOrDefault(strand, BigInteger.ZERO);
-      Subtotal some = standing == null ? null : standing.get(strand);
+          amounts == null ? all.sum() : amounts.getOrDefault(segment, BigInteger.ZERO);
+      Subtotal some = standing == null ? null : standing.get(segment);
       if (standing == null) {
-        add(new Part(unit, amount, all.count(), tally.position(), all.timeMillis()), ofStrands);
+        add(new Part(unit, amount, all.count(), tally.position(), all.timeMillis()), ofSegments);
       } else if (some != null) {
-        add(new Part(unit, amount, some.count(), some.last(), some.lastMillis()), ofStrands);
+        add(new Part(unit, amount, some.count(), some.last(), some.lastMillis()), ofSegments);
       }
     }
-    return new Result.Sum(sum.series(), ofStrands);
+    return new Result.Sum(sum.series(), ofSegments);
   }
 
   /** What the sum would be if this count won. */
-  private BigInteger totalFrom(Spot count) {
-    return amounts(new OnTop(count)).values().stream().reduce(BigInteger.ZERO, BigInteger::add);
+  private BigInteger totalFrom(RecordAddress count) {
+    return amounts(new AddsAfterCount(count)).values().stream()
+        .reduce(BigInteger.ZERO, BigInteger::add);
   }
 
   private static void add(Part part, List<Part> parts) {
@@ -82,7 +83,7 @@ final class SumReader {
   private boolean mayHaveDenied() {
     Scope scope = source.scope();
     for (Fold.Tally tally : sum.fold().tallies()) {
-      if (scope.grantsOn(tally.strand()) != null
+      if (scope.grantsOn(tally.segment()) != null
           && (tally.group().has(Trait.COUNT)
               || tally.position() >= scope.allowedEnd(sum.key(), tally.group()))) {
         return true;
@@ -93,40 +94,40 @@ final class SumReader {
 
   private boolean mayHaveRivals() {
     return source.scope().hasForks()
-        && sum.fold().tallies().stream().anyMatch(tally -> source.scope().forked(tally.strand()))
-        && sum.hasMarks();
+        && sum.fold().tallies().stream().anyMatch(tally -> source.scope().forked(tally.segment()))
+        && sum.hasFlags();
   }
 
-  /** By strand. */
-  private Map<Integer, BigInteger> amounts(OnTop onTop) {
+  /** By segment. */
+  private Map<Integer, BigInteger> amounts(AddsAfterCount onTop) {
     Map<Integer, BigInteger> amounts = new HashMap<>();
-    sum.selector().totals(onTop).forEach((strand, added) -> amounts.put(strand, added.sum()));
-    Spot count = onTop.count();
+    sum.selector().totals(onTop).forEach((segment, added) -> amounts.put(segment, added.sum()));
+    RecordAddress count = onTop.count();
     if (count != null) {
       amounts.merge(
-          count.strand(), new BigInteger(source.read(count).valueText()), BigInteger::add);
+          count.segment(), new BigInteger(source.read(count).valueText()), BigInteger::add);
     }
     return amounts;
   }
 
-  private final class Counts implements CountChoice<Spot> {
+  private final class Counts implements CountChoice<RecordAddress> {
     @Override
-    public List<Spot> lastsBeyond(List<Spot> taken) {
+    public List<RecordAddress> lastsBeyond(List<RecordAddress> taken) {
       return sum.selector().lastOnEachBranch(new CountsBeyond(taken));
     }
 
     @Override
-    public Mention mentionOf(Spot count) {
+    public Mention mentionOf(RecordAddress count) {
       return new Mention(source.idAt(count), source.read(count).timeMillis());
     }
 
     @Override
-    public FieldRecord recordOf(Spot count) {
+    public FieldRecord recordOf(RecordAddress count) {
       return source.read(count);
     }
 
     @Override
-    public Predicate<Spot> coveredBy(Spot count) {
+    public Predicate<RecordAddress> coveredBy(RecordAddress count) {
       ListedLogs covers = new ListedLogs(count, false);
       return other ->
           covers.surelyHas(other, source.read(other).details().origin(), source.verdicts());

@@ -3,14 +3,14 @@ package muster.hub.index;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.ListedLogs.Extent;
+import muster.merge.OldTakes;
+import muster.merge.Report.Status;
+import muster.merge.Spelling;
+import muster.merge.Subtraction;
+import muster.merge.Withdrawals;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.OldTakes;
-import muster.proof.merge.Report.Status;
-import muster.proof.merge.Spelling;
-import muster.proof.merge.Subtraction;
-import muster.proof.merge.Withdrawals;
 import muster.protocol.replica.Branch;
 
 /** The selections behind the causes of doubt that only a sum can have. */
@@ -18,11 +18,11 @@ final class SumRecordDoubts {
   private SumRecordDoubts() {}
 
   /** For {@link Cause#ENTERED_TWICE}. */
-  record EnteredTwice(OnTop onTop) implements Selection {
+  record EnteredTwice(AddsAfterCount onTop) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return mayBeEnteredTwice(all.group(), verdicts)
-          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED)
+          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
           : Rule.NEVER;
     }
 
@@ -49,7 +49,7 @@ final class SumRecordDoubts {
         return false;
       }
       byte[] series = record.series();
-      FieldRecord own = verdicts.source().read(record.spot());
+      FieldRecord own = verdicts.source().read(record.address());
       return Stream.of(own.requestId(), own.details().name())
               .filter(text -> !text.isEmpty())
               .map(text -> FactLabel.ofFold(series, text))
@@ -61,7 +61,7 @@ final class SumRecordDoubts {
     }
 
     private boolean mayBeOneFact(Posting record, Posting other, Verdicts verdicts) {
-      if (other.spot().equals(record.spot())
+      if (other.address().equals(record.address())
           || !mayBeEnteredTwice(other.group(), verdicts)
           || !verdicts.stands(other)) {
         return false;
@@ -73,8 +73,8 @@ final class SumRecordDoubts {
       if (!other.amount().equals(record.amount()) || !verdicts.counts(other)) {
         return false;
       }
-      FieldRecord one = verdicts.source().read(record.spot());
-      FieldRecord two = verdicts.source().read(other.spot());
+      FieldRecord one = verdicts.source().read(record.address());
+      FieldRecord two = verdicts.source().read(other.address());
       return Spelling.areAlike(one.requestId(), two.requestId())
           || Spelling.areAlike(one.nameOrRequestId(), two.nameOrRequestId());
     }
@@ -84,21 +84,21 @@ final class SumRecordDoubts {
         return false;
       }
       QuerySource source = verdicts.source();
-      String requestId = source.read(record.spot()).requestId();
+      String requestId = source.read(record.address()).requestId();
       Predicate<Posting> cancelled =
           other ->
               other.has(Trait.TAKE)
                   && verdicts.statusOf(other) == Status.VOID
-                  && source.read(other.spot()).requestId().equals(requestId);
+                  && source.read(other.address()).requestId().equals(requestId);
       FactLabel id = FactLabel.ofFold(record.series(), requestId);
       return verdicts.tracer().anyWith(record.series(), id, false, cancelled);
     }
 
     private static boolean isRetaken(Posting take, Verdicts verdicts) {
       QuerySource source = verdicts.source();
-      long unit = source.scope().unitOf(take.strand());
-      Branch branch = source.carrier(unit, take.strand());
-      FieldRecord record = source.read(take.spot());
+      long unit = source.scope().unitOf(take.segment());
+      Branch branch = source.carrier(unit, take.segment());
+      FieldRecord record = source.read(take.address());
       String oldTakeId =
           OldTakes.from(record, take.position(), at -> branch.read(at, at + 1, 1).getFirst())
               .next(record);
@@ -110,14 +110,14 @@ final class SumRecordDoubts {
                   take.series(),
                   FactLabel.ofRef(take.series(), taken),
                   false,
-                  other -> !other.spot().equals(take.spot()) && verdicts.counts(other));
+                  other -> !other.address().equals(take.address()) && verdicts.counts(other));
     }
   }
 
   /** For {@link Cause#STILL_COUNTED}. With copies, a record may be superseded through another. */
-  record StillCounted(OnTop onTop, boolean hasCopies) implements Selection {
+  record StillCounted(AddsAfterCount onTop, boolean hasCopies) implements Selection {
     @Override
-    public byte[] marksOf(byte[] series) {
+    public byte[] flagsOf(byte[] series) {
       return hasCopies ? series : IndexKeys.supersededIn(series);
     }
 
@@ -125,17 +125,17 @@ final class SumRecordDoubts {
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.ZERO)
           ? Rule.NEVER
-          : onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED);
+          : onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED);
     }
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       QuerySource source = verdicts.source();
-      Spot add = record.spot();
+      RecordAddress add = record.address();
       return verdicts.anySuperseding(
-              record, by -> Withdrawals.isMeant(source.read(add), source.read(by.spot())))
+              record, by -> Withdrawals.isMeant(source.read(add), source.read(by.address())))
           && !verdicts.anySuperseding(
-              record, by -> Withdrawals.isOpposite(source.read(add), source.read(by.spot())))
+              record, by -> Withdrawals.isOpposite(source.read(add), source.read(by.address())))
           && verdicts.statusByItself(record) == Status.COUNTED
           && !onTop.takesIn(record, verdicts);
     }
@@ -146,23 +146,23 @@ final class SumRecordDoubts {
    *
    * @param lostRow whether any record is among the {@link LostRows}
    */
-  record Crossing(Spot count, long countedMillis, boolean lostRow) implements Selection {
+  record Crossing(RecordAddress count, long countedMillis, boolean lostRow) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      Rule onTop = new OnTop(count).ruleFor(series, all, verdicts);
+      Rule onTop = new AddsAfterCount(count).ruleFor(series, all, verdicts);
       if (onTop == Rule.NEVER || all.group().has(Trait.ZERO)) {
-        return onTop.and(Rule.ONLY_IF_MARKED);
+        return onTop.and(Rule.ONLY_IF_FLAGGED);
       }
       if (replacesLostRow(all.group(), verdicts)) {
         return onTop;
       }
       Extent checked = checked().extentOf(all, verdicts);
       if (all.oldestMillis() > countedMillis || checked == Extent.INSIDE) {
-        return onTop.and(Rule.ONLY_IF_MARKED);
+        return onTop.and(Rule.ONLY_IF_FLAGGED);
       }
       return onTop
           .and(checked.beyond())
-          .and(all.newestMillis() <= countedMillis ? Rule.UNLESS_MARKED : Rule.MIXED);
+          .and(all.newestMillis() <= countedMillis ? Rule.UNLESS_FLAGGED : Rule.MIXED);
     }
 
     @Override
@@ -173,7 +173,7 @@ final class SumRecordDoubts {
               : replacesLostRow(record.group(), verdicts)
                   || isLate(record, verdicts)
                   || corrects(record, verdicts);
-      return crosses && new OnTop(count).includes(record, verdicts);
+      return crosses && new AddsAfterCount(count).includes(record, verdicts);
     }
 
     private boolean isLate(Posting record, Verdicts verdicts) {
@@ -199,9 +199,9 @@ final class SumRecordDoubts {
                   && record.position()
                       < verdicts
                           .tracer()
-                          .endOfRightOver(verdicts.tracer().targetOf(add), record.strand())
-                  && (isLate(add, verdicts) || new OnTop(count).takesIn(add, verdicts));
-      for (RecordId id : verdicts.source().read(record.spot()).supersedes()) {
+                          .endOfRightOver(verdicts.tracer().targetOf(add), record.segment())
+                  && (isLate(add, verdicts) || new AddsAfterCount(count).takesIn(add, verdicts));
+      for (RecordId id : verdicts.source().read(record.address()).supersedes()) {
         Posting listed = verdicts.tracer().find(series, id);
         RecordId origin =
             listed != null && verdicts.stands(listed) ? verdicts.originOf(listed) : null;
@@ -243,7 +243,7 @@ final class SumRecordDoubts {
   record MaybeCovered(ListedLogs covers) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      long end = covers.lackedEnd(verdicts.source().scope().unitOf(all.strand()), verdicts);
+      long end = covers.lackedEnd(verdicts.source().scope().unitOf(all.segment()), verdicts);
       return ByStatus.STANDING.ruleFor(series, all, verdicts).and(Extent.of(all, end).within());
     }
 

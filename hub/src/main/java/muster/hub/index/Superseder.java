@@ -13,7 +13,8 @@ import muster.proof.log.RecordRole;
  * @param ofDevice whether it is a phone's report
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Superseder(long unit, Spot spot, boolean removes, boolean ofDevice, byte[] series) {
+record Superseder(
+    long unit, RecordAddress address, boolean removes, boolean ofDevice, byte[] series) {
   /** The detail of its {@link RecordLink}. */
   static byte[] encode(byte[] series, FieldRecord record) {
     boolean removes =
@@ -28,6 +29,7 @@ record Superseder(long unit, Spot spot, boolean removes, boolean ofDevice, byte[
 
   static Superseder of(RecordLink link) {
     Decoder in = new Decoder(link.detail());
-    return new Superseder(link.unit(), link.spot(), in.bool(), in.bool(), in.raw(in.remaining()));
+    return new Superseder(
+        link.unit(), link.address(), in.bool(), in.bool(), in.raw(in.remaining()));
   }
 }

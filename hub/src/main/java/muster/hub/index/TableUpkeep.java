@@ -4,20 +4,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import muster.merge.RowReport;
 import muster.proof.log.Op;
-import muster.proof.merge.RowReport;
 
 /**
- * Spares questions the wait for a {@link KindTable}. It keeps up those that were asked about
- * lately. While the hub is quiet it keeps up the rest too, and makes one for each large kind with
- * fields.
+ * Spares questions the wait for a {@link KindTable}. It keeps up and saves those that were asked
+ * about lately. While the hub is quiet it keeps up the rest too, and makes one for each large kind
+ * with fields.
  */
 final class TableUpkeep {
   static final Duration PERIOD = Duration.ofMillis(250);
 
   private static final Duration WANTED_FOR = Duration.ofHours(1);
-  private static final Duration RESIDENT_FOR = Duration.ofSeconds(30);
+
   private static final long QUIET_RECORDS_PER_SECOND = 2_000;
   private static final long ROUND_NANOS = 1_000_000_000;
 
@@ -27,7 +26,7 @@ final class TableUpkeep {
   private static final Duration LULL = Duration.ofSeconds(2);
 
   /** A kind with fewer records gets its table within a question. */
-  private static final int LARGE_RECORDS = 4096;
+  static final int LARGE_RECORDS = 4096;
 
   private static final class RoundEnded extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -64,17 +63,25 @@ final class TableUpkeep {
     tables.renew(index.logs());
     List<LiveTable> due = new ArrayList<>(tables.retained(true, WANTED_FOR));
     due.addAll(quiet ? tables.retained(false, WANTED_FOR) : List.of());
-    List<LiveTable> unused = tables.retained(false, RESIDENT_FOR);
+
     try {
       due.stream()
-          .filter(table -> !table.isCaughtUp())
+          .filter(table -> !table.isCaughtUp() && !table.isShared())
           .forEach(table -> catchUp(table, tables, startNanos + ROUND_NANOS));
-      unused.forEach(LiveTable::unload);
+      due.forEach(table -> {
+        var _ =
+            tables.unlessItFails(
+                table,
+                _ -> {
+                  table.saveIfDue();
+                  return table;
+                });
+      });
       return false;
     } catch (RoundEnded _) {
       return true;
     } finally {
-      Stream.concat(due.stream(), unused.stream()).forEach(LiveTable::close);
+      due.forEach(LiveTable::close);
     }
   }
 
@@ -84,7 +91,8 @@ final class TableUpkeep {
             table,
             _ ->
                 table.caughtUp(() -> {
-                  if (System.nanoTime() - endNanos > 0) {
+                  // A question must not wait for this thread, whose priority is low.
+                  if (System.nanoTime() - endNanos > 0 || table.isShared()) {
                     throw new RoundEnded();
                   }
                 }));
@@ -93,7 +101,8 @@ final class TableUpkeep {
   /** It goes by one record's value. */
   private static boolean isLargeWithFields(String kind, OpenIndex index) {
     KindSeries all = new KindSeries(index.store(), List.of(kind));
-    List<Spot> first = new ArrayList<>();
+    List<RecordAddress> first = new ArrayList<>();
+    long listings = 0;
     try (StoreView view = index.store().view()) {
       byte[] series;
       for (int seen = 0;
@@ -102,27 +111,30 @@ final class TableUpkeep {
               && (series = all.next(view)) != null;
           seen++) {
         if (IndexKeys.opOf(series) == Op.SET || IndexKeys.opOf(series) == Op.LOG) {
-          index
-              .store()
-              .read(view, series)
-              .visitAll(posting -> {
-                if (first.size() < LARGE_RECORDS) {
-                  first.add(new Spot(posting.strand(), posting.position()));
-                }
-              });
+          listings +=
+              index
+                  .store()
+                  .read(view, series)
+                  .visitUnlisted(posting -> {
+                    if (first.size() < LARGE_RECORDS) {
+                      first.add(new RecordAddress(posting.segment(), posting.position()));
+                    }
+                  });
         }
       }
     }
-    return first.size() == LARGE_RECORDS && hasFields(first.getLast(), index);
+    return first.size() >= (listings > 0 ? 1 : LARGE_RECORDS) && hasFields(first.getLast(), index);
   }
 
-  private static boolean hasFields(Spot spot, OpenIndex index) {
+  private static boolean hasFields(RecordAddress address, OpenIndex index) {
     return index.logs().values().stream()
         .filter(log ->
-            log.strands().stream()
-                .anyMatch(one -> one.id() == spot.strand() && spot.position() < one.end()))
+            log.segments().stream()
+                .anyMatch(one -> one.id() == address.segment() && address.position() < one.end()))
         .map(log ->
-            log.carrier(spot.strand()).read(spot.position(), spot.position() + 1, 1).getFirst())
+            log.carrier(address.segment())
+                .read(address.position(), address.position() + 1, 1)
+                .getFirst())
         .anyMatch(record -> RowReport.of(record).value().isObject());
   }
 }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import muster.merge.Revocation;
 import muster.proof.log.Entry;
-import muster.proof.merge.Revocation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +20,10 @@ record UnitScope(long unit, List<Span> all, List<Span> standing, List<List<Span>
   static @Nullable UnitScope of(
       IndexedLog log, List<Entry> entries, @Nullable Revocation revocation) {
     Entry cutOff = revocation == null ? null : revocation.cutOff();
-    List<Strand> tips = new ArrayList<>(1);
+    List<BranchSegment> tips = new ArrayList<>(1);
     List<Entry> includingCutOff = new ArrayList<>(0);
     for (Entry entry : entries) {
-      Strand tip = log.strandWith(entry);
+      BranchSegment tip = log.segmentWith(entry);
       if (tip == null) {
         return null;
       }
@@ -36,7 +36,7 @@ record UnitScope(long unit, List<Span> all, List<Span> standing, List<List<Span>
     List<List<Span>> whole = new ArrayList<>(1);
     List<List<Span>> standing = new ArrayList<>(1);
     for (int i = 0; i < entries.size(); i++) {
-      Strand tip = tips.get(i);
+      BranchSegment tip = tips.get(i);
       whole.add(log.path(tip, entries.get(i).size()));
       if (standingSizes[i] > 0) {
         standing.add(log.path(tip, standingSizes[i]));
@@ -52,7 +52,7 @@ record UnitScope(long unit, List<Span> all, List<Span> standing, List<List<Span>
     Map<Integer, Span> longest = new TreeMap<>();
     for (List<Span> path : paths) {
       for (Span span : path) {
-        longest.merge(span.strand(), span, (one, other) -> one.end() > other.end() ? one : other);
+        longest.merge(span.segment(), span, (one, other) -> one.end() > other.end() ? one : other);
       }
     }
     return List.copyOf(longest.values());

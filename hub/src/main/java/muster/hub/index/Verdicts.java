@@ -4,16 +4,16 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import muster.merge.Report.Status;
+import muster.merge.Restatement;
 import muster.proof.codec.Bytes;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Report.Status;
-import muster.proof.merge.Restatement;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The status of single records at a frontier, and what supersedes them. It looks at other records
- * only through its {@link Tracer}, so a verdict can be kept with its {@link Dependencies}.
+ * only through its {@link LinkResolver}, so a verdict can be kept with its {@link Dependencies}.
  */
 final class Verdicts {
   /** Which superseders to heed. It is a value, by which findings are remembered. */
@@ -36,26 +36,26 @@ final class Verdicts {
 
   private final QuerySource source;
   private final Scope scope;
-  private final Tracer tracer;
+  private final LinkResolver tracer;
 
   /** With no dependencies given, it notes none. */
   Verdicts(QuerySource source, Scope scope, @Nullable Dependencies dependencies) {
     this.source = source;
     this.scope = scope;
-    this.tracer = new Tracer(source, scope, dependencies);
+    this.tracer = new LinkResolver(source, scope, dependencies);
   }
 
   QuerySource source() {
     return source;
   }
 
-  Tracer tracer() {
+  LinkResolver tracer() {
     return tracer;
   }
 
   Status statusOf(Posting record) {
     Status status = statusByItself(record);
-    return status == Status.COUNTED && !record.spot().equals(holderOfNameOf(record))
+    return status == Status.COUNTED && !record.address().equals(holderOfNameOf(record))
         ? Status.DUPLICATE
         : status;
   }
@@ -74,7 +74,7 @@ final class Verdicts {
     if (scope.denies(record)) {
       return Status.DENIED;
     }
-    if (record.position() >= scope.standingEnd(record.strand())) {
+    if (record.position() >= scope.standingEnd(record.segment())) {
       return Status.EXCLUDED;
     }
     if (!stands(record)) {
@@ -100,19 +100,21 @@ final class Verdicts {
         && anyWithIdentity(
             record.series(),
             origin,
-            one -> !one.has(Trait.COPY) || source.idOrder().compare(one.spot(), record.spot()) < 0);
+            one ->
+                !one.has(Trait.COPY)
+                    || source.idOrder().compare(one.address(), record.address()) < 0);
   }
 
   /** The record that counts for the name of this one, which is counted by itself. */
-  Spot holderOfNameOf(Posting record) {
-    if (!isMarked(record) || !sharesItsName(record)) {
-      return record.spot();
+  RecordAddress holderOfNameOf(Posting record) {
+    if (!isFlagged(record) || !sharesItsName(record)) {
+      return record.address();
     }
     return Objects.requireNonNull(holderOf(record.series(), nameOf(record)));
   }
 
   /** The record that counts for a name, if one does. */
-  @Nullable Spot holderOf(byte[] series, String name) {
+  @Nullable RecordAddress holderOf(byte[] series, String name) {
     FactLabel label = FactLabel.ofName(series, name);
     return tracer
         .remembering(
@@ -120,7 +122,7 @@ final class Verdicts {
             verdicts ->
                 verdicts
                     .tracer
-                    .firstOnEachStrand(
+                    .firstOnEachSegment(
                         series,
                         label,
                         one ->
@@ -152,11 +154,11 @@ final class Verdicts {
 
   /** Whether a record is superseded, or the report that it restates. */
   boolean isSuperseded(Posting record, Heed heed) {
-    long unit = scope.unitOf(record.strand());
+    long unit = scope.unitOf(record.segment());
     if (anySuperseding(record, by -> heed.heeds(by, unit, this))) {
       return true;
     }
-    RecordId original = record.has(Trait.RESTATES) ? originalAt(record.spot()) : null;
+    RecordId original = record.has(Trait.RESTATES) ? originalAt(record.address()) : null;
     if (original == null) {
       return false;
     }
@@ -165,7 +167,7 @@ final class Verdicts {
         .remembering(
             new Original(original, series, heed),
             own ->
-                Optional.of(record.spot())
+                Optional.of(record.address())
                     .filter(_ -> own.isSupersededFrom(original, series, heed)))
         .isPresent();
   }
@@ -173,13 +175,15 @@ final class Verdicts {
   /** A unit chooses the length of a chain of restatements, so it stops at one that is known. */
   private boolean isSupersededFrom(RecordId first, Bytes series, Heed heed) {
     for (RecordId id = first; id != null; id = originalAt(tracer.find(id))) {
-      Tracer.Finding known = tracer.recall(new Original(id, series, heed));
+      LinkResolver.Finding known = tracer.recall(new Original(id, series, heed));
       if (known != null) {
         return known.found().isPresent();
       }
       long writer = id.unit();
       if (tracer.anySuperseding(
-          id, new Tracer.Target(series, Op.SET, writer), by -> heed.heeds(by, writer, this))) {
+          id,
+          new LinkResolver.Target(series, Op.SET, writer),
+          by -> heed.heeds(by, writer, this))) {
         return true;
       }
     }
@@ -188,10 +192,10 @@ final class Verdicts {
 
   /** Whether a standing record that passes a test supersedes it, its origin or a copy. */
   boolean anySuperseding(Posting record, Predicate<Superseder> test) {
-    if (tracer.anySuperseding(record.spot(), record, test)) {
+    if (tracer.anySuperseding(record.address(), record, test)) {
       return true;
     }
-    if (!isMarked(record)) {
+    if (!isFlagged(record)) {
       return false;
     }
     RecordId origin = originOf(record);
@@ -200,27 +204,29 @@ final class Verdicts {
             && anyCopyOf(
                 record.series(),
                 identityOf(record),
-                copy -> tracer.anySuperseding(copy.spot(), record, test)));
+                copy -> tracer.anySuperseding(copy.address(), record, test)));
   }
 
-  /** Whether others may bear on it. One that is not marked is alone with its name and identity. */
-  boolean isMarked(Posting record) {
-    long unit = scope.unitOf(record.strand());
-    return record.marked()
-        || source.relations().isMarked(record.series(), unit, record.position(), record.position());
+  /** Whether others may bear on it. One that is not flagged is alone with its name and identity. */
+  boolean isFlagged(Posting record) {
+    long unit = scope.unitOf(record.segment());
+    return record.flagged()
+        || source
+            .relations()
+            .isFlagged(record.series(), unit, record.position(), record.position());
   }
 
   @Nullable RecordId originOf(Posting record) {
-    return record.has(Trait.COPY) ? source.read(record.spot()).details().origin() : null;
+    return record.has(Trait.COPY) ? source.read(record.address()).details().origin() : null;
   }
 
   RecordId identityOf(Posting record) {
     RecordId origin = originOf(record);
-    return origin != null ? origin : source.idAt(record.spot());
+    return origin != null ? origin : source.idAt(record.address());
   }
 
   String nameOf(Posting record) {
-    return record.has(Trait.NAMED) ? source.read(record.spot()).details().name() : "";
+    return record.has(Trait.NAMED) ? source.read(record.address()).details().name() : "";
   }
 
   private boolean sharesItsName(Posting record) {
@@ -230,12 +236,12 @@ final class Verdicts {
 
   private boolean isRemoved(Posting record) {
     return record.isAdd()
-        && isMarked(record)
+        && isFlagged(record)
         && anySuperseding(
             record, by -> by.removes() && Arrays.equals(by.series(), record.series()));
   }
 
-  private @Nullable RecordId originalAt(@Nullable Spot spot) {
-    return spot == null ? null : Restatement.originalOf(source.read(spot));
+  private @Nullable RecordId originalAt(@Nullable RecordAddress address) {
+    return address == null ? null : Restatement.originalOf(source.read(address));
   }
 }

@@ -33,7 +33,7 @@ final class Broadcasts implements Port.BroadcastListener {
         long arrivedAtMicros = Port.nowMicros();
         Runnable deliver = () -> deliver(neighbour, bundle, bytes, arrivedAtMicros);
         links.port().hold(bytes);
-        links.port().afterReading(() -> links.threads().onLoop(deliver));
+        links.inbox().add(deliver);
       }
     } catch (MalformedException _) {
       // A relay may have spoiled it, and its records will be pulled.

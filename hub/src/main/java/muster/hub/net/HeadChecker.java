@@ -18,7 +18,7 @@ final class HeadChecker {
   private static final int MAX_WAITING_RUNS = 4_000;
 
   /** About a millisecond of work, which is worth waking another thread for. */
-  private static final int LEAST_HEADS_FOR_A_THREAD = 32;
+  private static final int LEAST_HEADS_FOR_A_THREAD = 128;
 
   private final Threads threads;
   private final Supplier<@Nullable Roster> roster;
@@ -39,6 +39,7 @@ final class HeadChecker {
           .checkers
           .get(i)
           .execute(() -> {
+            keys.checkAhead(part.stream());
             part.forEach(keys::signed);
             if (unfinished.decrementAndGet() == 0) {
               threads.onLoop(done);
@@ -58,18 +59,22 @@ final class HeadChecker {
         .checkers
         .getLast()
         .execute(() -> {
-          runs.forEach(this::prepare);
+          prepareNow(runs);
           waitingRuns.addAndGet(-runs.size());
           threads.onLoop(deliver);
         });
     return true;
   }
 
-  private void prepare(Run run) {
+  /** Does that work on the caller's thread. */
+  void prepareNow(List<Run> runs) {
+    runs.forEach(Run::subtrees);
     Roster known = roster.get();
-    var _ = run.subtrees();
-    if (known != null && !run.records().isEmpty()) {
-      var _ = known.signed(run.head());
+    if (known != null) {
+      List<Head> heads =
+          runs.stream().filter(run -> !run.records().isEmpty()).map(Run::head).toList();
+      known.checkAhead(heads.stream());
+      heads.forEach(known::signed);
     }
   }
 }

@@ -28,6 +28,7 @@ record Links(
     Sockets sockets,
     AddressBook addresses,
     Port port,
+    LoopInbox inbox,
     LinkHooks hooks,
     Supplier<@Nullable Roster> roster,
     HeadChecker heads,

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.io.address.AddressBook;
+import muster.io.ed25519.FastSignatures;
 import muster.io.tls.Tls;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
@@ -66,6 +67,7 @@ public final class Network {
             new Sockets(threads, new Tls(key), hooks),
             addresses,
             port,
+            new LoopInbox(port, threads),
             hooks,
             () -> roster,
             new HeadChecker(threads, () -> roster),
@@ -111,6 +113,7 @@ public final class Network {
   /** Admits the roster's units, and keeps links with these hubs and no others. */
   public void enrol(Roster current, List<Integer> peerIds) {
     roster = current;
+    FastSignatures.startFor(current.units().size());
     HubInfo self = current.hubWithKey(ownKey);
     for (PeerLink link : List.copyOf(peers.values())) {
       int id = link.hub().id();
@@ -148,6 +151,11 @@ public final class Network {
       links.hubTraffic().messagesOut.increment();
       links.port().broadcast(bundle.origin(), hubs, signers, Frames.encode(outgoing));
     }
+  }
+
+  /** Has what is queued leave without the wait for a slow round. */
+  public void flush() {
+    links.port().flush();
   }
 
   public void toPeerFromAnyThread(int hub, Message message) {

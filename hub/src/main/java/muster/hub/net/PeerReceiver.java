@@ -1,7 +1,6 @@
 package muster.hub.net;
 
 import muster.proof.codec.MalformedException;
-import muster.proof.log.Run;
 import muster.protocol.node.Event;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
@@ -34,13 +33,9 @@ final class PeerReceiver implements Circuit.Listener {
     Message message = Frames.decode(body);
     links.port().hold(bytes);
     Runnable deliver = () -> deliver(message, bytes);
-    links
-        .port()
-        .afterReading(() -> {
-          if (!(message instanceof Pulled pulled && links.heads().prepare(pulled, deliver))) {
-            links.threads().onLoop(deliver);
-          }
-        });
+    if (!(message instanceof Pulled pulled && links.heads().prepare(pulled, deliver))) {
+      links.inbox().add(deliver);
+    }
   }
 
   @Override
@@ -52,8 +47,7 @@ final class PeerReceiver implements Circuit.Listener {
     try {
       Message message = Frames.decode(body);
       if (message instanceof Pulled pulled) {
-        // Each run keeps its hashes, so the node finds the work done.
-        pulled.runs().forEach(Run::subtrees);
+        links.heads().prepareNow(pulled.runs());
       }
       links.threads().onLoop(() -> deliver(message, bytes));
     } catch (MalformedException e) {

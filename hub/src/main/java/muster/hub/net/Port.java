@@ -31,6 +31,7 @@ import muster.transport.circuit.Packet;
 import muster.transport.circuit.Protection;
 import muster.transport.circuit.Tally;
 import muster.transport.flow.LinkState;
+import muster.transport.flow.RoundPace;
 import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,8 @@ public final class Port implements AutoCloseable {
    * While there is traffic the thread works in rounds, since waking it and those it feeds for each
    * packet would cost more than the packet does. On few cores each round also displaces a thread.
    */
-  private static final long ROUND_NANOS =
-      Math.max(1_500_000, 4_000_000 / Runtime.getRuntime().availableProcessors());
+  private static final long LEAST_REST_NANOS =
+      4_000_000 / Runtime.getRuntime().availableProcessors();
 
   /**
    * Past this the socket is not read, and the TLS connections' packets are dropped. It is two
@@ -77,6 +78,7 @@ public final class Port implements AutoCloseable {
   private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
   private final IntObjectMap<CircuitHandle> lines = new IntObjectHashMap<>();
   private final Tally tally = new Tally();
+  private final RoundPace pace = new RoundPace();
   private final Mesh mesh;
   final Unsent unsent;
   private final List<Waiting> conditional = new ArrayList<>();
@@ -93,6 +95,7 @@ public final class Port implements AutoCloseable {
   private volatile BroadcastListener broadcasts = (_, _, _) -> {};
   private volatile LinkState state = LinkState.UNMEASURED;
   private volatile UdpSockets sockets;
+  private volatile boolean restsLong;
   private volatile boolean closed;
 
   /** Opens the socket. Nothing can be sent or received before {@link #bind}. */
@@ -210,6 +213,13 @@ public final class Port implements AutoCloseable {
     run(() -> mesh.broadcast(self, hubs, awaited, message, nowMicros()));
   }
 
+  /** Ends a long rest, so that what has been queued leaves now. */
+  void flush() {
+    if (restsLong) {
+      LockSupport.unpark(thread);
+    }
+  }
+
   /** It takes effect in the next round, for which the thread is not woken. */
   public void advise(Mesh.Advice advice) {
     tasks.add(() -> mesh.advise(advice));
@@ -323,7 +333,9 @@ public final class Port implements AutoCloseable {
       sleep(
           Math.ceilDiv(Math.min(dueAtMicros, nowMicros() + MAX_SLEEP_MICROS) - nowMicros(), 1_000));
     } else if (reads < MAX_READS_IN_A_ROUND) {
-      LockSupport.parkNanos(ROUND_NANOS);
+      long restNanos = Math.max(LEAST_REST_NANOS, pace.restNanos(state));
+      restsLong = pace.isSlow();
+      LockSupport.parkNanos(restNanos);
     }
   }
 

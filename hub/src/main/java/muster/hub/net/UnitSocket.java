@@ -10,6 +10,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
 import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
@@ -109,7 +110,9 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
     }
     try {
       Message message = Wire.decode(frame);
-      if (!(message instanceof UnitMessage || message instanceof AttachmentMessage.OfUnit)) {
+      if (!(message instanceof UnitMessage
+          || message instanceof AttachmentMessage.OfUnit
+          || message instanceof GrantMessage.AskDenials)) {
         throw new MalformedException("that message is not one from a unit");
       }
       if (message instanceof UnitMessage.Append append) {

@@ -2,9 +2,8 @@ package muster.hub.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.client.read.Names;
-import muster.client.read.Reading;
-import muster.client.read.Words;
+import muster.api.Names;
+import muster.api.Words;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.HubView;
 
@@ -22,7 +21,7 @@ final class Advice {
           "%s unaccounted for: %s. Wait for this hub to sync, or ask another."
               .formatted(
                   Words.count(reasons.unaccounted().size(), "unit"),
-                  Words.some(names.units(reasons.unaccounted()))));
+                  Words.some(reasons.unaccounted(), names::unit)));
     }
     if (!reasons.missing().isEmpty()) {
       lines.add(onMissing(reasons.missing(), names));
@@ -38,9 +37,11 @@ final class Advice {
 
   static String onMissing(List<Reasons.Range> missing, Names names) {
     long records = missing.stream().mapToLong(range -> range.to() - range.from()).sum();
-    List<String> ranges = names.ranges(missing).stream().map(Reading.Range::text).toList();
+
     return "This hub lacks %s: %s. Wait for it to sync, or ask another hub."
-        .formatted(Words.count(records, "record"), Words.some(ranges));
+        .formatted(
+            Words.count(records, "record"),
+            Words.some(missing, range -> names.range(range).text()));
   }
 
   private static String on(Reasons.Fault fault) {

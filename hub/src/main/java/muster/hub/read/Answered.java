@@ -7,22 +7,22 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import muster.api.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
-import muster.client.read.ResultJson;
 import muster.client.read.RowTotals;
+import muster.merge.Answer;
+import muster.merge.Page;
+import muster.merge.Part;
+import muster.merge.Place;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Result;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 import muster.proof.log.StateTrees;
 import muster.proof.log.UnitProof;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Page;
-import muster.proof.merge.Part;
-import muster.proof.merge.Place;
-import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,7 @@ record Answered(
     byte @Nullable [] unitProof,
     List<JsonNode> results,
     List<KeyDoubt> doubts,
+    @Nullable String warning,
     @Nullable RowTotals summary,
     long[] authors,
     @Nullable Place next,
@@ -47,36 +48,38 @@ record Answered(
 
   private static final int OBJECT_BYTES_PER_BYTE = 4;
 
+  /** With no {@code render}, it has only the signed bytes. */
   static Answered of(
       Query asked,
       Answer answer,
       byte[] canonical,
       List<KeyDoubt> doubts,
+      @Nullable String warning,
       ReadPoint proof,
-      boolean rendered,
+      @Nullable ResultJson render,
       StateTrees trees) {
     byte[] query = asked.encode();
-
-    ResultJson render = new ResultJson(proof.roster(), true);
     List<JsonNode> results = new ArrayList<>();
     long[] authors = answer.results().stream().flatMapToLong(Answered::authorsOf).toArray();
     long heldBytes = (long) Long.BYTES * authors.length + query.length + canonical.length;
-    // A page of a bulk read is seldom sent twice.
-    boolean bulk = asked.page().limit() == Page.MAX_LIMIT && answer.next() != null;
-    heldBytes += bulk && rendered ? (long) OBJECT_BYTES_PER_BYTE * canonical.length : 0;
-    for (Result result : rendered ? answer.results() : List.<Result>of()) {
-      if (bulk && DeferredJson.suits(result)) {
-        results.add(new POJONode(new DeferredJson(render, result)));
-        continue;
+    if (render != null) {
+      // A page of a bulk read is seldom sent twice.
+      boolean bulk = asked.page().limit() == Page.MAX_LIMIT && answer.next() != null;
+      heldBytes += bulk ? (long) OBJECT_BYTES_PER_BYTE * canonical.length : 0;
+      for (Result result : answer.results()) {
+        if (bulk && DeferredJson.suits(result)) {
+          results.add(new POJONode(new DeferredJson(render, result)));
+          continue;
+        }
+        byte[] text = render.utf8(result);
+        results.add(new POJONode(new WrittenJson(text)));
+        heldBytes += text.length;
       }
-      byte[] text = render.utf8(result);
-      results.add(new POJONode(new WrittenJson(text)));
-      heldBytes += text.length;
-    }
-    for (JsonNode group : rendered ? RowTotals.groupsOf(asked, answer) : List.<JsonNode>of()) {
-      byte[] text = group.toString().getBytes(UTF_8);
-      results.add(new POJONode(new WrittenJson(text)));
-      heldBytes += text.length;
+      for (JsonNode group : RowTotals.groupsOf(asked, answer)) {
+        byte[] text = group.toString().getBytes(UTF_8);
+        results.add(new POJONode(new WrittenJson(text)));
+        heldBytes += text.length;
+      }
     }
     return new Answered(
         query,
@@ -85,6 +88,7 @@ record Answered(
         unitProof(asked, proof, trees),
         results,
         doubts,
+        warning,
         RowTotals.of(asked, answer),
         authors,
         answer.next(),
@@ -98,7 +102,17 @@ record Answered(
       throw new ApiException(404, "That key has no such candidate at this frontier.");
     }
     return new Answered(
-        query, answer, answerHash, unitProof, results, doubts, summary, authors, null, heldBytes);
+        query,
+        answer,
+        answerHash,
+        unitProof,
+        results,
+        doubts,
+        warning,
+        summary,
+        authors,
+        null,
+        heldBytes);
   }
 
   private static LongStream authorsOf(Result result) {

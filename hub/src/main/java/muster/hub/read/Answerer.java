@@ -4,22 +4,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import muster.api.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.OutdatedQueryException;
 import muster.hub.index.QueryIndex;
+import muster.merge.Answer;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Result;
+import muster.merge.RowCounter;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.StateTrees;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
-import muster.proof.merge.RowCounter;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Answerer {
   /** A smaller answer is made again, since that costs less than keeping it. */
-  private static final int MIN_KEPT_BYTES = 8 << 10;
+  private static final int MIN_KEPT_BYTES = 1 << 10;
 
   /** Of answers being turned into JSON at once, which can take thirty times their size. */
   private static final int MAX_RENDERING_BYTES = 4 << 20;
@@ -103,11 +104,17 @@ final class Answerer {
               new PageDoubts(index, proof).ofSelected(select, answer);
           default -> List.of();
         };
+    ResultJson json =
+        rendered
+            ? new ResultJson(proof.roster(), true)
+                .marking(index.supersedesDenied(answer, proof.frontier(), proof.roster()))
+            : null;
+    String warning = rendered ? UnknownNames.warning(query, answer, index, proof) : null;
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);
     try {
-      return Answered.of(query, answer, canonical, doubts, proof, rendered, trees);
+      return Answered.of(query, answer, canonical, doubts, warning, proof, json, trees);
     } finally {
       rendering.release(bytes);
     }

@@ -3,10 +3,10 @@ package muster.hub.read;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import muster.api.Names;
+import muster.api.Words;
 import muster.client.read.Evidence;
-import muster.client.read.Names;
 import muster.client.read.Reading;
-import muster.client.read.Words;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -66,13 +66,14 @@ final class Attester {
         label.advice(),
         reasons.hubsNeeded(),
         reasons.unheardHubs().stream().map(names::hub).toList(),
-        names.units(reasons.unaccounted()),
-        names.ranges(reasons.missing()),
+        names.units(listed(reasons.unaccounted(), includeProof)),
+        names.ranges(listed(reasons.missing(), includeProof)),
         silent.mapToObj(names::unit).toList(),
         reasons.silent().size(),
         names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
         Words.declaredLoss(basis.proof().claim().roster()),
         Refusals.in(view),
+        page == null ? null : page.warning(),
         page == null || page.doubts().isEmpty() ? null : page.doubts(),
         page == null ? null : page.summary(),
         page == null ? List.of() : page.results(),
@@ -100,6 +101,7 @@ final class Attester {
         Refusals.in(view),
         null,
         null,
+        null,
         List.of(),
         null,
         null);
@@ -120,6 +122,13 @@ final class Attester {
             page == null ? Hash.ZERO : page.answerHash())
         .write(out);
     return out.toByteArray();
+  }
+
+  /** A hub that lags behind a crowd lacks part of every log, which would be most of each reply. */
+  static <T> List<T> listed(List<T> all, boolean whole) {
+    return whole || all.size() <= SilentUnits.MAX_WHOLE_LIST
+        ? all
+        : all.subList(0, SilentUnits.SHORT_LIST);
   }
 
   private static Reasons.Range beyond(Basis basis, Head head) {

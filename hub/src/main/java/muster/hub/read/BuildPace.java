@@ -9,6 +9,14 @@ import java.util.Arrays;
 final class BuildPace {
   static final long MIN_MILLIS = 20;
   static final long MAX_MILLIS = 1000;
+
+  /**
+   * A large proof may be shared for longer than that, since each reader must fetch and check it.
+   * Proofs swell when hubs lag, so a fixed interval would add to an overload.
+   */
+  private static final int BYTES_FOR_EACH_MILLI = 700;
+
+  private static final long MAX_MILLIS_IF_LARGE = 5_000;
   private static final int BUILDS_PER_INTERVAL = 100;
   private static final int BUILDS_PER_FOLLOWED_INTERVAL = 20;
 
@@ -18,13 +26,15 @@ final class BuildPace {
   private final long[] recentNanos = new long[4];
   private int next;
   private volatile long costNanos;
+  private volatile long longestMillis = MAX_MILLIS;
   private long unrestedBuilds;
   private long restedAtNanos = Long.MIN_VALUE;
 
   /**
    * Goes by the quickest recent build: a slow one was cold code or a pause, not the proof's cost.
    */
-  void built(long tookNanos) {
+  void built(long tookNanos, int proofBytes) {
+    longestMillis = Math.clamp(proofBytes / BYTES_FOR_EACH_MILLI, MAX_MILLIS, MAX_MILLIS_IF_LARGE);
     recentNanos[next] = tookNanos;
     next = (next + 1) % recentNanos.length;
     costNanos = Arrays.stream(recentNanos).min().orElseThrow();
@@ -39,6 +49,11 @@ final class BuildPace {
     return restedAtNanos - nowNanos;
   }
 
+  /** The most that an interval can be, for proofs of the last one's size. */
+  long longestMillis() {
+    return longestMillis;
+  }
+
   long intervalMillis() {
     return millisOf(BUILDS_PER_INTERVAL);
   }
@@ -48,6 +63,6 @@ final class BuildPace {
   }
 
   private long millisOf(int builds) {
-    return Math.clamp(builds * costNanos / 1_000_000, MIN_MILLIS, MAX_MILLIS);
+    return Math.clamp(builds * costNanos / 1_000_000, MIN_MILLIS, longestMillis);
   }
 }

@@ -15,8 +15,6 @@ final class CommonProof implements AutoCloseable {
   /** After this many intervals with no read, the next one waits for a new proof. */
   private static final int QUIET_INTERVALS = 4;
 
-  private static final long MAX_QUIET_MILLIS = 2_000;
-
   private final ProofService desk;
   private final Supplier<Moment> clock;
   private final Consumer<SharedProof> awaitIndexed;
@@ -63,7 +61,7 @@ final class CommonProof implements AutoCloseable {
       return proof;
     }
     long quietMillis =
-        Math.min(MAX_QUIET_MILLIS, earnedMillis + QUIET_INTERVALS * desk.intervalMillis());
+        Math.min(desk.quietMillis(), earnedMillis + QUIET_INTERVALS * desk.intervalMillis());
     if (now.millisSince(adoptedAt) >= quietMillis) {
       return null;
     }

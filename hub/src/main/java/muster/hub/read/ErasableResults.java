@@ -7,12 +7,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import muster.api.ApiJson;
+import muster.api.secret.Opening;
+import muster.api.secret.ProtectedJson;
+import muster.api.secret.RecordOpener;
 import muster.client.read.ApiException;
-import muster.client.read.ApiJson;
 import muster.client.read.Question;
-import muster.client.secret.Opening;
-import muster.client.secret.ProtectedJson;
-import muster.client.secret.RecordOpener;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 

@@ -6,14 +6,14 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
+import muster.api.Words;
+import muster.api.secret.ProtectedJson;
+import muster.api.secret.RecordOpener;
 import muster.client.read.KeyState;
 import muster.client.read.Question;
 import muster.client.read.Reading;
 import muster.client.read.RowTotals;
 import muster.client.read.WantedKey;
-import muster.client.read.Words;
-import muster.client.secret.ProtectedJson;
-import muster.client.secret.RecordOpener;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.MemoryHome;
@@ -139,6 +139,7 @@ public final class ExportReads implements AutoCloseable {
         0,
         List.of(),
         Words.declaredLoss(point.roster()),
+        null,
         null,
         null,
         summary,

@@ -8,23 +8,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import muster.api.Names;
+import muster.api.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
 import muster.client.read.FeedCursor;
 import muster.client.read.KeyDoubt;
-import muster.client.read.Names;
-import muster.client.read.ResultJson;
 import muster.hub.index.ChangeScan;
 import muster.hub.index.FilteredChanges;
 import muster.hub.index.Interest;
 import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
+import muster.merge.Page;
+import muster.merge.Report;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Page;
-import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.view.Holdings;
@@ -162,7 +162,7 @@ final class FeedPages {
                   from,
                   interest,
                   filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
-              .upTo(upTo, roster, hindsightAt(proof, interest));
+              .upTo(upTo, roster, lookbackAt(proof, interest));
       Made page = render(found, asked, proof, work);
       if (page.heldBack().isEmpty()) {
         made.put(asked, page);
@@ -212,10 +212,11 @@ final class FeedPages {
         unit -> onlyUnit == null || unit == onlyUnit);
   }
 
-  private ChangeScan.Hindsight hindsightAt(SharedProof proof, Interest interest) {
-    return new ChangeScan.Hindsight(
+  private ChangeScan.Lookback lookbackAt(SharedProof proof, Interest interest) {
+    return new ChangeScan.Lookback(
         ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
         records -> index.changesEarlier(records, proof.frontier(), proof.claim().roster()),
+        records -> index.anyIsMarkedByOthers(records, proof.frontier(), proof.claim().roster()),
         growths ->
             index.anyCoverEndsIn(
                 growths,

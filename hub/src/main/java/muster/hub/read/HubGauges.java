@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
@@ -8,6 +9,7 @@ import muster.client.read.HubStatus;
 import muster.hub.net.PeerVersion;
 import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.VerifyingKey;
+import muster.protocol.grant.Denials;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.LinkState;
@@ -22,7 +24,8 @@ public record HubGauges(
     long diskUsedBytes,
     long diskFreeBytes,
     DiskTrouble diskTrouble,
-    boolean handsOverShares) {
+    boolean handsOverShares,
+    List<Denials> denials) {
   HubStatus.Datagrams datagrams() {
     return new HubStatus.Datagrams(
         packets.packetsSent(),

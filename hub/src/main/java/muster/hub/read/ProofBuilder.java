@@ -26,8 +26,6 @@ public final class ProofBuilder {
   /** Views come a thousand times a second, and most change nothing for those who wait. */
   private static final long REST_NANOS = 1_000_000;
 
-  private static final long QUIET_MILLIS = 2 * BuildPace.MAX_MILLIS;
-
   /** A longer wait is for a late record or at a hub that lags, and need not be watched closely. */
   private static final long USUAL_WAIT_MILLIS = 400;
 
@@ -56,6 +54,7 @@ public final class ProofBuilder {
   private volatile @Nullable Moment earliestNeed;
 
   private volatile long pausedUntilMillis = Long.MIN_VALUE;
+  private @Nullable Moment seemedCurrentSince;
   private long workedAtMillis = Long.MIN_VALUE / 2;
 
   /**
@@ -94,6 +93,11 @@ public final class ProofBuilder {
   /** How long ordinary reads share one proof. */
   long intervalMillis() {
     return pace.intervalMillis();
+  }
+
+  /** While reads keep coming, no shared proof gets this old. */
+  long quietMillis() {
+    return pace.longestMillis() + BuildPace.MAX_MILLIS;
   }
 
   /** The last proof if it {@link #isNew}, and otherwise the next. */
@@ -240,7 +244,8 @@ public final class ProofBuilder {
     if (nowMillis - sinceMillis <= USUAL_WAIT_MILLIS || !Prover.isHeard(view, earliest)) {
       return nowMillis;
     }
-    if (Prover.seemsCurrentSince(view, earliest)) {
+    if (earliest.equals(seemedCurrentSince) || Prover.seemsCurrentSince(view, earliest)) {
+      seemedCurrentSince = earliest;
       sinceMillis =
           waiters.stream().mapToLong(each -> each.need.since().millis()).max().orElse(nowMillis);
     }
@@ -269,7 +274,7 @@ public final class ProofBuilder {
   private void noteBuilt(Claim claim, Moment start) {
     workedAtMillis = start.millis();
     built.accept(claim.proof());
-    pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
+    pace.built(clock.get().monotonicNanos() - start.monotonicNanos(), claim.proof().size());
   }
 
   private SharedProof build(@Nullable Hash challenge) {
@@ -292,8 +297,8 @@ public final class ProofBuilder {
   private Sizes floor(HubView view, Moment now) {
     SharedProof last = latest;
     List<Need> needs = waiters.stream().map(Waiter::need).toList();
-    return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > QUIET_MILLIS)
+    return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > quietMillis())
         ? view.holdings().sizes()
-        : Floor.of(view, now, last.frontier(), needs);
+        : MinimumFrontier.of(view, now, last.frontier(), needs);
   }
 }

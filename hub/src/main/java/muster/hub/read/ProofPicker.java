@@ -7,8 +7,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import muster.api.Names;
 import muster.client.read.ApiException;
-import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
@@ -164,7 +164,9 @@ final class ProofPicker {
           lastIndexed != null && lastIndexed.wanted().equals(wanted.proof().name())
               ? unlessWithdrawn(lastIndexed.proof(), state)
               : null;
-      if (proof == null || now.millisSince(proof.builtAt()) >= BuildPace.MAX_MILLIS) {
+      if (proof == null
+          || now.millisSince(proof.builtAt())
+              >= Math.max(BuildPace.MAX_MILLIS, desk.intervalMillis())) {
         Frontier reached = reflected.apply(state.view().holdings(), wanted.proof().frontier());
         Claim bare = Prover.proveAt(state.view(), reached, now);
         Reasons reasons = wanted.proof().claim().reasons();

@@ -64,6 +64,10 @@ final class ProofService implements AutoCloseable {
     return builder.intervalMillis();
   }
 
+  long quietMillis() {
+    return builder.quietMillis();
+  }
+
   boolean isSpent(SharedProof proof, Moment now) {
     return builder.isSpent(proof, now);
   }

@@ -2,21 +2,21 @@ package muster.hub.read;
 
 import java.math.BigInteger;
 import java.util.Objects;
+import muster.api.Names;
 import muster.client.read.ApiException;
-import muster.client.read.Names;
 import muster.client.read.Question;
+import muster.merge.DoubtRules;
+import muster.merge.Filter;
+import muster.merge.Grouping;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Place;
+import muster.merge.Query;
+import muster.merge.Series;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Grouping;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Place;
-import muster.proof.merge.Query;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a reader's question into the canonical query at a proof's frontier. */
@@ -55,12 +55,15 @@ final class Queries {
             new Query.Counts(Keys.one(kind, key), page);
         case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
-        case Question.RequestedOn(String kind, String key, String unit, String requestId) ->
-            new Query.Requested(
-                key == null ? Keys.all(kind) : Keys.one(kind, key),
-                names.idOf(unit),
-                requestId,
-                page);
+        case Question.RequestedOn asked -> requested(asked, names, page);
+        case Question.FormerRequestedOn(Question.RequestedOn asked) -> {
+          if (!proof.roster().presentGrant(names.idOf(asked.unit())).writesAnything()) {
+            throw ApiException.badRequest(
+                asked.unit()
+                    + " has a grant or a quota, which release 0.3 cannot check, so its take might not count. Upgrade it to 0.4.");
+          }
+          yield requested(asked, names, page);
+        }
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
                 Keys.one(kind, key),
@@ -78,6 +81,12 @@ final class Queries {
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest("Bad query: " + e.getMessage() + ".");
     }
+  }
+
+  private static Query requested(Question.RequestedOn asked, Names names, Page page)
+      throws ApiException {
+    Keys keys = asked.key() == null ? Keys.all(asked.kind()) : Keys.one(asked.kind(), asked.key());
+    return new Query.Requested(keys, names.idOf(asked.unit()), asked.requestId(), page);
   }
 
   /** A page starts after a place, so one that starts with a record needs the id before its own. */

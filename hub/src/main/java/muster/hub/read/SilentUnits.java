@@ -8,8 +8,8 @@ import muster.protocol.prove.Reasons.Silence;
 
 /** Which silent units an answer names. Thousands of names would be most of every reply. */
 final class SilentUnits {
-  private static final int MAX_WHOLE_LIST = 1_000;
-  private static final int SHORT_LIST = 100;
+  static final int MAX_WHOLE_LIST = 1_000;
+  static final int SHORT_LIST = 100;
 
   /** One proof's list, which all its answers share. */
   private record Marked(List<Silence> silent, BitSet ordinals) {}

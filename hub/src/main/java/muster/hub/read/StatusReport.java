@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -9,17 +10,19 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.api.Names;
+import muster.api.Words;
 import muster.client.read.HubStatus;
-import muster.client.read.Names;
-import muster.client.read.Words;
 import muster.hub.index.ExposedRecords;
 import muster.io.Release;
+import muster.merge.Revocation;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
+import muster.protocol.grant.Denials;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes one view of the hub to its operator. */
 final class StatusReport {
+  private static final int MAX_DENIED_UNITS = 100;
+
   private final HubView view;
   private final Moment now;
   private final Roster roster;
@@ -99,10 +104,27 @@ final class StatusReport {
                     .map(one ->
                         "%s #%d (%s)".formatted(names.unit(one.unit()), one.position(), one.kind()))
                     .toList()),
+        denied(gauges.denials()),
         new HubStatus.Disk(gauges.diskUsedBytes(), gauges.diskFreeBytes(), view.writable()),
         counters,
         null,
         withUnits ? rollCall(label.reasons(), gauges) : null);
+  }
+
+  /** A revoked unit has been dealt with. */
+  private HubStatus.@Nullable Denied denied(List<Denials> found) {
+    List<Denials> inService =
+        found.stream().filter(one -> Revocation.of(roster, one.log().unit()) == null).toList();
+    return inService.isEmpty()
+        ? null
+        : new HubStatus.Denied(
+            inService.stream().mapToLong(Denials::count).sum(),
+            inService.stream()
+                .sorted(Comparator.comparingLong(Denials::count).reversed())
+                .limit(MAX_DENIED_UNITS)
+                .map(one ->
+                    new HubStatus.DeniedUnit(names.unit(one.log().unit()), one.count(), one.last()))
+                .toList());
   }
 
   private HubStatus.@Nullable CatchUp catchUp() {

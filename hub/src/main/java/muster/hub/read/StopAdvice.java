@@ -3,7 +3,7 @@ package muster.hub.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import muster.client.read.Words;
+import muster.api.Words;
 import muster.proof.roster.Quorum;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;

@@ -7,16 +7,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import muster.api.Words;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
-import muster.client.read.Words;
 import muster.hub.index.QueryIndex;
-import muster.proof.field.FieldName;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Grouping;
-import muster.proof.merge.Query;
-import muster.proof.merge.RowGroup;
+import muster.merge.Answer;
+import muster.merge.Grouping;
+import muster.merge.Keys;
+import muster.merge.Query;
+import muster.merge.RowGroup;
+import muster.merge.field.FieldName;
 import muster.proof.roster.RosterChange;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a misspelt kind or field from passing for "nothing found". */
 final class UnknownNames {
@@ -44,9 +46,7 @@ final class UnknownNames {
       throw new ApiException(503, "No answer yet: the query index is behind. Ask another hub.");
     }
     if (known == null) {
-      throw ApiException.badRequest(
-          "No record here has the kind %s. `muster kinds` lists those that there are."
-              .formatted(KeyDoubt.spelt(kind)));
+      throw ApiException.badRequest(noSuchKind(kind));
     }
     unseen.removeAll(known);
     RosterChange.ProtectKind rule = point.roster().protection(kind);
@@ -68,6 +68,21 @@ final class UnknownNames {
                         .sorted()
                         .map(KeyDoubt::spelt)
                         .toList())));
+  }
+
+  /** A plain read is not refused, since a program may be waiting for its kind's first record. */
+  static @Nullable String warning(Query query, Answer answer, QueryIndex index, ReadPoint point) {
+    Keys keys = query.keys();
+    return keys == null
+            || !answer.results().isEmpty()
+            || index.hasKind(keys.kind(), point.frontier(), point.roster())
+        ? null
+        : noSuchKind(keys.kind());
+  }
+
+  private static String noSuchKind(String kind) {
+    return "No record here has the kind %s. `muster kinds` lists those that there are."
+        .formatted(KeyDoubt.spelt(kind));
   }
 
   /** Those of which the answer itself does not show that they exist. */

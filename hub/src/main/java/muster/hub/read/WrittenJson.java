@@ -11,7 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.List;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.client.read.Reading;
 
 /** A JSON value that is already UTF-8. It can be written only to a stream of bytes. */

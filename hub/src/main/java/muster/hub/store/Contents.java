@@ -94,14 +94,14 @@ final class Contents {
     List<Long> units = units();
     out.i64(doubt).i64(clearedDoubt).varint(units.size());
     for (long unit : units) {
-      out.i64(unit).list(log(unit), Forest::write);
+      out.i64(unit).list(log(unit), LogBranches::write);
     }
     out.varint(notes.size());
     notes.forEach((name, value) -> value.write(out.text(name)));
   }
 
   /** Fills empty contents with what {@link #write} wrote. */
-  synchronized void load(Decoder in, Forest forest) {
+  synchronized void load(Decoder in, LogBranches forest) {
     doubt = in.i64();
     clearedDoubt = in.i64();
     for (int left = in.count(in.remaining()); left > 0; left--) {

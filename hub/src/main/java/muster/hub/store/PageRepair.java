@@ -59,7 +59,11 @@ final class PageRepair {
     try {
       Replay replay =
           new Replay(
-              segments, new Forest(mender, reader), new Contents(), null, Replay.Skips.IGNORED);
+              segments,
+              new LogBranches(mender, reader),
+              new Contents(),
+              null,
+              Replay.Skips.IGNORED);
       long end = segments.end();
       while (mender.count < pages && replay.address() < end) {
         replay.step(end);

@@ -19,7 +19,7 @@ final class Parts implements Closeable {
   final RecordReader reader;
   final PageParity parity;
   final PageRepair repair;
-  final Forest forest;
+  final LogBranches forest;
 
   Parts(Disk disk, StoreLimits limits) throws IOException {
     this.disk = disk;
@@ -37,7 +37,7 @@ final class Parts implements Closeable {
     reader = new RecordReader(segments, cache, damage);
     parity = new PageParity(disk, pages, badSectors);
     repair = new PageRepair(pages, parity, segments, reader);
-    forest = new Forest(new PageCache(pages, repair, limits.cachedPages()), reader);
+    forest = new LogBranches(new PageCache(pages, repair, limits.cachedPages()), reader);
   }
 
   @Override

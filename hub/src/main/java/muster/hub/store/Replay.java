@@ -19,7 +19,7 @@ final class Replay {
   private static final long MAX_UNSPILLED_BYTES = 128 << 20;
 
   private final SegmentFiles segments;
-  private final Forest forest;
+  private final LogBranches forest;
   private final Contents contents;
   private final Skips skips;
   private @Nullable BatchHeader last;
@@ -40,7 +40,7 @@ final class Replay {
   /** Goes on after {@code last}, or starts at the beginning. */
   Replay(
       SegmentFiles segments,
-      Forest forest,
+      LogBranches forest,
       Contents contents,
       @Nullable BatchHeader last,
       Skips skips) {
@@ -165,7 +165,7 @@ final class Replay {
     }
     StoredBranch base = write.base() < 0 ? null : log.get(write.base());
     if (write.start() > (base == null ? 0 : base.size())
-        || write.branch() != Forest.target(log, write.base(), write.start())) {
+        || write.branch() != LogBranches.target(log, write.base(), write.start())) {
       return false;
     }
     Subtrees nodes =
@@ -182,7 +182,7 @@ final class Replay {
 
   private boolean forget(Write.Forget write) {
     List<StoredBranch> log = contents.log(write.unit());
-    boolean fits = Forest.owns(log, write.branch(), write.from());
+    boolean fits = LogBranches.owns(log, write.branch(), write.from());
     if (fits) {
       contents.setLog(write.unit(), forest.forget(log, write));
     }
@@ -191,7 +191,7 @@ final class Replay {
 
   private boolean rewind(Write.Rewind write) {
     long unit = write.seal().head().unit();
-    boolean fits = Forest.reaches(contents.log(unit), write.seal());
+    boolean fits = LogBranches.reaches(contents.log(unit), write.seal());
     if (fits) {
       contents.setLog(unit, forest.rewind(contents.log(unit), write.seal()));
     }

@@ -75,7 +75,7 @@ final class SealSearch {
     long size = append.start() + append.leaves().size();
     if (size <= log.getFirst().size()) {
       Seal seal = append.seal().unpack(append.unit(), size, log.getFirst().rootAt(size));
-      if (Forest.reaches(log, seal) && wanted.test(seal)) {
+      if (LogBranches.reaches(log, seal) && wanted.test(seal)) {
         found.put(append.unit(), seal);
       }
     }

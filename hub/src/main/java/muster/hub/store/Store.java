@@ -35,6 +35,11 @@ import org.jspecify.annotations.Nullable;
  * as writes.
  */
 public final class Store implements Replica, Closeable {
+  /**
+   * A start scrubs nothing of a store that would need more starts than this to be scrubbed whole.
+   */
+  private static final int MAX_START_SCRUBS = 256;
+
   private static final long MAX_RUN_BYTES = BatchHeader.MAX_BATCH_BYTES / 4;
 
   /** Pages that wait for the disk beyond this count as unsynced, so that writers slow down. */
@@ -65,7 +70,8 @@ public final class Store implements Replica, Closeable {
     scrubber = new Scrubber(parts, durable, found.scrubAddress());
     upkeep = new Upkeep(parts, durable, scrubber, found);
     wipe = new KeyWipe(parts, durable);
-    if (scrubber.scrub(parts.limits.startScrubBytes()) && found.scrubAddress() > 0) {
+    boolean small = found.point().address() / MAX_START_SCRUBS <= parts.limits.startScrubBytes();
+    if (small && scrubber.scrub(parts.limits.startScrubBytes()) && found.scrubAddress() > 0) {
       scrubber.scrub(parts.limits.startScrubBytes());
     }
   }
@@ -251,7 +257,7 @@ public final class Store implements Replica, Closeable {
       FieldRecord record = records.get(i);
       leaves.add(new Write.Leaf(record.leafHash(), record.sizeWithKey()));
     }
-    int id = Forest.target(log, baseId, start);
+    int id = LogBranches.target(log, baseId, start);
     Write.Append write =
         new Write.Append(unit, id, baseId, start, root.w0(), PackedSeal.of(seal), leaves);
     require(write.dataBytes() <= MAX_RUN_BYTES, "one append holds at most 64 MiB");
@@ -276,7 +282,7 @@ public final class Store implements Replica, Closeable {
   @Override
   public void rewind(Seal seal) {
     long unit = seal.head().unit();
-    require(Forest.reaches(live.log(unit), seal), "the seal is not of the log's only branch");
+    require(LogBranches.reaches(live.log(unit), seal), "the seal is not of the log's only branch");
     List<StoredBranch> after = parts.forest.rewind(live.log(unit), seal);
     parts.damage.renumber(unit, () -> add(new Write.Rewind(seal), setting(unit, after)));
   }
@@ -421,7 +427,8 @@ public final class Store implements Replica, Closeable {
 
   private StoredBranch owner(Damage damage) {
     List<StoredBranch> log = live.log(damage.unit());
-    require(Forest.owns(log, damage.branch(), damage.from()), "the branch does not own the range");
+    require(
+        LogBranches.owns(log, damage.branch(), damage.from()), "the branch does not own the range");
     return log.get(damage.branch());
   }
 

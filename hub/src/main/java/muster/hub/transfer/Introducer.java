@@ -27,24 +27,35 @@ public final class Introducer {
     if (view == null) {
       return List.of(new Refused(Refused.Cause.BUSY, "the hub is starting"));
     }
+    Refused refusal = refusal(key, view);
+    if (refusal != null) {
+      return List.of(refusal);
+    }
     Roster roster = view.roster();
     HubInfo hub = roster.hubWithKey(key);
-    UnitInfo unit = roster.unitWithKey(key);
-    if (hub == null && unit == null) {
-      return List.of(new Refused(Refused.Cause.NOT_ENROLLED, "this key is not on its roster"));
-    }
-    if (unit != null && unit.revoked()) {
-      return List.of(new Refused(Refused.Cause.REVOKED, "this key has been revoked"));
-    }
-    if (hub != null && view.keepsRosterFrom(hub)) {
-      return List.of(new Refused(Refused.Cause.BUSY, "it has yet to take over, so ask another"));
-    }
     List<Message> messages = new ArrayList<>();
     for (Run run : Exporter.signed(view.holdings(), roster).runs()) {
       messages.add(new HubMessage.RosterUpdate(run));
     }
     messages.add(new Greeting(hub == null ? null : lastSeen(hub.id(), view, replica), false));
     return messages;
+  }
+
+  /** Why that key is not to be told the roster; null if it is. */
+  public static @Nullable Refused refusal(VerifyingKey key, HubView view) {
+    Roster roster = view.roster();
+    HubInfo hub = roster.hubWithKey(key);
+    UnitInfo unit = roster.unitWithKey(key);
+    if (hub == null && unit == null) {
+      return new Refused(Refused.Cause.NOT_ENROLLED, "this key is not on its roster");
+    }
+    if (unit != null && unit.revoked()) {
+      return new Refused(Refused.Cause.REVOKED, "this key has been revoked");
+    }
+    if (hub != null && view.keepsRosterFrom(hub)) {
+      return new Refused(Refused.Cause.BUSY, "it has yet to take over, so ask another");
+    }
+    return null;
   }
 
   private static @Nullable Statement lastSeen(int hub, HubView view, Replica replica) {

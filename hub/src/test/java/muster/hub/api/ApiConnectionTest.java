@@ -19,7 +19,11 @@ class ApiConnectionTest {
     EmbeddedChannel channel =
         new EmbeddedChannel(
             new ApiConnection(
-                router, Runnable::run, memory, new BodyLeases(memory), new Strangers(_ -> true)));
+                router,
+                Runnable::run,
+                memory,
+                new BodyLeases(memory),
+                new UnauthenticatedConnections(_ -> true)));
 
     channel.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_ALL_IDLE_STATE_EVENT);
     assertThat(channel.isOpen()).isTrue();

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.ReadOptions;

@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

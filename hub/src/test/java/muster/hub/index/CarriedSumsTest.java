@@ -10,21 +10,21 @@ import java.util.function.Function;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
-import muster.proof.legacy.Carry;
-import muster.proof.legacy.CountTime;
-import muster.proof.legacy.DoubleCounts;
-import muster.proof.legacy.SeenSum;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Restatement;
+import muster.merge.Result;
+import muster.merge.legacy.Carry;
+import muster.merge.legacy.CountTime;
+import muster.merge.legacy.DoubleCounts;
+import muster.merge.legacy.SeenSum;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.Restatement;
-import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
@@ -137,7 +137,7 @@ class CarriedSumsTest {
       }
       for (int left = random.nextInt(5); left > 0; left--) {
         FieldRecord record = next.apply(log);
-        log = plus(log, carry != null && log.size() == 0 ? carry.mark(record) : record);
+        log = plus(log, carry != null && log.size() == 0 ? carry.tag(record) : record);
       }
       branches.add(log);
     }

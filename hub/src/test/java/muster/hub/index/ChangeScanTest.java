@@ -15,6 +15,10 @@ import java.util.stream.IntStream;
 import muster.client.read.FeedCursor;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Result;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
@@ -22,10 +26,9 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetVersion;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +37,8 @@ import org.junit.jupiter.api.Test;
 /** Followers of forked logs, who ask hubs that each hold a different part. */
 class ChangeScanTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
-  private static final ChangeScan.Hindsight NO_NEWS =
-      new ChangeScan.Hindsight(_ -> false, _ -> false, _ -> false, (_, _) -> false);
+  private static final ChangeScan.Lookback NO_NEWS =
+      new ChangeScan.Lookback(_ -> false, _ -> false, _ -> false, _ -> false, (_, _) -> false);
   private static final Interest ALL = new Interest(_ -> true, null, _ -> true);
 
   private final Outlines outlines = new Outlines();
@@ -120,6 +123,32 @@ class ChangeScanTest {
 
     assertThat(found.records()).anyMatch(listed -> listed.record().op() == Op.LOG);
     assertThat(found.readAgain()).isTrue();
+  }
+
+  @Test
+  void anAddFromAHubThatLacksPartOfTheCursorMayHaveBeenCountedAlready() {
+    RandomLogs logs = new RandomLogs(1);
+    FieldRecord plain = add("supply", 1);
+    FieldRecord named = record("supply", "key 1", Op.ADD, List.of(), Details.NONE.withName("WB-1"));
+    RandomLogs.Log log = logs.of(List.of(List.of(plain))).logs().getFirst();
+    RecordId id = new RecordId(log.unit(), 0, log.roots().getFirst());
+    FieldRecord withdrawal = record("supply", "key 1", Op.ADD, List.of(id), Details.NONE);
+
+    Map.of(named, named, plain.copyOf(id), plain, withdrawal, plain)
+        .forEach((passed, listed) -> {
+          Cut all = logs.of(List.of(List.of(listed), List.of(passed)));
+          Roster roster =
+              all.roster().apply(new RosterChange.SetRelease(ReleaseLevel.V0_4).toRecord(0));
+          Cut left = new Cut(List.of(all.logs().getLast()), roster);
+          Cut lagging =
+              new Cut(List.of(all.logs().getFirst(), all.logs().getLast().first(0)), roster);
+          FeedCursor cursor = FeedCursor.at(roster.cluster(), left.frontier());
+
+          var found = scan(logs, lagging, cursor, ofKey("supply", "key 1"));
+
+          assertThat(found.records()).extracting(HeldRecord::record).containsExactly(listed);
+          assertThat(found.readAgain()).as("after %s", passed).isTrue();
+        });
   }
 
   @Test

@@ -43,8 +43,9 @@ class CoveredEntriesTest {
     Interest interest = new Interest(kind::equals, null, _ -> true);
     try (Index index = LOGS.index(new MemoryHome())) {
       IndexTest.catchUp(index, LOGS.holdings(hub(3, true)));
-      var hindsight =
-          new ChangeScan.Hindsight(
+      var lookback =
+          new ChangeScan.Lookback(
+              _ -> false,
               _ -> false,
               _ -> false,
               growths ->
@@ -57,7 +58,7 @@ class CoveredEntriesTest {
                                   source, growths, kind::equals, (_, _) -> true))),
               (_, _) -> false);
       return new ChangeScan(LOGS.holdings(hub), new Outlines(), from, interest, 100)
-          .upTo(hub.frontier(), ROSTER, hindsight);
+          .upTo(hub.frontier(), ROSTER, lookback);
     }
   }
 }

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -13,6 +14,7 @@ import muster.hub.index.kv.StoreHome;
 /** A store in memory that can lose its last writes, fill up, or turn out to be corrupt. */
 final class FlakyHome implements StoreHome {
   private final List<List<Pair>> writes = new ArrayList<>();
+  Path folder;
   boolean full;
   boolean corrupt;
   int erasures;
@@ -90,6 +92,11 @@ final class FlakyHome implements StoreHome {
         cursor.close();
       }
     };
+  }
+
+  @Override
+  public Path folder() {
+    return folder;
   }
 
   @Override

@@ -14,16 +14,19 @@ import java.util.function.Function;
 import muster.client.read.FeedCursor;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
+import muster.merge.Keys;
+import muster.merge.Mention;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.merge.Series;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Mention;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,40 +78,50 @@ class FollowerModelTest {
     private Shown shown = new Shown();
     private FeedCursor cursor;
     private int readsAgain;
+    private boolean lackingIsLost;
 
-    Dashboard(RandomLogs logs, Keys keys, Cut start) {
+    Dashboard(RandomLogs logs, Keys keys, Cut start, Cut end) {
       this.logs = logs;
       this.keys = keys;
       index = logs.index(new MemoryHome());
-      var all = logs.holdings(logs.all());
+      var all = logs.holdings(end);
       while (index.step(all)) {}
       cursor = readAnswer(start);
     }
 
     /** Returns whether the page is complete, with no more to come. */
     boolean readPage(Cut hub) {
+      return readPage(hub, 1 + logs.random.nextInt(4));
+    }
+
+    boolean readPage(Cut hub, int limit) {
       var interest =
           new Interest(
               keys.kind()::equals,
               key -> keys.contains(new Series(keys.kind(), key, Op.SET)),
               _ -> true);
-      var hindsight =
-          new ChangeScan.Hindsight(
+      var lookback =
+          new ChangeScan.Lookback(
               ids -> ask(hub, source -> source.anyHasRivals(ids)),
               records ->
                   ask(
                       hub,
                       source -> records.stream().anyMatch(new FeedEffects(source)::changesEarlier)),
+              records ->
+                  ask(
+                      hub,
+                      source ->
+                          records.stream().anyMatch(new FeedEffects(source)::isMarkedByOthers)),
               growths ->
                   ask(
                       hub,
                       source ->
                           CoveredEntries.anyEndsIn(
                               source, growths, interest.kinds(), (_, sum) -> keys.contains(sum))),
-              (_, _) -> false);
+              (_, _) -> lackingIsLost);
       var page =
-          new ChangeScan(logs.holdings(hub), outlines, cursor, interest, 1 + logs.random.nextInt(4))
-              .upTo(hub.frontier(), hub.roster(), hindsight);
+          new ChangeScan(logs.holdings(hub), outlines, cursor, interest, limit)
+              .upTo(hub.frontier(), hub.roster(), lookback);
       if (page.readAgain()) {
         readsAgain++;
         cursor = readAnswer(hub);
@@ -169,6 +182,37 @@ class FollowerModelTest {
     }
   }
 
+  @Test
+  void anAddCountsAgainAtAHubThatLacksWhatMarkedItBeyondThePage() {
+    RandomLogs.Log alone =
+        new RandomLogs(1).of(List.of(List.of(waybill(List.of())))).logs().getFirst();
+    RecordId id = new RecordId(alone.unit(), 0, alone.roots().getFirst());
+    RandomLogs logs = new RandomLogs(1);
+    Cut all = logs.of(List.of(alone.records(), List.of(waybill(List.of(id)))));
+    Cut nothing = new Cut(all.logs().stream().map(log -> log.first(0)).toList(), all.roster());
+    Cut uncorrected = new Cut(List.of(alone, nothing.logs().getLast()), all.roster());
+    var dashboard = new Dashboard(logs, Keys.all("supply"), nothing, all);
+
+    assertThat(dashboard.readPage(all, 1)).isFalse();
+    dashboard.lackingIsLost = true;
+    while (!dashboard.readPage(uncorrected, 1)) {}
+
+    assertThat(dashboard.shown.sums().values()).containsExactly(BigInteger.ONE);
+  }
+
+  private static FieldRecord waybill(List<RecordId> corrects) {
+    return FieldRecord.of(
+        "supply",
+        "water",
+        Op.ADD,
+        0,
+        "",
+        corrects,
+        new byte[] {'1'},
+        new byte[0],
+        Details.NONE.withName("WB-1"));
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void wheneverAPageIsCompleteTheFollowerShowsWhatAQueryDoes(
@@ -183,7 +227,8 @@ class FollowerModelTest {
       List<Cut> history = new ArrayList<>(List.of(logs.upTo(0)));
       Cut cutOff = history.getFirst();
       var dashboard =
-          new Dashboard(logs, Keys.prefix(kind, logs.pick(List.of("", "", "a"))), cutOff);
+          new Dashboard(
+              logs, Keys.prefix(kind, logs.pick(List.of("", "", "a"))), cutOff, logs.all());
       for (int step = 0; step < STEPS; step++) {
         history.add(
             new Cut(

@@ -14,20 +14,20 @@ import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.OrderedStore.Pair;
-import muster.proof.legacy.DoubleCounts;
+import muster.merge.Answer;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Place;
+import muster.merge.Query;
+import muster.merge.Result;
+import muster.merge.Series;
+import muster.merge.legacy.DoubleCounts;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Place;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 import muster.protocol.view.Holdings;
 import org.junit.jupiter.api.Test;
 
@@ -180,7 +180,8 @@ class IndexTest {
           Thread.ofVirtual().start(task);
         };
     Index index =
-        new Index(new MemoryHome(), Tuning.DEFAULT, new IndexHelpers(Runnable::run, helpers, 0));
+        new Index(
+            new MemoryHome(), Tuning.DEFAULT, new IndexHelpers(Runnable::run, helpers, null, 0));
 
     catchUp(index, logs.holdings(all));
 
@@ -201,7 +202,7 @@ class IndexTest {
         new Index(
             new MemoryHome(),
             Tuning.DEFAULT,
-            new IndexHelpers(Runnable::run, starved, QueryIndex.MAX_AWAITED_RECORDS));
+            new IndexHelpers(Runnable::run, starved, null, QueryIndex.MAX_AWAITED_RECORDS));
 
     catchUp(index, logs.holdings(all));
 

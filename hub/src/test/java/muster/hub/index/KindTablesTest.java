@@ -10,12 +10,14 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -27,20 +29,21 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import muster.client.input.QuestionText;
+import java.util.stream.Stream;
+import muster.api.QuestionText;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreHome;
 import muster.hub.read.Caller;
+import muster.merge.Answer;
+import muster.merge.Filter;
+import muster.merge.Grouping;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Filter;
-import muster.proof.merge.Grouping;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
 import muster.protocol.replica.DamagedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +76,100 @@ class KindTablesTest {
       assertThat(recordsRead(index, Filter.NONE.between(ROWS - 20L, null), null, all))
           .isLessThanOrEqualTo(20);
       assertThat(recordsRead(index, where("age=4711"), null, all)).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void aQuestionJustAfterAStartLeavesNoUnitOutOfLaterCounts() {
+    List<FieldRecord> many = rows(ROWS, Op.LOG, _ -> "").logs().getFirst().records();
+    RandomLogs.Cut all = logs.of(List.of(many, many.subList(0, 600)));
+    RandomLogs.Cut first = new RandomLogs.Cut(all.logs().subList(0, 1), all.roster());
+    MemoryHome home = new MemoryHome();
+    try (Index index = new Index(home)) {
+      IndexTest.catchUp(index, logs.holdings(all));
+    }
+    try (Index index = new Index(home)) {
+      IndexTest.catchUp(index, logs.holdings(all));
+      // As it is before the index's first visit to the second log.
+      Map<Long, IndexedLog> matched = index.ifOpen(OpenIndex::logs);
+      IndexedLog second = matched.remove(all.logs().get(1).unit());
+      recordsRead(index, Filter.NONE, BY_WARD, first);
+      matched.put(second.unit(), second);
+
+      assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isGreaterThanOrEqualTo(600);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SET", "LOG"})
+  void aSavedTableSparesTheNextStartItsRecordsUnlessItHasRotted(Op op, @TempDir Path folder)
+      throws IOException {
+    RandomLogs.Cut all = rows(ROWS, op, _ -> "");
+    try (Index index = new Index(new RocksHome(folder))) {
+      for (int rows : List.of(ROWS - 30, ROWS - 20)) {
+        IndexTest.catchUp(index, logs.holdings(rows(rows, op, _ -> "")));
+        save(index, KIND.kind());
+      }
+      IndexTest.catchUp(index, logs.holdings(rows(ROWS - 10, op, _ -> "")));
+    }
+    for (int unsaved : List.of(20, ROWS)) {
+      try (Index index = new Index(new RocksHome(folder))) {
+        IndexTest.catchUp(index, logs.holdings(all));
+        logs.recordsRead.set(0);
+        save(index, KIND.kind());
+        assertThat(logs.recordsRead).hasValueBetween(unsaved - unsaved / 100, unsaved);
+        assertThat(recordsRead(index, Filter.NONE, BY_WARD, all)).isZero();
+      }
+      Path file = folder.toFile().listFiles((_, name) -> name.endsWith(".table"))[0].toPath();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[20] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  @Test
+  void theSidesOfContestedKeysFollowTheirFrontiers() {
+    Query contested = new Query.Contested(KIND, Page.FIRST);
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      List<List<FieldRecord>> written =
+          Stream.<List<FieldRecord>>generate(ArrayList::new).limit(4).toList();
+      List<RandomLogs.Cut> cuts = new ArrayList<>();
+      try (Index index = logs.index(new MemoryHome())) {
+        for (int now = 0; now < 90; now++) {
+          int unit = now < written.size() ? now : random.nextInt(written.size());
+          long millis = now + seed % 3 * 9L * unit - (random.nextInt(80) == 0 ? 30 : 0);
+          written
+              .get(unit)
+              .add(
+                  record(
+                      KIND.kind(),
+                      "c" + random.nextInt(2),
+                      Op.SET,
+                      millis,
+                      "" + random.nextInt(2 + seed % 2)));
+          if (now > written.size() && random.nextBoolean()) {
+            cuts.add(logs.of(written.stream().map(List::copyOf).toList()));
+            IndexTest.catchUp(index, logs.holdings(cuts.getLast()));
+            if (now > seed) {
+              save(index, KIND.kind());
+            }
+            IndexTest.assertPagesMatch(
+                index,
+                contested,
+                cuts.get(Math.max(0, cuts.size() - 1 - random.nextInt(3))),
+                "seed " + seed);
+          }
+        }
+      }
+    }
+  }
+
+  /** Makes the kind's table first, if there is none. */
+  static void save(Index index, String kind) {
+    try (LiveTable table = index.ifOpen(open -> open.tables().ask(kind, open.logs()))) {
+      table.caughtUp(() -> {});
+      assertThat(table.save()).isTrue();
     }
   }
 

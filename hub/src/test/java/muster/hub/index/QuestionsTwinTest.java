@@ -2,18 +2,20 @@ package muster.hub.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import muster.hub.index.kv.MemoryHome;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
-import muster.proof.merge.RowSummary;
+import muster.merge.Answer;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Result;
+import muster.merge.RowSummary;
 import muster.proof.roster.Roster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Holds the index to the merge, and the merge to a naive script, on filters and counts. The logs
@@ -49,6 +51,31 @@ class QuestionsTwinTest {
                   more.question(), new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST))) {
             IndexTest.assertPagesMatch(index, query, granted, "seed " + seed);
           }
+        }
+      }
+    }
+  }
+
+  @Test
+  void savedTablesAnswerAsTheMergeDoesThroughRestartsAndPowerCuts(@TempDir Path folder) {
+    Query contested = new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST);
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      RandomLogs logs = RandomLogs.withFields(seed);
+      RandomQuestions questions = new RandomQuestions(logs.random);
+      FlakyHome home = new FlakyHome();
+      home.folder = folder;
+      for (RandomLogs.Cut held : logs.deliveries(8)) {
+        try (Index index = logs.index(home)) {
+          IndexTest.catchUp(index, logs.holdings(held));
+          for (Query query : List.of(contested, questions.question(), questions.question())) {
+            IndexTest.assertPagesMatch(index, query, held, "seed " + seed);
+          }
+          if (logs.random.nextInt(3) > 0) {
+            KindTablesTest.save(index, RandomDetails.KIND);
+          }
+        }
+        if (logs.random.nextInt(5) == 0) {
+          home.losePower(logs.random);
         }
       }
     }

@@ -10,6 +10,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import muster.merge.NewestReport;
+import muster.merge.Restatement;
+import muster.merge.SheetSample;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
@@ -24,9 +27,6 @@ import muster.proof.log.RecordProtection;
 import muster.proof.log.RecordRole;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
-import muster.proof.merge.NewestReport;
-import muster.proof.merge.Restatement;
-import muster.proof.merge.SheetSample;
 
 /**
  * Seeded records of both versions on one or two keys, with names, sheets, counts and copies that
@@ -165,9 +165,14 @@ final class RandomDetails {
   /** In some seeds, ciphertexts and retry digests that are often the same. */
   private RecordProtection protection(Op op) {
     int turn = written.size();
-    return percent.get(Feature.BLOB) != 8 || turn % 5 == 0 || (op != Op.SET && op != Op.LOG)
+    return percent.get(Feature.BLOB) != 8 || turn % 5 == 0 || op == Op.SHEET
         ? null
-        : new RecordProtection(Hash.ZERO, null, turn % 3L, Bytes.utf8("cipher" + turn % 2));
+        : new RecordProtection(
+            Hash.ZERO,
+            null,
+            turn % 3L,
+            op == Op.SET && turn % 7 < 3,
+            Bytes.utf8("cipher" + turn % 2));
   }
 
   private FieldRecord old(String key, Op op) {

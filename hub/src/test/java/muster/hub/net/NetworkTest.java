@@ -383,8 +383,7 @@ class NetworkTest {
   }
 
   private Link linkOfUnit() throws IOException {
-    return TlsConnector.secure(
-        dial(), unitKey, hubKeys.getFirst().verifyingKey(), Tls.UNIT_PROTOCOL);
+    return TlsConnector.secure(dial(), unitKey, hubKeys.getFirst().verifyingKey());
   }
 
   private Refused refusalOfUnit(int length, byte[] body) throws IOException {

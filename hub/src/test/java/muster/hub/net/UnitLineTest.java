@@ -127,8 +127,12 @@ class UnitLineTest implements LinkHooks {
     exchangeUntilBothHaveMoved();
 
     mostBytes = 1_280;
-    for (int before = smallPacketsIn.get(); smallPacketsIn.get() < before + 40; ) {
+    // These go in equal parts, which may all fit the narrow path.
+    for (int round = 0; round < 10; round++) {
       exchange();
+    }
+    for (int before = smallPacketsIn.get(); smallPacketsIn.get() < before + 40; ) {
+      exchange(100_000);
     }
 
     assertThat(hub.unitSessions).containsExactly(session);
@@ -196,9 +200,13 @@ class UnitLineTest implements LinkHooks {
     }
   }
 
-  /** Several messages each way, so that some are under way whenever a direction moves. */
   private void exchange() throws Exception {
-    List<Append> messages = Stream.generate(() -> append(exchanges++, 3_000)).limit(4).toList();
+    exchange(3_000);
+  }
+
+  /** Several messages each way, so that some are under way whenever a direction moves. */
+  private void exchange(int bytes) throws Exception {
+    List<Append> messages = Stream.generate(() -> append(exchanges++, bytes)).limit(4).toList();
     for (Message message : messages) {
       link.send(List.of(Wire.encode(message)));
       hub.run(network -> network.toUnit(session, message));

@@ -3,6 +3,8 @@ package muster.hub.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BuildPaceTest {
   private static final long COST_NANOS = 10_000_000;
@@ -27,9 +29,19 @@ class BuildPaceTest {
     assertThat(restedNanos).isBetween(980 * COST_NANOS, 1_000 * COST_NANOS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 300, 1000", "40, 2100, 3000", "200, 9000, 5000", "2, 2100, 200"})
+  void onlyAProofThatIsBothLargeAndCostlyIsSharedForOverASecond(
+      long costMillis, int kilobytes, long intervalMillis) {
+    for (int build = 0; build < 4; build++) {
+      pace.built(costMillis * 1_000_000, kilobytes * 1_000);
+    }
+    assertThat(pace.intervalMillis()).isEqualTo(intervalMillis);
+  }
+
   private long buildAndRest() {
     nowNanos += COST_NANOS;
-    pace.built(COST_NANOS);
+    pace.built(COST_NANOS, 300_000);
     long restNanos = Math.max(0, pace.takeRestNanos(nowNanos));
     nowNanos += restNanos;
     return restNanos;

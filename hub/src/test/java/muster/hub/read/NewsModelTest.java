@@ -108,9 +108,10 @@ class NewsModelTest {
       Frontier to,
       Roster roster) {
     var interest = new Interest(follower::hasKind, follower.filter()::hasKey, _ -> true);
-    var hindsight =
-        new ChangeScan.Hindsight(
+    var lookback =
+        new ChangeScan.Lookback(
             ids -> !ids.isEmpty(),
+            _ -> false,
             _ -> false,
             growths ->
                 index.anyCoverEndsIn(
@@ -121,6 +122,6 @@ class NewsModelTest {
                     roster),
             (_, _) -> false);
     return new ChangeScan(held, outlines, FeedCursor.at(roster.cluster(), from), interest, 1_000)
-        .upTo(to, roster, hindsight);
+        .upTo(to, roster, lookback);
   }
 }

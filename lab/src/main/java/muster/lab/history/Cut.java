@@ -21,7 +21,7 @@ final class Cut {
   /** The frontier's entries for this unit, without empty ones and any that it never wrote. */
   List<Prefix> branches(int unit) {
     if (unit < proof.sizes().length && proof.sizes()[unit] > 0) {
-      Prefix only = ledger.unit(unit).find(proof.sizes()[unit], Mark.NONE);
+      Prefix only = ledger.unit(unit).find(proof.sizes()[unit], ShortHash.NONE);
       return only == null ? List.of() : List.of(only);
     }
     List<Prefix> branches = new ArrayList<>();
@@ -59,7 +59,7 @@ final class Cut {
       branches.forEach(branch -> entries.add(new Entry(id, branch.size(), branch.root())));
     }
     return entries.stream().mapToLong(Entry::size).sum() == records()
-        && Mark.of(roots.rootOf(Frontier.of(entries))) == proof.rootMark();
+        && ShortHash.of(roots.rootOf(Frontier.of(entries))) == proof.rootMark();
   }
 
   private long records() {

@@ -92,14 +92,15 @@ final class ObservationCodec {
     Fields.writeEnum(out.varint(reached.unit()), reached.stage());
     Integer before = lastSizes.put(new Counter(reached.unit(), reached.stage()), reached.size());
     Fields.writeSigned(out, (long) reached.size() - (before == null ? 0 : before));
-    out.optional(reached.mark() == Mark.NONE ? null : reached.mark(), (mark, to) -> to.i64(mark));
+    out.optional(
+        reached.mark() == ShortHash.NONE ? null : reached.mark(), (mark, to) -> to.i64(mark));
   }
 
   private Reached readReached(long atMillis, Decoder in) {
     Counter counter = new Counter(in.count(MAX), Fields.readEnum(in, Stage.values()));
     int size = lastSizes.merge(counter, (int) Fields.readSigned(in), Integer::sum);
     return new Reached(
-        atMillis, counter.unit(), counter.stage(), size, in.bool() ? in.i64() : Mark.NONE);
+        atMillis, counter.unit(), counter.stage(), size, in.bool() ? in.i64() : ShortHash.NONE);
   }
 
   private void write(Proved proved, Encoder out) {

@@ -134,7 +134,8 @@ final class UnitLedger {
   }
 
   private void reach(Reached reached) {
-    Prefix branch = reached.mark() == Mark.NONE ? current : find(reached.size(), reached.mark());
+    Prefix branch =
+        reached.mark() == ShortHash.NONE ? current : find(reached.size(), reached.mark());
     if (branch != null) {
       int size = Math.min(reached.size(), branch.size());
       branch.last().reach(reached.stage(), size, (int) reached.atMillis());
@@ -155,7 +156,7 @@ final class UnitLedger {
   }
 
   private static boolean matches(long mark, Hash root) {
-    return mark == Mark.NONE || mark == Mark.of(root);
+    return mark == ShortHash.NONE || mark == ShortHash.of(root);
   }
 
   private void violate(Kind kind, OfUnit when, String what) {

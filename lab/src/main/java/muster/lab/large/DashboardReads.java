@@ -19,10 +19,11 @@ import muster.client.read.ChangeFilter;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
+import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.merge.Page;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
-import muster.proof.merge.Page;
 
 /**
  * A dashboard, and a dispatcher whose token reads only sums and sets. A method that asks returns
@@ -106,6 +107,16 @@ final class DashboardReads {
       throw new IllegalStateException("Wrong kinds: " + kinds);
     }
     return tookNanos;
+  }
+
+  /** It may have to wait for its kind's table, and longer than a command would. */
+  long firstContested() throws IOException {
+    long startNanos = System.nanoTime();
+    hub.client()
+        .query(
+            Question.of(new Question.ContestedKeys(SETS, "")).withLimit(Page.MAX_LIMIT),
+            ReadOptions.RECENT);
+    return System.nanoTime() - startNanos;
   }
 
   long contested() throws IOException {

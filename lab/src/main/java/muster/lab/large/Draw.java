@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.lab.scenario.Skew;
+import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Series;
 
 /**
  * What a unit writes at a position. The shares and skews are those of {@code peak.json}, but with
@@ -20,9 +20,16 @@ record Draw(int unit, long position, Op op, int rank, int value) {
   static final int ROAD_KEYS = 10_000;
   static final int REPORT_KEYS = 40_000_000;
 
+  /** One position in so many has a row of the survey instead: a million casualties at full size. */
+  static final int SURVEY_EVERY = 233;
+
   private static final Skew SUPPLIES = new Skew(SUPPLY_KEYS, 1.0);
   private static final Skew ROADS = new Skew(ROAD_KEYS, 1.1);
-  private static final long FIRST_MILLIS = 1_767_225_600_000L;
+  static final long FIRST_MILLIS = 1_767_225_600_000L;
+
+  static boolean isOfSurvey(long position) {
+    return position % SURVEY_EVERY == SURVEY_EVERY - 1;
+  }
 
   static Draw at(int unit, long position) {
     SplittableRandom dice = new SplittableRandom((long) unit << 40 | position);
@@ -50,9 +57,11 @@ record Draw(int unit, long position, Op op, int rank, int value) {
     return FIRST_MILLIS + 1_000 * position + unit;
   }
 
-  FieldRecord record(int payloadBytes) {
+  FieldRecord record(int payloadBytes, boolean zeros) {
     byte[] payload = new byte[payloadBytes];
-    new SplittableRandom(timeMillis()).nextBytes(payload);
+    if (!zeros) {
+      new SplittableRandom(timeMillis()).nextBytes(payload);
+    }
     Series series = series();
     byte[] text = Integer.toString(value).getBytes(US_ASCII);
     return FieldRecord.of(

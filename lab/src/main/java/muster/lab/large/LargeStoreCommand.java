@@ -42,10 +42,15 @@ public final class LargeStoreCommand implements Callable<Integer> {
       paramLabel = "N",
       split = ",",
       description = "The sizes at which to measure.")
-  private List<Long> sizes = List.of(2_800_000L, 28_000_000L, 280_000_000L);
+  private List<Long> sizes = List.of(2_800_000L, 28_000_000L, LargeWorkload.FULL_SIZE);
 
   @Option(names = "--bytes", paramLabel = "N", description = "The payload of each record.")
   private int payloadBytes = 700;
+
+  @Option(
+      names = "--zeros",
+      description = "Make payloads of zeros, for a file system that compresses.")
+  private boolean zeros;
 
   @Option(
       names = "--period-ms",
@@ -73,8 +78,9 @@ public final class LargeStoreCommand implements Callable<Integer> {
     }
     boolean resumed = Files.exists(folder);
     HubFolder hubFolder = resumed ? kept() : created();
-    try (SoleHub hub = new SoleHub(hubFolder)) {
-      measure(plan(hubFolder.enrolled().port()), hub);
+    try (SoleHub hub = new SoleHub(hubFolder);
+        SurveyRows rows = new SurveyRows(folder, 1, Draw.FIRST_MILLIS)) {
+      measure(plan(hubFolder.enrolled().port()), hub, rows);
     } finally {
       if (!keep) {
         DiskCopies.delete(folder);
@@ -83,22 +89,25 @@ public final class LargeStoreCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  private void measure(ClusterPlan plan, SoleHub hub) throws IOException, InterruptedException {
+  private void measure(ClusterPlan plan, SoleHub hub, SurveyRows rows)
+      throws IOException, InterruptedException {
     ExpectedAnswers ledger = new ExpectedAnswers();
-    Writers writers = new Writers(plan, hub, ledger, payloadBytes);
+    var workload = new LargeWorkload(ledger, rows, payloadBytes, zeros);
+    Writers writers = new Writers(plan, hub, workload);
     CheckingReader reader = new CheckingReader(hub.folder().node().cluster(), hub, ledger);
     hub.start();
     reader.prove();
-    writers.resumeAt(reader.proved());
+    writers.resumeAt(reader.proved(), workload);
     hub.awaitIndex(0);
     for (long size : sizes) {
       Duration period = Duration.ofMillis(periodMillis);
       Measurements survey =
           new Measurements(hub, writers, reader, period, (name, value) -> print(size, name, value));
       survey.fill(size);
-      survey.writeAtPeak();
+      survey.writeAtPeak(payloadBytes);
       survey.readAndCrash();
       survey.serveDesk(new DashboardReads(hub, reader, new ClusterFolder(folder)));
+      new QuestionTrials(hub, rows, (name, value) -> print(size, name, value)).run();
       if (!noRebuild) {
         survey.scrub();
         survey.rebuildIndex();
@@ -110,7 +119,10 @@ public final class LargeStoreCommand implements Callable<Integer> {
   private HubFolder created() throws IOException {
     ClusterPlan plan = plan(port != null ? port : FreePorts.consecutive(1));
     return HubFolder.open(
-        ClusterFolder.create(folder, plan, Set.of("h0", "u" + Writers.DISPATCHER)::contains)
+        ClusterFolder.create(
+                folder,
+                plan,
+                Set.of(ClusterPlan.AUTHORITY, "h0", "u" + Writers.DISPATCHER)::contains)
             .hub(0));
   }
 

@@ -17,9 +17,9 @@ import muster.client.read.ReadOptions;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
+import muster.merge.Series;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
-import muster.proof.merge.Series;
 import muster.testkit.DiskCopies;
 
 /** The measurements that are taken at each size. */
@@ -77,7 +77,7 @@ final class Measurements {
     note("Columns, GB", "%.2f", (double) columns / 1e9);
   }
 
-  void writeAtPeak() throws IOException {
+  void writeAtPeak(int payloadBytes) throws IOException {
     writeFor(period);
     long records = writers.records();
     HubStatus before = hub.client().status();
@@ -87,9 +87,9 @@ final class Measurements {
     double micros = microsSince(before.counters().cpuMillis());
     note("At peak, hub CPU, µs a record", "%.1f", micros / added);
     note("At peak, store, bytes a record", "%.0f", (double) diskBytes / added);
-    if (writers.payloadBytes() > 0) {
+    if (payloadBytes > 0) {
       double indexBytes = SoleHub.bytesIn(hub.folder().index()) / (double) writers.records();
-      double ratio = ((double) diskBytes / added + indexBytes) / writers.payloadBytes();
+      double ratio = ((double) diskBytes / added + indexBytes) / payloadBytes;
       note("At peak, disk for each payload byte", "%.2f", ratio);
     }
     note("At peak, until synced, p50/p99 ms", "%s", synced.summary());
@@ -128,6 +128,7 @@ final class Measurements {
     time("The last 2,000 changes", () -> desk.catchUp(recent, Draw.series(Op.LOG, 0).kind(), ""));
     Series some = prefix(Op.LOG);
     time("One prefix of 300,000 changes", () -> desk.catchUp(older, some.kind(), some.key()));
+    note("Every contested key, at first, s", "%.1f", (double) desk.firstContested() / 1e9);
     time("Every contested key", desk::contested);
     whileWriting(() -> {
       time("Half a second's changes of a kind", desk::poll);
@@ -203,7 +204,7 @@ final class Measurements {
   private long oldRecords(ReadOptions at) throws IOException {
     int unit = random.nextInt(Writers.UNITS);
     long size = reader.proved().entries().get(1 + unit).size();
-    return reader.unit(unit, random.nextLong(size + 1), at);
+    return reader.unit(unit, random.nextLong(size / Draw.SURVEY_EVERY + 1) * Draw.SURVEY_EVERY, at);
   }
 
   private Series anyValue() {

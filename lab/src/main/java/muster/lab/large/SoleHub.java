@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The product's own hub process, with its default flags, through all of its lives. */
 final class SoleHub implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL = Duration.ofMillis(50);
 
   private record Life(Process process, HubClient client) {}

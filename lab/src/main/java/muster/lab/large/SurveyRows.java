@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import muster.client.read.ApiJson;
+import muster.api.ApiJson;
 import muster.lab.scenario.Skew;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -82,12 +82,21 @@ final class SurveyRows implements AutoCloseable {
   /** Makes the tables {@code casualty} and {@code road}. The second has each unit's last report. */
   void load() throws IOException, InterruptedException {
     out.flush();
+    Files.deleteIfExists(database);
     sql(
         "create temp table written(kind, key, unit int, position int, time int, v)",
         ".import '" + lines + "' written",
         "create table casualty as select key, time, v from written where kind = 'casualty'",
         "create table road as select key, max(position), v from written where kind = 'road' group by key, unit");
-    Files.delete(lines);
+  }
+
+  /** The time from which there are so many casualties, or all of them. */
+  long timeOfLatest(int rows) throws IOException, InterruptedException {
+    return Long.parseLong(
+        sql("select ifnull(min(time), 0) from (select time from casualty order by time desc limit "
+                + rows
+                + ")")
+            .getFirst());
   }
 
   /** The rows that it prints, with bars between their columns. */

@@ -32,6 +32,8 @@ final class Writers {
   /** One more unit is on the roster, and writes only decisions. */
   static final int DISPATCHER = UNITS;
 
+  static final Skew WEIGHTS = new Skew(UNITS, 0.8);
+
   /** With these, records come as at a hub of {@code peak.json}: 20,000 a second, 1.7 to a head. */
   private static final Duration TICK = Duration.ofMillis(20);
 
@@ -52,25 +54,19 @@ final class Writers {
   }
 
   private final SoleHub hub;
-  private final ExpectedAnswers ledger;
-  private final int payloadBytes;
+  private final Author usual;
   private final Roster roster;
   private final List<SigningKey> keys;
-  private final Skew weights = new Skew(UNITS, 0.8);
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final Peaks[] logs = new Peaks[UNITS];
 
-  Writers(ClusterPlan plan, SoleHub hub, ExpectedAnswers ledger, int payloadBytes) {
+  Writers(ClusterPlan plan, SoleHub hub, Author usual) {
     this.hub = hub;
-    this.ledger = ledger;
-    this.payloadBytes = payloadBytes;
+    this.usual = usual;
     this.roster = Roster.of(plan.signedRoster().records());
     this.keys = IntStream.range(0, UNITS).mapToObj(unit -> plan.keyOf("u" + unit)).toList();
     Arrays.fill(logs, Peaks.EMPTY);
-  }
-
-  int payloadBytes() {
-    return payloadBytes;
   }
 
   long records() {
@@ -78,15 +74,15 @@ final class Writers {
   }
 
   /** Goes on from what an earlier run left at the hub. */
-  void resumeAt(Frontier held) throws IOException {
+  void resumeAt(Frontier held, LargeWorkload written) throws IOException {
     for (int unit = 0; unit < UNITS; unit++) {
       Entry entry = held.entriesOf(idOf(unit)).getFirst();
       logs[unit] = peaksOf(entry, entry.size());
     }
     IntStream.range(0, UNITS)
         .parallel()
-        .forEach(unit ->
-            LongStream.range(0, logs[unit].size()).forEach(at -> ledger.add(Draw.at(unit, at))));
+        .forEach(
+            unit -> LongStream.range(0, logs[unit].size()).forEach(at -> written.recall(unit, at)));
   }
 
   /** All that the hub has said it has on disk, of the roster and these units. */
@@ -108,10 +104,10 @@ final class Writers {
 
   /** Writes as fast as the store and the index take records, until there are at least so many. */
   void fillTo(long records) throws IOException, InterruptedException {
-    fillTo(records, this::drawn);
+    fillTo(records, usual);
   }
 
-  /** The same with records that the ledger does not know. */
+  /** The same with another author's records. */
   void fillTo(long records, Author author) throws IOException, InterruptedException {
     while (records() < records) {
       int[] counts = deal((int) Math.min(ROUND_RECORDS, records - records()));
@@ -126,7 +122,7 @@ final class Writers {
     Timings timings = new Timings();
     for (long dueNanos = System.nanoTime(); goOn.getAsBoolean(); dueNanos += TICK.toNanos()) {
       LockSupport.parkNanos(dueNanos - System.nanoTime());
-      timings.add(write(deal(RECORDS_PER_TICK), 0, 1, this::drawn));
+      timings.add(write(deal(RECORDS_PER_TICK), 0, 1, usual));
     }
     return timings;
   }
@@ -134,7 +130,7 @@ final class Writers {
   private int[] deal(int records) {
     int[] counts = new int[UNITS];
     for (int i = 0; i < records; i++) {
-      counts[weights.itemAt(random.nextDouble())]++;
+      counts[WEIGHTS.itemAt(random.nextDouble())]++;
     }
     return counts;
   }
@@ -169,12 +165,6 @@ final class Writers {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private FieldRecord drawn(int unit, long position) {
-    Draw next = Draw.at(unit, position);
-    ledger.add(next);
-    return next.record(payloadBytes);
   }
 
   private Run grow(int unit, int count, Author author) {

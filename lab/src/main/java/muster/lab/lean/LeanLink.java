@@ -49,7 +49,7 @@ final class LeanLink {
   private final InetSocketAddress address;
   private final LeanUnit unit;
   private final UnitLoop loop;
-  private final Dials dials;
+  private final UnitDialler dials;
   private final LoopTimer timer;
   private final Carrier stream = this::tunnel;
   private final Carrier datagrams = this::transmit;
@@ -61,7 +61,7 @@ final class LeanLink {
   private boolean delayed;
   private boolean closed;
 
-  LeanLink(Dial dial, LeanUnit unit, UnitLoop loop, Dials dials) {
+  LeanLink(Dial dial, LeanUnit unit, UnitLoop loop, UnitDialler dials) {
     this.dial = dial;
     this.address = new InetSocketAddress(dial.hub().host(), dial.hub().port());
     this.unit = unit;

@@ -15,10 +15,10 @@ import muster.lab.load.ObservationSink;
 import muster.lab.load.Script;
 import muster.lab.load.UnitDevice;
 import muster.lab.load.UnitDevices;
-import muster.proof.crypto.NativeTls;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.unit.SharedChecks;
+import muster.transport.circuit.NativeTls;
 import org.jspecify.annotations.Nullable;
 
 /** What the lean units of one process share. */
@@ -32,7 +32,7 @@ public final class LeanUnits implements UnitDevices {
   final Script script;
   final ObservationSink notebook;
   final SharedChecks checks = new SharedChecks();
-  final Dials dials;
+  final UnitDialler dials;
   private final IntFunction<SigningKey> keys;
   private final EventLoopGroup threads;
   private final List<UnitLoop> loops;
@@ -47,7 +47,8 @@ public final class LeanUnits implements UnitDevices {
     checks.remember(roster);
     NativeTls.install();
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
-    this.dials = new Dials((int) Math.min(Integer.MAX_VALUE, SHARE_OF_FILES * maxFiles()), count);
+    this.dials =
+        new UnitDialler((int) Math.min(Integer.MAX_VALUE, SHARE_OF_FILES * maxFiles()), count);
     this.threads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("lean-units", true), NioIoHandler.newFactory());

@@ -1,7 +1,9 @@
 package muster.lab.load;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +19,10 @@ import muster.lab.history.AnswerDigest;
 import muster.lab.history.HistoryChecker;
 import muster.lab.history.Read;
 import muster.lab.load.EvidenceChecker.Checked;
+import muster.merge.Answer;
+import muster.merge.Result;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Asks one hub, times the reply, and has its evidence checked. */
@@ -54,12 +56,15 @@ final class HubReader {
     }
   }
 
+  private record Kept(FileTime accessWritten, HubClient client) {}
+
   private final int hub;
   private final Path folder;
   private final Script script;
   private final RunClock clock;
   private final EvidenceChecker desk;
   private final Recorder recorder;
+  private volatile @Nullable Kept kept;
 
   HubReader(
       int hub,
@@ -81,6 +86,17 @@ final class HubReader {
     return new HubClient(ApiAccess.read(folder), SILENCE_LIMIT);
   }
 
+  /** Queries share a client, as those of a program would, until {@code api.json} is written. */
+  private HubClient queryClient() throws IOException {
+    FileTime written = Files.getLastModifiedTime(folder.resolve(ApiAccess.FILE_NAME));
+    Kept last = kept;
+    if (last == null || !last.accessWritten().equals(written)) {
+      last = new Kept(written, client());
+      kept = last;
+    }
+    return last.client();
+  }
+
   /**
    * Makes two reads that count for nothing. Like the units, readers are connected by time zero, so
    * that no timed read pays for loading this JVM's HTTP client and checker.
@@ -94,7 +110,8 @@ final class HubReader {
   Attempt ask(@Nullable Question question, ReadOptions options) throws InterruptedException {
     long askedMillis = clock.nowMillis();
     try {
-      HubClient client = client();
+      // A new client holds no proof, and so fetches a whole one.
+      HubClient client = question == null ? client() : queryClient();
       List<Reading> pages =
           question == null ? List.of(client.prove(options)) : pages(client, question, options);
       Attempt unproved =

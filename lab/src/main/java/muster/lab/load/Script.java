@@ -8,10 +8,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.lab.history.ClusterFacts;
 import muster.lab.history.Conditions;
-import muster.lab.history.Mark;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Tip;
 import muster.lab.history.Read;
+import muster.lab.history.ShortHash;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
@@ -71,7 +71,7 @@ public record Script(
         continue;
       }
       for (Entry entry : entries) {
-        named.add(new Tip(unit, (int) entry.size(), Mark.of(entry.root())));
+        named.add(new Tip(unit, (int) entry.size(), ShortHash.of(entry.root())));
       }
     }
     return new Proved(
@@ -80,7 +80,7 @@ public record Script(
         frontier.entriesOf(UnitId.ROSTER),
         sizes,
         named,
-        Mark.of(frontier.root()),
+        ShortHash.of(frontier.root()),
         proofBytes,
         checkMicros);
   }

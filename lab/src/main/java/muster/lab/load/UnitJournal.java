@@ -1,8 +1,8 @@
 package muster.lab.load;
 
-import muster.lab.history.Mark;
 import muster.lab.history.Observation;
 import muster.lab.history.Observation.Reached;
+import muster.lab.history.ShortHash;
 import muster.lab.history.Stage;
 import muster.lab.history.StageSampling;
 import muster.proof.log.Entry;
@@ -30,7 +30,7 @@ public final class UnitJournal {
   public synchronized void opened(Entry log, Progress progress, boolean restored) {
     notebook.add(
         new Observation.Opened(
-            notebook.nowMillis(), unit, (int) log.size(), Mark.of(log.root()), restored));
+            notebook.nowMillis(), unit, (int) log.size(), ShortHash.of(log.root()), restored));
     open = true;
     queued = log.size();
     // An outbox calls its preload saved, though too few hubs may have been given it.
@@ -42,12 +42,13 @@ public final class UnitJournal {
     int position = (int) id.position();
     if (serial != nextSerial || position != nextPosition) {
       endRun();
-      notebook.add(new Observation.Began(atMillis, unit, serial, position, Mark.of(id.root())));
+      notebook.add(
+          new Observation.Began(atMillis, unit, serial, position, ShortHash.of(id.root())));
     }
     nextSerial = serial + 1;
     nextPosition = position + 1L;
     if (StageSampling.isTimed(position)) {
-      notebook.add(new Reached(atMillis, unit, Stage.MADE, position + 1, Mark.NONE));
+      notebook.add(new Reached(atMillis, unit, Stage.MADE, position + 1, ShortHash.NONE));
     }
   }
 
@@ -57,15 +58,17 @@ public final class UnitJournal {
     }
     long now = notebook.nowMillis();
     if (StageSampling.anyTimed(queued, progress.queued())) {
-      notebook.add(new Reached(now, unit, Stage.QUEUED, (int) progress.queued(), Mark.NONE));
+      notebook.add(new Reached(now, unit, Stage.QUEUED, (int) progress.queued(), ShortHash.NONE));
     }
     if (StageSampling.anyTimed(accepted, progress.accepted())
         || (progress.accepted() > accepted
             && script.conditions().partitions().around(now) != null)) {
-      notebook.add(new Reached(now, unit, Stage.ACCEPTED, (int) progress.accepted(), Mark.NONE));
+      notebook.add(
+          new Reached(now, unit, Stage.ACCEPTED, (int) progress.accepted(), ShortHash.NONE));
     }
     if (progress.saved() > saved) {
-      long mark = script.mayFork().contains(unit) ? Mark.of(progress.savedRoot()) : Mark.NONE;
+      long mark =
+          script.mayFork().contains(unit) ? ShortHash.of(progress.savedRoot()) : ShortHash.NONE;
       notebook.add(new Reached(now, unit, Stage.SAVED, (int) progress.saved(), mark));
     }
     queued = Math.max(queued, progress.queued());

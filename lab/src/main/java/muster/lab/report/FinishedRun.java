@@ -12,8 +12,8 @@ import muster.lab.history.Conditions;
 import muster.lab.history.History;
 import muster.lab.history.HistoryChecker;
 import muster.lab.history.Judgement;
-import muster.lab.history.Mark;
 import muster.lab.history.Observation;
+import muster.lab.history.ShortHash;
 import muster.lab.history.Spans;
 import muster.lab.history.Stage;
 import muster.lab.load.FaultBudget;
@@ -54,7 +54,7 @@ record FinishedRun(
     List<Observation> written = new ArrayList<>();
     for (int unit = 0; unit < scenario.units(); unit++) {
       if (workload.firstSerial(unit) > 0) {
-        written.add(new Observation.Began(-1, unit, 0, 0, Mark.NONE));
+        written.add(new Observation.Began(-1, unit, 0, 0, ShortHash.NONE));
         written.add(new Observation.Ended(-1, unit, workload.firstSerial(unit)));
       }
     }
@@ -63,7 +63,7 @@ record FinishedRun(
       for (int unit : preload.units()) {
         int size = (int) workload.preloaded(step + 1, unit);
         if (preload.hubs().size() >= cluster.receipts() && size > workload.preloaded(step, unit)) {
-          written.add(new Observation.Reached(-1, unit, Stage.SAVED, size, Mark.NONE));
+          written.add(new Observation.Reached(-1, unit, Stage.SAVED, size, ShortHash.NONE));
         }
       }
     }

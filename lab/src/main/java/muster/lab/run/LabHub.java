@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * The main class of a scenario's hub: the real hub, in {@link Surroundings} that follow the file.
+ * The main class of a scenario's hub: the real hub, in {@link HubEnvironment} that follow the file.
  */
 public final class LabHub implements Callable<Integer> {
   @Parameters(index = "0")
@@ -50,7 +50,8 @@ public final class LabHub implements Callable<Integer> {
     Scenario scenario = ScenarioFile.read(run.scenario());
     HubFolder folder = HubFolder.open(run.cluster().hub(index));
     long startedMillis = startAt == null ? -1 : new RunClock(startAt).nowMillis();
-    Surroundings surroundings = new Surroundings(scenario, outside, index, folder, startedMillis);
+    HubEnvironment surroundings =
+        new HubEnvironment(scenario, outside, index, folder, startedMillis);
     if (startAt != null) {
       surroundings.follow(new RunClock(startAt));
     }
@@ -61,7 +62,7 @@ public final class LabHub implements Callable<Integer> {
   }
 
   /** The runner may send the start time. Its end of the pipe closes when it ends, in any way. */
-  private static void listenToRunner(Surroundings surroundings) {
+  private static void listenToRunner(HubEnvironment surroundings) {
     try (BufferedReader in = new BufferedReader(new InputStreamReader(System.in, US_ASCII))) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         surroundings.follow(new RunClock(Instant.parse(line)));

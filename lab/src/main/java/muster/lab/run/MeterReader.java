@@ -20,12 +20,12 @@ final class MeterReader {
   private static final int PERIODS_BETWEEN_SYNCS = 8;
 
   private final Meters meters;
-  private final Surroundings surroundings;
+  private final HubEnvironment surroundings;
   private final ThreadTimes threads = new ThreadTimes();
   private final long earlierCpuMicros;
   private final long earlierWireBytes;
 
-  MeterReader(Meters meters, Surroundings surroundings) {
+  MeterReader(Meters meters, HubEnvironment surroundings) {
     this.meters = meters;
     this.surroundings = surroundings;
     this.earlierCpuMicros = meters.get(Meter.CPU_MICROS);

@@ -131,7 +131,7 @@ final class Faults {
       case POWER_CUT -> cutPower(hub);
       case POWER_CUT_IN_A_WRITE -> {
         hub.disk().dieAtCall(hub.disk().calls() + random.nextInt(12));
-        world.agenda.after(random.nextInt(20, 400), () -> cutPower(hub));
+        world.scheduler.after(random.nextInt(20, 400), () -> cutPower(hub));
       }
       case ALL_POWER_CUT -> world.hubs.forEach(this::cutPower);
       case PAUSE -> pause(random.nextInt(4) == 0 ? unit : hub);
@@ -177,7 +177,7 @@ final class Faults {
   }
 
   private void undo(Runnable action) {
-    world.agenda.after(
+    world.scheduler.after(
         random.nextInt(4) == 0 ? random.nextInt(200) : random.nextInt(6_000), action);
   }
 
@@ -197,8 +197,8 @@ final class Faults {
   private void cutPower(SimUnit unit) {
     unit.losePowerAtCall(random.nextInt(6));
     world.work.append(unit);
-    world.agenda.after(random.nextInt(12), unit::cutPower);
-    world.agenda.after(12 + random.nextInt(1_000), unit::start);
+    world.scheduler.after(random.nextInt(12), unit::cutPower);
+    world.scheduler.after(12 + random.nextInt(1_000), unit::start);
   }
 
   private void pause(Machine machine) {
@@ -248,8 +248,8 @@ final class Faults {
     unit.move(List.of(hub.id));
     MemoryDisk backup = unit.disk().afterPowerCut();
     FieldRecord record = world.work.appendOne(unit);
-    world.agenda.after(STRANDED_MILLIS / 2, () -> world.work.append(unit));
-    world.agenda.after(
+    world.scheduler.after(STRANDED_MILLIS / 2, () -> world.work.append(unit));
+    world.scheduler.after(
         STRANDED_MILLIS - 1,
         () -> {
           hub.rot(record);
@@ -277,7 +277,7 @@ final class Faults {
   private void oldDisk(SimHub hub) {
     SimHub.Copy copy = hubCopies.putIfAbsent(hub, hub.copy());
     if (copy == null) {
-      world.agenda.after(random.nextInt(4_000), () -> strikeUnlessOver(() -> oldDisk(hub)));
+      world.scheduler.after(random.nextInt(4_000), () -> strikeUnlessOver(() -> oldDisk(hub)));
     } else if (random.nextBoolean() && world.mayBeHarmed(hub) && world.mayBeDishonest(hub)) {
       hub.replaceDisk(copy, false);
       rotten.add(hub);
@@ -292,7 +292,7 @@ final class Faults {
     boolean remembered =
         world.serving().stream().allMatch(peer -> peer.equals(hub) || peer.remembers(hub));
     if (world.mayBeHarmed(hub) && (remembered || world.mayBeDishonest(hub))) {
-      world.marks.reach("a hub was set up again");
+      world.rarePaths.reach("a hub was set up again");
       hub.replaceDisk(new SimHub.Copy(new MemoryDisk(random.nextLong()), true), false);
       rotten.add(hub);
       undo(() -> start(hub));
@@ -308,7 +308,7 @@ final class Faults {
           unit.id,
           () ->
               strikeUnlessOver(() -> {
-                world.marks.reach("the last batch rotted");
+                world.rarePaths.reach("the last batch rotted");
                 cutPower(hub);
                 hub.rot(record);
               }));
@@ -318,7 +318,7 @@ final class Faults {
   /** They return with their own disks, and any one of them perhaps with an older copy. */
   private void bringBackFormerHubs() {
     for (SimHub hub : world.switchedOff()) {
-      world.marks.reach("a retired hub returned");
+      world.rarePaths.reach("a retired hub returned");
       world.switchOn(hub);
       if (hubCopies.containsKey(hub) && random.nextBoolean()) {
         oldDisk(hub);
@@ -376,7 +376,8 @@ final class Faults {
       world.hubs.forEach(this::slowChecks);
       for (SimHub hub : world.hubs) {
         hub.whenItStoresABadHead(() ->
-            world.agenda.after(random.nextInt(60), () -> strikeUnlessOver(() -> interrupt(hub))));
+            world.scheduler.after(
+                random.nextInt(60), () -> strikeUnlessOver(() -> interrupt(hub))));
       }
     }
   }
@@ -397,7 +398,7 @@ final class Faults {
   private void restore(SimUnit unit) {
     MemoryDisk backup = backups.putIfAbsent(unit, unit.disk().afterPowerCut());
     if (backup == null) {
-      world.agenda.after(random.nextInt(4_000), () -> strikeUnlessOver(() -> restore(unit)));
+      world.scheduler.after(random.nextInt(4_000), () -> strikeUnlessOver(() -> restore(unit)));
     } else if (unitCopies++ < MAX_UNIT_COPIES) {
       unit.restore(backup);
       unit.start();

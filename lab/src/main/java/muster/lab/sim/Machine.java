@@ -30,8 +30,8 @@ abstract class Machine {
   }
 
   Moment now() {
-    long wallMillis = SimWorld.EPOCH_MILLIS + world.agenda.millis() + wallOffsetMillis;
-    return new Moment((world.agenda.micros() - bootMicros) * 1000, wallMillis);
+    long wallMillis = SimWorld.EPOCH_MILLIS + world.scheduler.millis() + wallOffsetMillis;
+    return new Moment((world.scheduler.micros() - bootMicros) * 1000, wallMillis);
   }
 
   /** The true time of a reading of this machine's monotonic clock. */
@@ -67,8 +67,8 @@ abstract class Machine {
   /** Runs an action later, unless the power has been cut by then. */
   void later(long micros, Runnable action) {
     long scheduledIn = life;
-    world.agenda.at(
-        world.agenda.micros() + micros,
+    world.scheduler.at(
+        world.scheduler.micros() + micros,
         () -> {
           if (life == scheduledIn) {
             perform(action);
@@ -92,7 +92,7 @@ abstract class Machine {
   void poweredOn() {
     running = true;
     // A monotonic clock may start anywhere, below zero too.
-    bootMicros = world.agenda.micros() - world.random.nextLong(-1L << 36, 1L << 40);
+    bootMicros = world.scheduler.micros() - world.random.nextLong(-1L << 36, 1L << 40);
   }
 
   void poweredOff() {

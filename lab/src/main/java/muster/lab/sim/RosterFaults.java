@@ -86,7 +86,7 @@ final class RosterFaults {
     long back = random.nextBoolean() ? 1 : random.nextLong(size - firstSize) + 1;
     authority.forkAt(size - back);
     signSomething();
-    world.agenda.after(random.nextInt(8_000), this::resolveForks);
+    world.scheduler.after(random.nextInt(8_000), this::resolveForks);
   }
 
   void resolveForks() {
@@ -116,7 +116,7 @@ final class RosterFaults {
   private void replaceHubs() {
     Quorum old = authority.roster().quorum();
     if (old.hubs().size() < 20) {
-      world.marks.reach("nearly all hubs were replaced");
+      world.rarePaths.reach("nearly all hubs were replaced");
       int count = old.receipts() + random.nextInt(2);
       List<Integer> retired = someOf(old, old.hubs().size() - random.nextInt(2));
       authority.changeHubs(
@@ -136,7 +136,7 @@ final class RosterFaults {
             .filter(view -> view != null && view.standing().countsIn(roster, quorum.epoch()))
             .count();
     if (settled < Math.max(quorum.receipts(), quorum.witnesses())) {
-      world.agenda.after(100, () -> stopRetiredHubsEarly(quorum));
+      world.scheduler.after(100, () -> stopRetiredHubsEarly(quorum));
     } else {
       world.retired().forEach(world::switchOff);
     }
@@ -146,14 +146,14 @@ final class RosterFaults {
   private void replaceHubsPastACutOff() {
     SimUnit unit = world.anyUnit();
     world.work.appendBulk(unit);
-    world.agenda.runFor(1_000);
+    world.scheduler.runFor(1_000);
     authority.change(new RosterChange.Revoke(Entry.empty(unit.id)));
     int known = world.hubs.size();
     replaceHubs();
     for (SimHub hub : world.hubs.subList(known, world.hubs.size())) {
       world.network.throttle(hub, 100_000);
     }
-    world.agenda.after(random.nextInt(8_000), () -> revoke(unit.id));
+    world.scheduler.after(random.nextInt(8_000), () -> revoke(unit.id));
   }
 
   /** The same record at most hubs, which is no loss, and so needs no room in the budget. */
@@ -162,7 +162,7 @@ final class RosterFaults {
     FieldRecord record = records.get(random.nextInt(records.size()));
     for (SimHub hub : world.serving()) {
       if (hub.running() && hub.hasWritten(world.anyUnit().id) && random.nextInt(4) > 0) {
-        world.marks.reach("the roster rotted");
+        world.rarePaths.reach("the roster rotted");
         hub.rot(record);
         hub.restart();
       }

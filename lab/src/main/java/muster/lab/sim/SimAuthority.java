@@ -186,7 +186,7 @@ final class SimAuthority {
     List<Roster> tips = tips();
     if (tips.stream().anyMatch(tip -> kept.lacksMembersOf(tip) && !kept.undoes(tip))) {
       // A change that was forced on this branch earlier takes effect only now.
-      world.judge.suspendClaimTwo(true);
+      world.promises.suspendClaimTwo(true);
     }
     others.add(roster);
     others.remove(kept);
@@ -197,7 +197,7 @@ final class SimAuthority {
   }
 
   private void signLoss(@Nullable ChangeHubs recall, SimHub survivor) {
-    world.marks.reach("the authority declared a loss");
+    world.rarePaths.reach("the authority declared a loss");
     List<Run> runs =
         survivor.export().stream().filter(run -> roster.unit(run.unit()) != null).toList();
     exported.addAll(runs);
@@ -214,13 +214,13 @@ final class SimAuthority {
 
   private void sign(RosterChange change) {
     if (change instanceof ChangeHubs hubs && hubs.forced()) {
-      world.judge.suspendClaimTwo(true);
+      world.promises.suspendClaimTwo(true);
     }
     if (change instanceof RosterChange.Erase order) {
       world.erasures.signed(order);
     }
-    world.marks.reach(change.getClass());
-    long timeMillis = SimWorld.EPOCH_MILLIS + world.agenda.millis() + others.size();
+    world.rarePaths.reach(change.getClass());
+    long timeMillis = SimWorld.EPOCH_MILLIS + world.scheduler.millis() + others.size();
     roster = roster.apply(change.toRecord(timeMillis));
     world.log(
         null,

@@ -29,7 +29,7 @@ public final class SimCommand implements Callable<Integer> {
 
   private record Failure(long seed, String cause) {}
 
-  private record Summary(long seeds, List<Failure> failures, Map<String, Long> marks) {}
+  private record Summary(long seeds, List<Failure> failures, Map<String, Long> rarePaths) {}
 
   @Option(
       names = "--seeds",
@@ -49,7 +49,7 @@ public final class SimCommand implements Callable<Integer> {
   private boolean trace;
 
   @Option(names = "--marks", description = "Prints how often each rare path was reached.")
-  private boolean showMarks;
+  private boolean showRarePaths;
 
   @Option(names = "--erasing", description = "Protects half of the records, and erases some.")
   private boolean erasing;
@@ -70,23 +70,23 @@ public final class SimCommand implements Callable<Integer> {
 
   private int runSeeds() {
     SeedRange range = SeedRange.parse(seeds);
-    Marks marks = new Marks();
+    RarePaths rarePaths = new RarePaths();
     LongStream all = range.stream();
     List<Failure> failures =
         (trace ? all : all.parallel())
-            .mapToObj(seed -> run(seed, marks))
+            .mapToObj(seed -> run(seed, rarePaths))
             .flatMap(Optional::stream)
             .limit(MAX_FAILURES)
             .toList();
-    Summary summary = new Summary(range.count(), failures, marks.counts());
+    Summary summary = new Summary(range.count(), failures, rarePaths.counts());
     output.result(summary, describe(summary));
     return failures.isEmpty() ? Exit.DONE : Exit.FAILED;
   }
 
-  private Optional<Failure> run(long seed, Marks marks) {
+  private Optional<Failure> run(long seed, RarePaths rarePaths) {
     Simulation.Outcome outcome =
         Simulation.run(seed, erasing, granting, trace ? output::progress : _ -> {});
-    marks.addAll(outcome.marks());
+    rarePaths.addAll(outcome.rarePaths());
     String cause = outcome.failure();
     if (cause == null) {
       return Optional.empty();
@@ -97,10 +97,10 @@ public final class SimCommand implements Callable<Integer> {
 
   private String describe(Summary summary) {
     StringBuilder text = new StringBuilder();
-    if (showMarks) {
+    if (showRarePaths) {
       summary
-          .marks()
-          .forEach((mark, count) -> text.append(String.format("%10d %s%n", count, mark)));
+          .rarePaths()
+          .forEach((path, count) -> text.append(String.format("%10d %s%n", count, path)));
     }
     text.append(summary.seeds() + " seeds, " + summary.failures().size() + " failed.");
     if (!summary.failures().isEmpty()) {

@@ -21,17 +21,17 @@ final class SimConnection {
   }
 
   private final SimNetwork network;
-  private final Agenda agenda;
+  private final SimScheduler scheduler;
   private final List<End> ends;
   private final List<Pipe> pipes = List.of(new Pipe(), new Pipe(), new Pipe(), new Pipe());
   private final boolean[] closed = new boolean[2];
   private long aliveAtMillis;
 
-  SimConnection(SimNetwork network, Agenda agenda, End first, End second) {
+  SimConnection(SimNetwork network, SimScheduler scheduler, End first, End second) {
     this.network = network;
-    this.agenda = agenda;
+    this.scheduler = scheduler;
     this.ends = List.of(first, second);
-    this.aliveAtMillis = agenda.millis();
+    this.aliveAtMillis = scheduler.millis();
   }
 
   boolean isOver() {
@@ -59,7 +59,7 @@ final class SimConnection {
     long arrival =
         network.arrivalMicros(ends.get(side).machine(), ends.get(1 - side).machine(), frame.length);
     pipe.lastMicros = Math.max(pipe.lastMicros, arrival);
-    agenda.at(
+    scheduler.at(
         pipe.lastMicros,
         () -> {
           pipe.stalled.add(frame);
@@ -74,7 +74,7 @@ final class SimConnection {
     Machine other = ends.get(1 - side).machine();
     if (by.running() && network.carries(by, other)) {
       long arrival = Math.max(pipes.get(2 * side).lastMicros, network.arrivalMicros(by, other, 0));
-      agenda.at(arrival, () -> drop(1 - side));
+      scheduler.at(arrival, () -> drop(1 - side));
     }
   }
 
@@ -90,11 +90,11 @@ final class SimConnection {
     Machine second = ends.get(1).machine();
     boolean awake = first.responsive() && second.responsive() && !closed[0] && !closed[1];
     if (awake && network.carries(first, second) && network.carries(second, first)) {
-      aliveAtMillis = agenda.millis();
+      aliveAtMillis = scheduler.millis();
       for (int i = 0; i < pipes.size(); i++) {
         drain(i / 2, pipes.get(i));
       }
-    } else if (agenda.millis() - aliveAtMillis > DEAD_AFTER_MILLIS) {
+    } else if (scheduler.millis() - aliveAtMillis > DEAD_AFTER_MILLIS) {
       reset();
     }
   }

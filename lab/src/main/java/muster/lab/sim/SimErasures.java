@@ -55,7 +55,7 @@ final class SimErasures {
   }
 
   void orderAny() {
-    long beforeMillis = SimWorld.EPOCH_MILLIS + world.agenda.millis() / 2;
+    long beforeMillis = SimWorld.EPOCH_MILLIS + world.scheduler.millis() / 2;
     boolean _ =
         world.authority.change(
             world.random.nextInt(5) > 0
@@ -69,7 +69,7 @@ final class SimErasures {
 
   void checkStored(List<FieldRecord> records) {
     if (Erasures.NONE.isAnyWithheld(records)) {
-      world.marks.reach("a hub took an erased record");
+      world.rarePaths.reach("a hub took an erased record");
       if (Erasures.ordered(signed).isAnyWithheld(records)) {
         throw new BrokenPromise("a hub has stored a record with neither its key nor an order");
       }

@@ -17,14 +17,14 @@ import muster.hub.index.kv.MemoryHome;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.lab.lie.Liar;
+import muster.merge.Answer;
+import muster.merge.Query;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Query;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
@@ -55,7 +55,7 @@ final class SimHub extends Machine {
   record Copy(MemoryDisk disk, boolean firstStart) {}
 
   /** What exists only while the power is on. */
-  record Program(Store store, Node node, Donor donor, Index index) {}
+  record Program(Store store, Node node, Donor donor, Index index, SimRosterCalls rosterCalls) {}
 
   /** So small that a few records fill an epoch, and old epochs are folded. */
   private static final Tuning SMALL_INDEX = new Tuning(2_000, 12, 24, 4);
@@ -156,14 +156,9 @@ final class SimHub extends Machine {
         && Witnesses.savedIn(program.store()).containsKey(other.id);
   }
 
-  /** Stands for the calls that bring the roster to former hubs, which need no link. */
-  void callFormerHubs() {
-    HubView now = view;
-    for (HubInfo info : now == null ? List.<HubInfo>of() : now.formerHubs()) {
-      SimHub former = world.hubOf(info);
-      if (world.network.canConnect(this, former)) {
-        world.authority.submit(Objects.requireNonNull(now).roster(), former);
-      }
+  void refusedBy(HubInfo peer) {
+    if (program != null && view != null) {
+      program.rosterCalls().refusedBy(peer, view);
     }
   }
 
@@ -209,9 +204,10 @@ final class SimHub extends Machine {
               store,
               liar.around(node),
               node.donor(),
-              new Index(new MemoryHome(), SMALL_INDEX, IndexHelpers.NONE));
+              new Index(new MemoryHome(), SMALL_INDEX, IndexHelpers.NONE),
+              new SimRosterCalls(this));
     } catch (IOException | DamagedException e) {
-      world.marks.reach("a hub could not open its disk");
+      world.rarePaths.reach("a hub could not open its disk");
       cutPower();
       return;
     }
@@ -296,7 +292,7 @@ final class SimHub extends Machine {
         action.accept(program);
       }
     } catch (DamagedException e) {
-      world.marks.reach("a hub stopped on damage");
+      world.rarePaths.reach("a hub stopped on damage");
       cutPower();
     }
   }
@@ -317,7 +313,10 @@ final class SimHub extends Machine {
       case Effect.Check _ -> later(checkMicros, () -> handle(new Event.Checked()));
       case Effect.ToUnit(long session, Message message) -> links.toUnit(session, message);
       case Effect.Enrolled next -> links.enrol(next);
-      case Effect.Publish(HubView next) -> publish(next);
+      case Effect.Publish(HubView next) -> {
+        publish(next);
+        live.rosterCalls().follow(next);
+      }
       case Effect.WakeAt(long nanos) ->
           wakeAt(nanos, () -> handle(new Event.Tick(links.linkState())));
       case Effect.Log(boolean _, String text) -> world.log(this, text);

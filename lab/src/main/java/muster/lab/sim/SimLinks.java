@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.view.HubView;
@@ -63,6 +64,8 @@ final class SimLinks {
       if (old != null && old.touches(other)) {
         old.reset();
       }
+      dialInVain(other);
+      other.links.dialInVain(hub);
     } else if ((old == null || !other.links.peers.containsKey(hub.id))
         && world.network.canConnect(hub, other)) {
       dropPeer(other.id);
@@ -74,6 +77,17 @@ final class SimLinks {
       hub.handle(new Event.PeerUp(other.id));
       other.handle(new Event.PeerUp(hub.id));
     }
+  }
+
+  private void dialInVain(SimHub refuser) {
+    if (enrolled != null && admits(refuser) && world.network.canConnect(hub, refuser)) {
+      hub.refusedBy(enrolled.roster().hubs().get(refuser.id));
+    }
+  }
+
+  /** The one by which it admits others; null while the hub is starting. */
+  @Nullable Roster roster() {
+    return enrolled == null ? null : enrolled.roster();
   }
 
   /** Takes a unit's connection, if its key is on this hub's roster. */
@@ -109,7 +123,7 @@ final class SimLinks {
     listingCheck.toPeer(message);
     Message told = hub.liar.outgoing(message);
     if (told != null) {
-      world.marks.reach(told.getClass());
+      world.rarePaths.reach(told.getClass());
       byte[] frame = Wire.encode(told);
       for (int peer : hubs) {
         SimConnection connection = peers.get(peer);
@@ -125,7 +139,7 @@ final class SimLinks {
     SimConnection connection = sessions.get(session);
     Message told = hub.liar.outgoing(message);
     if (connection != null && told != null) {
-      world.marks.reach(told.getClass());
+      world.rarePaths.reach(told.getClass());
       connection.send(hub, Lane.LIVE, Wire.encode(told));
       if (told instanceof HubMessage.Refused) {
         connection.close(hub);

@@ -15,7 +15,7 @@ import muster.protocol.wire.Lane;
 final class SimNetwork {
   private record Way(Machine from, Machine to) {}
 
-  private final Agenda agenda;
+  private final SimScheduler scheduler;
   private final RandomGenerator random;
   private final List<SimConnection> connections = new ArrayList<>();
   private final Set<Way> cut = new HashSet<>();
@@ -28,11 +28,11 @@ final class SimNetwork {
   private double lossShare;
   private double mishapShare;
 
-  SimNetwork(Agenda agenda, RandomGenerator random, long delayMillis) {
-    this.agenda = agenda;
+  SimNetwork(SimScheduler scheduler, RandomGenerator random, long delayMillis) {
+    this.scheduler = scheduler;
     this.random = random;
     this.delayMicros = delayMillis * 1000;
-    agenda.every(100, this::tick);
+    scheduler.every(100, this::tick);
   }
 
   boolean carries(Machine from, Machine to) {
@@ -106,7 +106,7 @@ final class SimNetwork {
   }
 
   SimConnection connect(SimConnection.End first, SimConnection.End second) {
-    SimConnection connection = new SimConnection(this, agenda, first, second);
+    SimConnection connection = new SimConnection(this, scheduler, first, second);
     connections.add(connection);
     return connection;
   }
@@ -117,7 +117,7 @@ final class SimNetwork {
       return;
     }
     for (int copies = random.nextInt(3); copies > 0; copies--) {
-      agenda.after(random.nextInt(400), () -> connection.send(from, lane, frame));
+      scheduler.after(random.nextInt(400), () -> connection.send(from, lane, frame));
     }
   }
 
@@ -163,9 +163,9 @@ final class SimNetwork {
   private long queued(Machine machine, int bytes) {
     Long perSecond = bytesPerSecond.isEmpty() ? null : bytesPerSecond.get(machine);
     if (perSecond == null) {
-      return agenda.micros();
+      return scheduler.micros();
     }
-    long free = Math.max(agenda.micros(), busyUntilMicros.getOrDefault(machine, 0L));
+    long free = Math.max(scheduler.micros(), busyUntilMicros.getOrDefault(machine, 0L));
     busyUntilMicros.put(machine, free + bytes * 1_000_000L / perSecond);
     return free;
   }

@@ -171,7 +171,7 @@ final class SimUnit extends Machine {
       later(world.random.nextLong(200, 8_000), this::sync);
     } catch (IdInUseException e) {
       // Ids then clash only where a unit cannot know, as after a restore.
-      world.marks.reach("an id was refused");
+      world.rarePaths.reach("an id was refused");
       append(records.stream().map(SimUnit::withoutId).toList());
     } catch (IOException e) {
       diskFailed(e);
@@ -254,7 +254,7 @@ final class SimUnit extends Machine {
         wipeSoon();
       }
       case UnitEffect.Report report ->
-          world.judge.saved(
+          world.promises.saved(
               new Entry(id, report.progress().saved(), report.progress().savedRoot()));
       case UnitEffect.WakeAt(long millis) ->
           wakeAt(Math.min(millis, now().millis() + 60_000) * 1_000_000, this::tick);

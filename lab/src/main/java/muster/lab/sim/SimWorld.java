@@ -27,8 +27,8 @@ final class SimWorld {
   private static final Pattern NUMBERS = Pattern.compile("[0-9]+");
 
   final SplittableRandom random;
-  final Agenda agenda = new Agenda();
-  final Marks marks = new Marks();
+  final SimScheduler scheduler = new SimScheduler();
+  final RarePaths rarePaths = new RarePaths();
   final Truth truth = new Truth();
   final SimErasures erasures = new SimErasures(this);
   final List<SimHub> hubs = new ArrayList<>();
@@ -36,7 +36,7 @@ final class SimWorld {
   final Hash cluster;
   final SimNetwork network;
   final SimAuthority authority;
-  final Judge judge;
+  final PromiseChecker promises;
   final SimWorkload work;
   private final Consumer<String> trace;
   private final Set<SimHub> harmed = new HashSet<>();
@@ -52,13 +52,13 @@ final class SimWorld {
     Run enrolment = plan.signedRoster();
     Roster roster = Roster.of(enrolment.records());
     cluster = roster.cluster();
-    network = new SimNetwork(agenda, random, random.nextInt(2, 60));
+    network = new SimNetwork(scheduler, random, random.nextInt(2, 60));
     authority = new SimAuthority(this, plan);
-    judge = new Judge(this);
+    promises = new PromiseChecker(this);
     work = new SimWorkload(this);
     roster.hubs().forEach(hub -> addHub(hub.id(), plan.keyOf(hub.name()), enrolment));
     roster.units().forEach(unit -> addUnit(unit, plan.keyOf(unit.name()), roster));
-    agenda.every(150, this::link);
+    scheduler.every(150, this::link);
   }
 
   void addHub(int id, SigningKey key, Run enrolment) {
@@ -75,7 +75,7 @@ final class SimWorld {
 
   /** Leaves links only between near neighbours, with enough that losing hubs cannot split them. */
   void keepOnlyAChain() {
-    marks.reach("not all hubs have links");
+    rarePaths.reach("not all hubs have links");
     for (SimHub a : hubs) {
       hubs.stream().filter(b -> b.id > a.id).forEach(b -> network.separate(a, b));
     }
@@ -219,9 +219,9 @@ final class SimWorld {
 
   void log(@Nullable Machine machine, String text) {
     if (machine != null) {
-      marks.reach(NUMBERS.matcher(text).replaceAll("N"));
+      rarePaths.reach(NUMBERS.matcher(text).replaceAll("N"));
     }
-    trace.accept(agenda.millis() + " ms " + (machine == null ? "" : machine + ": ") + text);
+    trace.accept(scheduler.millis() + " ms " + (machine == null ? "" : machine + ": ") + text);
   }
 
   private void link() {

@@ -1,6 +1,8 @@
 package muster.lab.sim;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -19,8 +21,11 @@ public final class Simulation {
   private static final int ROUNDS = 3;
   private static final long ROUND_MILLIS = 3_000;
 
+  /** When the disks are copied from which retired hubs may return at the end. */
+  private static final long IMAGE_MILLIS = 2_000;
+
   /** How a run ended: {@code failure} is null if every promise held. */
-  public record Outcome(long seed, @Nullable String failure, Marks marks, long endMillis) {}
+  public record Outcome(long seed, @Nullable String failure, RarePaths rarePaths, long endMillis) {}
 
   private final SimWorld world;
   private final RandomGenerator random;
@@ -62,7 +67,7 @@ public final class Simulation {
     }
     SimWorld world = simulation.world;
     world.log(null, "the run ends, and its messages hash to " + world.network.fingerprint());
-    return new Outcome(seed, failure, world.marks, world.agenda.millis());
+    return new Outcome(seed, failure, world.rarePaths, world.scheduler.millis());
   }
 
   private static ClusterPlan plan(long seed, RandomGenerator random) {
@@ -81,43 +86,48 @@ public final class Simulation {
     }
     RosterFaults roster = new RosterFaults(world);
     Faults faults = new Faults(world, roster);
-    Calm calm = new Calm(world);
+    Convergence convergence = new Convergence(world);
+    Map<SimHub, SimHub.Copy> images = new HashMap<>();
+    world.scheduler.after(
+        IMAGE_MILLIS, () -> world.hubs.forEach(hub -> images.put(hub, hub.copy())));
     if (random.nextInt(3) == 0 && world.hubs.size() < 20) {
       for (int round = 0; round < ROUNDS; round++) {
         roster.beginRound();
         storm(faults, ROUND_MILLIS);
-        calm.finish();
+        convergence.finish();
       }
     } else {
       storm(faults, FAULTS_MILLIS);
-      calm.finish();
+      convergence.finish();
     }
-    calm.exposeAnOldDisk();
-    new Setbacks(world, calm).strike();
+    convergence.exposeAnOldDisk();
+    new Disasters(world, convergence).strike();
+    if (random.nextInt(3) == 0) {
+      convergence.bringBackRetiredHubs(images);
+    }
   }
 
   private void storm(Faults faults, long millis) {
-    long endMillis = world.agenda.millis() + millis;
+    long endMillis = world.scheduler.millis() + millis;
     repeat(random.nextInt(60, 400), endMillis, () -> world.work.append(world.anyUnit()));
     repeat(150, endMillis, () -> read(world.anyHub()));
     repeat(random.nextInt(200, 1_500), endMillis, faults::strike);
-    repeat(1_000, endMillis, () -> world.anyHub().callFormerHubs());
     if (granting) {
       repeat(2_000, endMillis, () -> SimGrants.changeAny(world));
     }
     if (world.erasures.isOn()) {
       repeat(2_500, endMillis, world.erasures::orderAny);
     }
-    world.agenda.runFor(millis + 1_100);
+    world.scheduler.runFor(millis + 1_100);
     world.log(null, "the faults end");
     faults.end();
   }
 
   private void repeat(int meanMillis, long endMillis, Runnable action) {
-    world.agenda.after(
+    world.scheduler.after(
         (long) (random.nextExponential() * meanMillis),
         () -> {
-          if (world.agenda.millis() <= endMillis) {
+          if (world.scheduler.millis() <= endMillis) {
             action.run();
             repeat(meanMillis, endMillis, action);
           }
@@ -126,7 +136,7 @@ public final class Simulation {
 
   private void read(SimHub hub) {
     if (!world.isDishonest(hub)) {
-      world.judge.read(hub);
+      world.promises.read(hub);
     }
   }
 }

@@ -72,9 +72,9 @@ final class Splits {
     savers.add(unit);
     isolate(savers);
     unit.move(List.of(home.id));
-    world.agenda.after(100, () -> world.work.append(unit));
+    world.scheduler.after(100, () -> world.work.append(unit));
     if (random.nextBoolean()) {
-      world.agenda.after(random.nextInt(600, 1_500), () -> defect(home, savers, wipe));
+      world.scheduler.after(random.nextInt(600, 1_500), () -> defect(home, savers, wipe));
     }
     hold(random.nextInt(3_000, 6_000));
   }
@@ -87,7 +87,7 @@ final class Splits {
 
   private void defect(SimHub hub, List<Machine> savers, Predicate<SimHub> wipe) {
     if (isHeld() && wipe.test(hub)) {
-      world.marks.reach("a saver changed sides with no data");
+      world.rarePaths.reach("a saver changed sides with no data");
       savers.remove(hub);
       isolate(savers);
       hub.start();
@@ -108,11 +108,11 @@ final class Splits {
   }
 
   private void hold(long millis) {
-    heldUntilMillis = world.agenda.millis() + millis;
-    world.agenda.after(millis, this::heal);
+    heldUntilMillis = world.scheduler.millis() + millis;
+    world.scheduler.after(millis, this::heal);
   }
 
   private boolean isHeld() {
-    return world.agenda.millis() < heldUntilMillis;
+    return world.scheduler.millis() < heldUntilMillis;
   }
 }

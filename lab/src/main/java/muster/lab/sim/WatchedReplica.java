@@ -60,7 +60,7 @@ final class WatchedReplica implements Replica {
     if (world.isValid(seal.head())) {
       unsynced.add(new Write(real.mark(), grown.entry()));
     } else {
-      world.marks.reach("a hub stored a bad head");
+      world.rarePaths.reach("a hub stored a bad head");
       onBadHead.run();
     }
     return grown;
@@ -75,14 +75,14 @@ final class WatchedReplica implements Replica {
   @Override
   public void rewind(Seal seal) {
     world.requireValid(seal.head(), "a hub goes back to");
-    world.marks.reach("a hub cut off a bad head");
+    world.rarePaths.reach("a hub cut off a bad head");
     real.rewind(seal);
   }
 
   @Override
   public FoundSeals findSeals(Set<Long> units, Predicate<Seal> wanted) {
     FoundSeals found = real.findSeals(units, wanted);
-    world.marks.reach("a start found a bad head");
+    world.rarePaths.reach("a start found a bad head");
     for (Seal seal : found.byUnit().values()) {
       Branch branch = real.branches(seal.head().unit()).getFirst();
       onDurable.accept(new Entry(branch.unit(), seal.size(), branch.rootAt(seal.size())));

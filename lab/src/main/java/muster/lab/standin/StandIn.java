@@ -30,6 +30,7 @@ import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Greeting;
 import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PreviousRelease;
+import muster.transport.flow.Feeding;
 import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +96,11 @@ final class StandIn implements AutoCloseable {
   }
 
   void push(Bundle bundle) {
-    sentAtNanos.put(bundle.counter(), System.nanoTime());
-    network.broadcast(List.of(all.realHub), 1, bundle);
+    PathState state = network.state().paths().get(all.realHub);
+    if (state != null && state.feeding() == Feeding.PUSHED) {
+      sentAtNanos.put(bundle.counter(), System.nanoTime());
+      network.broadcast(List.of(all.realHub), 1, bundle);
+    }
     all.listing.add(bundle.entries(), nowMillis() + path.delayNanos() / 1_000_000);
   }
 

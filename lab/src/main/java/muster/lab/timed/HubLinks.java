@@ -27,6 +27,7 @@ import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.LinkState;
+import muster.transport.flow.RoundPace;
 import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
@@ -40,21 +41,22 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     boolean busy;
   }
 
-  private record PullLane(Conduit conduit, Lane lane) {}
+  private record PullLane(VirtualConnection conduit, Lane lane) {}
 
   private final HubSite site;
   private final HubSite.Program program;
   private final Computer computer;
   private final VirtualPort port;
   private final Tally tally = new Tally();
+  private final RoundPace pace = new RoundPace();
   private final Mesh mesh;
   private final Processor.Worker unitThread;
   private final List<Processor.Worker> checkers = new ArrayList<>();
-  private final Map<Integer, Conduit> peers = new HashMap<>();
+  private final Map<Integer, VirtualConnection> peers = new HashMap<>();
   private final Set<Integer> enrolled = new HashSet<>();
   private final Set<Integer> dialling = new HashSet<>();
-  private final Map<Conduit, Long> sessions = new HashMap<>();
-  private final Map<Long, Conduit> units = new HashMap<>();
+  private final Map<VirtualConnection, Long> sessions = new HashMap<>();
+  private final Map<Long, VirtualConnection> units = new HashMap<>();
   private final Map<PullLane, Pulls> pulls = new HashMap<>();
   private long lastSession;
 
@@ -96,6 +98,17 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
+  void flush() {
+    if (pace.isSlow()) {
+      port.endRest();
+    }
+  }
+
+  @Override
+  public long restNanos() {
+    return pace.restNanos(mesh.state());
+  }
+
   void close() {
     port.close();
   }
@@ -119,7 +132,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   }
 
   @Override
-  public Circuit open(Conduit conduit, Circuit.Setup setup) {
+  public Circuit open(VirtualConnection conduit, Circuit.Setup setup) {
     Circuit.Listener listener =
         conduit.listener(mesh.endpoint(), (_, frame) -> received(conduit, frame));
     return conduit.peer.id.isHub()
@@ -157,12 +170,12 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   }
 
   @Override
-  public boolean admits(Conduit conduit) {
+  public boolean admits(VirtualConnection conduit) {
     if (!conduit.peer.id.isHub()) {
       return !enrolled.isEmpty();
     }
     int hub = conduit.peer.id.index();
-    Conduit live = peers.get(hub);
+    VirtualConnection live = peers.get(hub);
     return enrolled.contains(hub)
         && (live == null
             || conduit.dialled == live.dialled
@@ -170,13 +183,13 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   }
 
   @Override
-  public void opened(Conduit conduit) {
+  public void opened(VirtualConnection conduit) {
     int index = conduit.peer.id.index();
     if (conduit.peer.id.isHub()) {
       if (conduit.dialled) {
         dialling.remove(index);
       }
-      Conduit replaced = peers.put(index, conduit);
+      VirtualConnection replaced = peers.put(index, conduit);
       if (replaced != null) {
         replaced.close();
       }
@@ -192,7 +205,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   }
 
   @Override
-  public void closed(Conduit conduit) {
+  public void closed(VirtualConnection conduit) {
     int index = conduit.peer.id.index();
     Long session = sessions.remove(conduit);
     if (session != null) {
@@ -209,7 +222,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  private void received(Conduit conduit, byte[] frame) {
+  private void received(VirtualConnection conduit, byte[] frame) {
     Message message = site.setting.messages().decode(frame);
     Long session = sessions.get(conduit);
     VirtualShares shares = program.shares;
@@ -231,7 +244,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  private void deliver(AttachmentNode node, Conduit conduit, AttachmentMessage message) {
+  private void deliver(AttachmentNode node, VirtualConnection conduit, AttachmentMessage message) {
     int index = conduit.peer.id.index();
     if (message instanceof AttachmentMessage.OfUnit ofUnit) {
       node.fromUnit(
@@ -241,7 +254,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  private void fromPeer(Conduit conduit, Message message) {
+  private void fromPeer(VirtualConnection conduit, Message message) {
     if (conduit.isOpen()) {
       program.handle(new Event.FromPeer(conduit.peer.id.index(), message));
     }
@@ -291,14 +304,14 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
             if (peers.containsKey(hub) || !enrolled.contains(hub)) {
               dialling.remove(hub);
             } else {
-              Conduit.dial(port, site.hubs.get(hub));
+              VirtualConnection.dial(port, site.hubs.get(hub));
             }
           });
     }
   }
 
   private void toUnit(long session, Message message) {
-    Conduit conduit = units.get(session);
+    VirtualConnection conduit = units.get(session);
     send(conduit, message, TrafficClass.CONTROL);
     if (conduit != null && message instanceof HubMessage.Refused) {
       closed(conduit);
@@ -306,7 +319,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  private void send(@Nullable Conduit conduit, Message meant, TrafficClass trafficClass) {
+  private void send(@Nullable VirtualConnection conduit, Message meant, TrafficClass trafficClass) {
     Message message = program.outgoing(meant);
     if (conduit != null && message != null) {
       conduit.send(trafficClass, Wire.encode(message), message instanceof HubMessage.Receipts);
@@ -314,7 +327,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   }
 
   private void serve(int hub, PeerMessage.Pull pull) {
-    Conduit conduit = peers.get(hub);
+    VirtualConnection conduit = peers.get(hub);
     if (conduit != null) {
       PullLane lane = new PullLane(conduit, pull.lane());
       Pulls queue = pulls.computeIfAbsent(lane, _ -> new Pulls());

@@ -144,6 +144,7 @@ final class HubSite extends Site<VirtualReplica.Image> {
         handle(new Event.ReadWaits(readWaited));
       }
       computer.processor.charge(Cost.EVENT, 1);
+      boolean urgent = false;
       for (Effect effect : node.handle(event, computer.now())) {
         switch (effect) {
           case Effect.Fetch fetch -> read(fetch.pull(), it -> post(new Event.Fetched(it.runs())));
@@ -154,6 +155,10 @@ final class HubSite extends Site<VirtualReplica.Image> {
           case Effect.Ingested _ -> {}
           default -> links.carryOut(effect);
         }
+        urgent |= effect.isUrgentAfter(event);
+      }
+      if (urgent) {
+        links.flush();
       }
     }
 

@@ -29,9 +29,9 @@ final class UnitLinks implements VirtualPort.Owner {
   private final Consumer<UnitEvent> node;
   private final VirtualPort port;
   private final Tally tally = new Tally();
-  private final Map<Long, Conduit> byLink = new HashMap<>();
+  private final Map<Long, VirtualConnection> byLink = new HashMap<>();
   private final Map<Long, ProgressWatch> watches = new HashMap<>();
-  private final Map<Conduit, Open> open = new LinkedHashMap<>();
+  private final Map<VirtualConnection, Open> open = new LinkedHashMap<>();
 
   UnitLinks(Computer computer, Setting setting, List<Computer> hubs, Consumer<UnitEvent> node) {
     this.setting = setting;
@@ -44,7 +44,7 @@ final class UnitLinks implements VirtualPort.Owner {
   void carryOut(UnitEffect effect) {
     switch (effect) {
       case UnitEffect.Dial(long link, HubInfo hub) -> {
-        Conduit conduit = Conduit.dial(port, hubs.get(hub.id()));
+        VirtualConnection conduit = VirtualConnection.dial(port, hubs.get(hub.id()));
         byLink.put(link, conduit);
         conduit.whenReached(() -> node.accept(new UnitEvent.Reached(link)));
         open.put(
@@ -55,7 +55,7 @@ final class UnitLinks implements VirtualPort.Owner {
                 Endpoint.forUnit(tally, port.computer.random, port.micros())));
       }
       case UnitEffect.Send(long link, Message message) -> {
-        Conduit conduit = byLink.get(link);
+        VirtualConnection conduit = byLink.get(link);
         if (conduit != null && conduit.isOpen()) {
           send(conduit, message);
         } else if (conduit != null) {
@@ -63,7 +63,7 @@ final class UnitLinks implements VirtualPort.Owner {
         }
       }
       case UnitEffect.HangUp(long link) -> {
-        Conduit conduit = byLink.remove(link);
+        VirtualConnection conduit = byLink.remove(link);
         if (conduit != null) {
           open.remove(conduit);
           watches.remove(link);
@@ -79,17 +79,17 @@ final class UnitLinks implements VirtualPort.Owner {
   }
 
   @Override
-  public boolean admits(Conduit conduit) {
+  public boolean admits(VirtualConnection conduit) {
     return conduit.dialled;
   }
 
   @Override
-  public void opened(Conduit conduit) {
+  public void opened(VirtualConnection conduit) {
     requireNonNull(open.get(conduit)).early.forEach(message -> send(conduit, message));
   }
 
   @Override
-  public Circuit open(Conduit conduit, Circuit.Setup setup) {
+  public Circuit open(VirtualConnection conduit, Circuit.Setup setup) {
     Open link = requireNonNull(open.get(conduit));
     Circuit.Listener listener =
         conduit.listener(
@@ -116,14 +116,14 @@ final class UnitLinks implements VirtualPort.Owner {
   }
 
   @Override
-  public void closed(Conduit conduit) {
+  public void closed(VirtualConnection conduit) {
     long link = requireNonNull(open.remove(conduit)).link;
     byLink.remove(link);
     watches.remove(link);
     node.accept(new UnitEvent.Closed(link, "closed the connection"));
   }
 
-  private static void send(Conduit conduit, Message message) {
+  private static void send(VirtualConnection conduit, Message message) {
     boolean part = message instanceof AttachmentMessage.UploadPart;
     conduit.send(part ? TrafficClass.BULK : TrafficClass.CONTROL, Wire.encode(message), !part);
   }

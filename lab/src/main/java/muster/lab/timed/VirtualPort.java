@@ -10,26 +10,28 @@ import muster.transport.circuit.Packet;
 
 /** A node's UDP socket and the thread that runs its transport, as {@code hub.net.Port} does. */
 final class VirtualPort implements NetworkCard.Socket {
-  /** While there is traffic, a hub works in rounds. */
-  private static final long ROUND_NANOS = 1_500_000;
-
   private static final int MAX_READS_IN_A_ROUND = 512;
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int MAX_HELD_BYTES = 32 << 20;
 
   /** Whoever has the connections. */
   interface Owner {
-    boolean admits(Conduit conduit);
+    boolean admits(VirtualConnection conduit);
 
     /** Starts the circuit of a connection that is up. */
-    Circuit open(Conduit conduit, Circuit.Setup setup);
+    Circuit open(VirtualConnection conduit, Circuit.Setup setup);
 
-    void opened(Conduit conduit);
+    void opened(VirtualConnection conduit);
 
-    void closed(Conduit conduit);
+    void closed(VirtualConnection conduit);
 
     /** Sends what is due, and returns when more will be, by the node's own clock. */
     long poll(long nowMicros);
+
+    /** Between two rounds. */
+    default long restNanos() {
+      return 0;
+    }
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -37,7 +39,7 @@ final class VirtualPort implements NetworkCard.Socket {
 
   final Computer computer;
   final Owner owner;
-  final Map<Integer, Conduit> conduits = new LinkedHashMap<>();
+  final Map<Integer, VirtualConnection> conduits = new LinkedHashMap<>();
 
   /** The bytes of messages that have been received, and that the node has yet to take. */
   long heldBytes;
@@ -49,6 +51,7 @@ final class VirtualPort implements NetworkCard.Socket {
   private long restNanos = Long.MIN_VALUE;
   private long dueNanos = EventQueue.NEVER;
   private boolean working;
+  private boolean skipsRest;
 
   VirtualPort(Computer computer, Owner owner) {
     this.computer = computer;
@@ -77,10 +80,17 @@ final class VirtualPort implements NetworkCard.Socket {
     wake(dueNanos);
   }
 
+  /** Begins the next round as soon as the thread is free. */
+  void endRest() {
+    restNanos = Long.MIN_VALUE;
+    skipsRest = working;
+    stir();
+  }
+
   /** The process has ended, and its kernel resets its connections. */
   void close() {
     computer.card.bind(null);
-    List.copyOf(conduits.values()).forEach(Conduit::close);
+    List.copyOf(conduits.values()).forEach(VirtualConnection::close);
   }
 
   private void wake(long nanos) {
@@ -103,7 +113,7 @@ final class VirtualPort implements NetworkCard.Socket {
       ByteBuffer packet = ByteBuffer.wrap(socket.remove().datagram);
       socketBytes -= packet.limit();
       reads++;
-      Conduit conduit = conduits.get(Packet.circuitId(packet));
+      VirtualConnection conduit = conduits.get(Packet.circuitId(packet));
       if (conduit != null) {
         conduit.receive(packet);
       }
@@ -112,13 +122,14 @@ final class VirtualPort implements NetworkCard.Socket {
     long nowMicros = micros();
     long waitMicros = Math.min(owner.poll(nowMicros), nowMicros + 60_000_000) - nowMicros;
     dueNanos = computer.nanos() + 1_000 * Math.max(100, waitMicros);
-    boolean rests = computer.id.isHub() && reads < MAX_READS_IN_A_ROUND;
-    thread.run(() -> endRound(rests ? ROUND_NANOS : 0));
+    long pauseNanos = reads < MAX_READS_IN_A_ROUND ? owner.restNanos() : 0;
+    thread.run(() -> endRound(pauseNanos));
   }
 
   private void endRound(long pauseNanos) {
     working = false;
-    restNanos = computer.nanos() + pauseNanos;
+    restNanos = computer.nanos() + (skipsRest ? 0 : pauseNanos);
+    skipsRest = false;
     wake(
         Math.max(
             computer.nanos(),

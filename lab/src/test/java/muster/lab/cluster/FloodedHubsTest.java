@@ -24,7 +24,6 @@ import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.io.folder.ClusterPlan;
-import muster.io.tls.Tls;
 import muster.lab.lie.ExtremeMessages;
 import muster.proof.log.Entry;
 import muster.proof.roster.HubInfo;
@@ -118,8 +117,7 @@ class FloodedHubsTest {
     HubInfo hub = roster.hub(VICTIMS.getFirst());
     try (Socket socket = new Socket(hub.host(), hub.port())) {
       closeAt(socket, endNanos);
-      try (Connector.Link link =
-          TlsConnector.secure(socket, plan.keyOf("u1"), hub.key(), Tls.UNIT_PROTOCOL)) {
+      try (Connector.Link link = TlsConnector.secure(socket, plan.keyOf("u1"), hub.key())) {
         // Nobody reads this link, so it may never notice that its socket was closed.
         closeAt(link, endNanos);
         link.send(

@@ -11,14 +11,14 @@ import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Tip;
 import muster.lab.history.Read.Label;
 import muster.lab.history.Read.Purpose;
+import muster.merge.Keys;
+import muster.merge.Merge;
+import muster.merge.Page;
+import muster.merge.Query;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Merge;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 
@@ -70,7 +70,7 @@ public final class HistoryBuilder {
   }
 
   private long mark(Log log) {
-    return Mark.of(entry(log).root());
+    return ShortHash.of(entry(log).root());
   }
 
   public void opened(long at, Log log, boolean restored) {
@@ -85,7 +85,7 @@ public final class HistoryBuilder {
   }
 
   public void reached(long at, Stage stage, Log log) {
-    long mark = stage == Stage.SAVED ? mark(log) : Mark.NONE;
+    long mark = stage == Stage.SAVED ? mark(log) : ShortHash.NONE;
     observations.add(new Observation.Reached(at, log.unit(), stage, log.size(), mark));
   }
 
@@ -109,7 +109,7 @@ public final class HistoryBuilder {
     List<Entry> entries = new ArrayList<>(logs.keySet());
     entries.add(roster.entry());
     Frontier frontier = Frontier.of(entries);
-    long root = Mark.of(frontier.root());
+    long root = ShortHash.of(frontier.root());
     observations.add(
         new Proved(0, proofs, List.of(roster.entry()), sizes, named, root, 9_000, 700));
     return new View(proofs++, frontier, logs);

@@ -36,7 +36,7 @@ class HistoryFileTest {
       List.of(
           new Observation.Opened(-1, 1, 0, -3, false),
           new Observation.Began(4, 1, 0, 0, Long.MIN_VALUE),
-          new Reached(90, 1, Stage.SAVED, 70, Mark.NONE),
+          new Reached(90, 1, Stage.SAVED, 70, ShortHash.NONE),
           new Proved(80, 0, ROSTER, new int[] {3, 70}, List.of(), 11, 300_000, 900),
           new Read(
               Purpose.QUERY,

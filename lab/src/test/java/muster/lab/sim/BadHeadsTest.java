@@ -74,7 +74,7 @@ class BadHeadsTest {
       }
     }
 
-    assertThat(cluster.world.marks.counts()).containsKey("a hub cut off a bad head");
+    assertThat(cluster.world.rarePaths.counts()).containsKey("a hub cut off a bad head");
     cluster.world.hubs.forEach(hub -> hub.liar.tell(Lies.NONE));
     cluster.settle();
     assertThat(cluster.total(5)).isEqualTo(101);
@@ -101,7 +101,7 @@ class BadHeadsTest {
       assertThat(cluster.isComplete(5)).as("after %d ms", millis).isTrue();
     }
 
-    assertThat(cluster.world.marks.counts()).containsEntry("a hub cut off a bad head", 3L);
+    assertThat(cluster.world.rarePaths.counts()).containsEntry("a hub cut off a bad head", 3L);
     assertThat(cluster.view(5).sync().peers()).allMatch(peer -> peer.suspicion() == null);
   }
 

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import muster.lab.lie.Lies;
 import muster.lab.scenario.LieMode;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
@@ -22,9 +25,6 @@ import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.StateTrees;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.confirm.Gathered;
@@ -57,12 +57,12 @@ class ConfirmingTest {
             .max()
             .orElseThrow();
 
-    long startMillis = stage.world.agenda.millis();
+    long startMillis = stage.world.scheduler.millis();
     int first = confirm(0, held(0)).confirmations().getFirst().hub();
     stage.world.network.cut(stage.hub(first), stage.hub(0));
     assertThat(confirm(0, held(0)).confirmations()).hasSize(1);
 
-    assertThat(stage.world.agenda.millis() - startMillis)
+    assertThat(stage.world.scheduler.millis() - startMillis)
         .isLessThanOrEqualTo(2 * (tripMillis + 30));
   }
 
@@ -112,13 +112,13 @@ class ConfirmingTest {
 
   @Test
   void aWrongAnswerGetsNoneAndIsFoundOutAtOnce() {
-    long startMillis = stage.world.agenda.millis();
+    long startMillis = stage.world.scheduler.millis();
 
     Gathered got = outcome(0, seek(0, held(0), 1, Hash.ZERO));
 
     assertThat(got.confirmations()).isEmpty();
     assertThat(got.differing()).hasSize(2);
-    assertThat(stage.world.agenda.millis() - startMillis).isLessThan(1_000);
+    assertThat(stage.world.scheduler.millis() - startMillis).isLessThan(1_000);
   }
 
   @Test
@@ -143,9 +143,9 @@ class ConfirmingTest {
         LongStream.range(0, 40).mapToObj(_ -> seek(1, held(1), 1_000, answer)).toList();
     stage.run(1_000);
 
-    long startMillis = stage.world.agenda.millis();
+    long startMillis = stage.world.scheduler.millis();
     assertThat(confirm(0, held(0)).confirmations()).hasSize(1);
-    assertThat(stage.world.agenda.millis() - startMillis).isLessThan(500);
+    assertThat(stage.world.scheduler.millis() - startMillis).isLessThan(500);
     long confirmed =
         flood.stream().filter(one -> !outcome(1, one).confirmations().isEmpty()).count();
     assertThat(confirmed).isLessThanOrEqualTo(2 * (2 + WAIT_MILLIS / 4_000));

@@ -51,7 +51,7 @@ class DiskFaultsTest {
     stage.until(() -> old.stream().allMatch(each -> each.view().roster().equals(forced)));
     old.forEach(SimHub::restart);
     stage.run(1_000);
-    stage.throughout(() -> old.stream().noneMatch(stage.world.judge::read));
+    stage.throughout(() -> old.stream().noneMatch(stage.world.promises::read));
   }
 
   @Test

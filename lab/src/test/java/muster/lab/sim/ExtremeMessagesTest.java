@@ -52,7 +52,7 @@ class ExtremeMessagesTest {
     stage.world.authority.change(new RosterChange.Revoke(Entry.empty(thief.id)));
     stage.world.destroy(liar);
     stage.hub(0).cutPower();
-    new Calm(stage.world).finish();
+    new Convergence(stage.world).finish();
   }
 
   private static void burst(

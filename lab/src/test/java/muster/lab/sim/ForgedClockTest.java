@@ -58,7 +58,7 @@ class ForgedClockTest {
     liarsOwn.forEach(own -> deliver(forged(own, aheadMillis)));
     for (Routed old : stale) {
       deliver(new Routed(old.path(), forged((Report) old.message(), aheadMillis)));
-      // The judge fails a claim that is as of a time after the save.
+      // The checker of promises fails a claim that is as of a time after the save.
       stage.isComplete(0);
     }
 

@@ -117,8 +117,6 @@ class HandOverTest {
     List.of(stage.hub(4), stage.hub(5)).forEach(SimHub::start);
 
     stage.until(() -> stage.held(0, unit) == 1);
-    // A real hub does this every few seconds, for those whose link ended before they were told.
-    stage.hub(0).callFormerHubs();
     stage.until(() -> stage.view(5).roster().equals(authority.roster()));
   }
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Result;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
 import muster.protocol.view.Holdings;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
@@ -167,13 +167,15 @@ class HardCasesTest {
         IntStream.range(0, 600).mapToObj(_ -> stage.record(unit, Op.ADD, "1", "", 2_000)).toList());
     stage.awaitSaved(unit);
     stage.world.network.throttle(behind, 16_000);
-    stage.world.agenda.every(20_000, () -> stage.world.network.resetAll(behind));
-    long startMillis = stage.world.agenda.millis();
+    stage.world.scheduler.every(20_000, () -> stage.world.network.resetAll(behind));
+    long startMillis = stage.world.scheduler.millis();
     behind.start();
 
     stage.until(() -> stage.held(3, unit) == 600);
 
-    assertThat(stage.world.agenda.millis() - startMillis).as("so it dropped").isGreaterThan(60_000);
+    assertThat(stage.world.scheduler.millis() - startMillis)
+        .as("so it dropped")
+        .isGreaterThan(60_000);
     stage.until(() -> stage.isComplete(3));
     assertThat(stage.total(3)).isEqualTo(600);
   }

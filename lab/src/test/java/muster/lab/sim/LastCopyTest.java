@@ -74,7 +74,7 @@ class LastCopyTest {
 
     stage.add(stage.unit(1), 4_000);
     stage.awaitSaved(stage.unit(1));
-    stage.until(() -> stage.world.hubs.stream().allMatch(stage.world.judge::read));
+    stage.until(() -> stage.world.hubs.stream().allMatch(stage.world.promises::read));
     assertThat(stage.total(2)).isEqualTo(4_001);
   }
 

@@ -49,7 +49,7 @@ class LyingHubTest {
       return message;
     });
     List<Entry> other = List.of(Entry.empty(stage.unit(0).id));
-    stage.world.agenda.every(
+    stage.world.scheduler.every(
         3,
         () -> {
           Bundle forged = new Bundle(0, counter[0] + 1, List.of(), other, List.of());
@@ -224,7 +224,7 @@ class LyingHubTest {
 
   /** Runs this for each two honest hubs. */
   private void floodEvery(long millis, BiConsumer<Integer, Integer> send) {
-    stage.world.agenda.every(
+    stage.world.scheduler.every(
         millis,
         () -> {
           for (int one = 0; one < LIAR; one++) {

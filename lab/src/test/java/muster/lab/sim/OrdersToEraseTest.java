@@ -35,7 +35,7 @@ class OrdersToEraseTest {
 
     cluster.awaitSaved(unit);
     cluster.until(() -> !cluster.view(4).roster().orders().isEmpty());
-    new Calm(world).finish();
+    new Convergence(world).finish();
   }
 
   @Test
@@ -48,7 +48,7 @@ class OrdersToEraseTest {
     cluster.until(() -> !cluster.view(4).roster().orders().isEmpty() && cluster.hub(4).hasWiped());
 
     world.network.heal();
-    new Calm(world).finish();
+    new Convergence(world).finish();
     assertThat(firstAt(0, away).recordKey()).isNull();
   }
 
@@ -89,7 +89,7 @@ class OrdersToEraseTest {
 
     assertThat(world.authority.roster().orders()).containsExactly(SimErasures.orderFor("gone"));
     cluster.wipe(2);
-    new Calm(world).finish();
+    new Convergence(world).finish();
     assertThat(firstAt(2, cluster.unit(0)).recordKey()).isNull();
   }
 

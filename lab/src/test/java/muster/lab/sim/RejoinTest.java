@@ -81,7 +81,7 @@ class RejoinTest {
     });
     stage.world.network.heal();
     unit.start();
-    stage.world.agenda.every(20, () -> stage.add(unit, 1, 1));
+    stage.world.scheduler.every(20, () -> stage.add(unit, 1, 1));
     stage.until(() -> stage.held(1, unit) > 3_000);
 
     int sent = releases.get();

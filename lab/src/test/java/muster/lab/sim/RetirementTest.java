@@ -63,7 +63,7 @@ class RetirementTest {
     forceOutHubsZeroAndOne(stage);
     stage.until(() -> stage.isComplete(2));
 
-    stage.world.judge.suspendClaimTwo(false);
+    stage.world.promises.suspendClaimTwo(false);
 
     stage.throughout(() -> stage.isComplete(2) && stage.total(2) == 0);
   }
@@ -140,7 +140,7 @@ class RetirementTest {
   }
 
   private static void forceOutHubsZeroAndOne(ScriptedCluster stage) {
-    stage.world.judge.suspendClaimTwo(true);
+    stage.world.promises.suspendClaimTwo(true);
     stage.world.authority.changeHubs(new ChangeHubs(List.of(), List.of(0, 1), 1, 0, true));
     stage.until(() -> {
       stage.world.authority.resubmit();

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Live hubs and units are fed mutated messages by an enrolled hub and unit. Any exception ends the
- * test, as it would end a hub, and the judge checks every claim. {@code -Dmuster.sabotage.seeds=N}
- * runs more seeds.
+ * test, as it would end a hub, and the checker of promises checks every claim. {@code
+ * -Dmuster.sabotage.seeds=N} runs more seeds.
  */
 class SabotageTest {
   private static final int HONEST_HUBS = 4;
@@ -171,7 +171,7 @@ class SabotageTest {
       stage.add(stage.unit(0), 1);
       stage.awaitSaved(stage.unit(0));
     }
-    new Calm(world).finish();
+    new Convergence(world).finish();
     return saboteur.sent();
   }
 

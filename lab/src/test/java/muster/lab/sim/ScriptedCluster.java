@@ -9,20 +9,23 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import muster.io.folder.ClusterPlan;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Result;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.Result;
 import muster.proof.roster.ReleaseLevel;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.testkit.MemoryDisk;
 
-/** A simulated cluster whose faults a test scripts. The judge watches it as it does any run. */
+/**
+ * A simulated cluster whose faults a test scripts. The checker of promises watches it as it does
+ * any run.
+ */
 final class ScriptedCluster {
   static final long MAX_AGE_MILLIS = 5_000;
   private static final long PATIENCE_MILLIS = 300_000;
@@ -50,7 +53,7 @@ final class ScriptedCluster {
     for (int i = 0; i < UNITS; i++) {
       unit(i).move(List.of(i));
     }
-    until(() -> world.hubs.stream().allMatch(world.judge::read));
+    until(() -> world.hubs.stream().allMatch(world.promises::read));
   }
 
   SimHub hub(int id) {
@@ -66,13 +69,13 @@ final class ScriptedCluster {
   }
 
   void run(long millis) {
-    world.agenda.runFor(millis);
+    world.scheduler.runFor(millis);
   }
 
   void until(BooleanSupplier condition) {
-    long deadline = world.agenda.millis() + PATIENCE_MILLIS;
+    long deadline = world.scheduler.millis() + PATIENCE_MILLIS;
     while (!condition.getAsBoolean()) {
-      assertThat(world.agenda.millis()).as("simulated time").isLessThan(deadline);
+      assertThat(world.scheduler.millis()).as("simulated time").isLessThan(deadline);
       run(50);
     }
   }
@@ -123,9 +126,9 @@ final class ScriptedCluster {
     until(() -> unit.progress().accepted() >= size);
   }
 
-  /** Reads at a hub, and has the judge check all that it claims. */
+  /** Reads at a hub, and has the checker of promises check all that it claims. */
   boolean isComplete(int hub) {
-    return world.judge.read(hub(hub));
+    return world.promises.read(hub(hub));
   }
 
   /** The size of the proof that a hub gives now, which must be a complete one. */
@@ -156,6 +159,6 @@ final class ScriptedCluster {
   /** Heals the network, and waits until all is saved and every hub proves one root. */
   void settle() {
     world.network.heal();
-    new Calm(world).settle();
+    new Convergence(world).settle();
   }
 }

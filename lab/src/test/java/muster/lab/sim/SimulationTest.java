@@ -24,9 +24,9 @@ class SimulationTest {
 
   @Test
   void everyPromiseHoldsAndTheFaultsReachTheRarePaths() {
-    Marks marks = run(LongStream.rangeClosed(1, SEEDS));
+    RarePaths rarePaths = run(LongStream.rangeClosed(1, SEEDS));
 
-    assertThat(String.join("\n", marks.counts().keySet()))
+    assertThat(String.join("\n", rarePaths.counts().keySet()))
         .contains(
             "a complete read",
             "a provisional read",
@@ -106,11 +106,11 @@ class SimulationTest {
     return lines;
   }
 
-  private static Marks run(LongStream seeds) {
+  private static RarePaths run(LongStream seeds) {
     return run(seeds, false, false);
   }
 
-  private static Marks run(LongStream seeds, boolean erasing, boolean granting) {
+  private static RarePaths run(LongStream seeds, boolean erasing, boolean granting) {
     List<Simulation.Outcome> outcomes =
         seeds
             .parallel()
@@ -120,8 +120,8 @@ class SimulationTest {
         .filteredOn(outcome -> outcome.failure() != null)
         .extracting(outcome -> "seed " + outcome.seed() + ": " + outcome.failure())
         .isEmpty();
-    Marks marks = new Marks();
-    outcomes.forEach(outcome -> marks.addAll(outcome.marks()));
-    return marks;
+    RarePaths rarePaths = new RarePaths();
+    outcomes.forEach(outcome -> rarePaths.addAll(outcome.rarePaths()));
+    return rarePaths;
   }
 }

@@ -444,6 +444,27 @@ class DamagedLinksTest {
     assertThat(run.records().saved()).isEqualTo(run.records().made());
   }
 
+  /** Two hubs can save, and their links carry about half of what their units write. */
+  @ParameterizedTest
+  @CsvSource({"0.25, 100, 1", "0.25, 100, 2", "100, 0.25, 1", "100, 0.25, 2"})
+  void anIslandThatSavesTooSlowlyStillAcceptsEveryRecord(
+      double uplinkMbit, double betweenMbit, int reach) throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"hubs": 4, "units": 8, "reach": %d, "rate": [[0, 200]], "duration_s": 45, "settle_s": 60,
+             "links": [{"on": "h*", "delay_ms": 30}], "bottlenecks": [{"between": ["h0", "h1"], "mbit": %s}],
+             "events": [{"at_s": 2, "do": "partition", "sides": ["h0-1", "h2-3"], "for_s": 40},
+                        {"at_s": 2, "do": "link", "on": "h0-1", "up_mbit": %s, "for_s": 40}]}
+            """
+                .formatted(reach, betweenMbit, uplinkMbit),
+            _ -> 1);
+
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.records().saved()).isEqualTo(run.records().made());
+  }
+
   private static void assertSavesEveryFewSeconds(RunReport run, int fromSecond) {
     for (int from = fromSecond; from < 60; from += 5) {
       assertThat(run.series().subList(from, from + 5))

@@ -88,7 +88,7 @@ public final class Checker {
     }
   }
 
-  static Verdict invalid(MalformedException reason) {
+  public static Verdict invalid(MalformedException reason) {
     return new Verdict.Invalid(Objects.requireNonNull(reason.getMessage()));
   }
 
@@ -161,7 +161,7 @@ public final class Checker {
 
   private Examined examine(ProofContents proof) {
     Completeness.Rosters rosters = completeness.check(proof);
-    Currency currency = RollCall.of(proof, rosters.roster(), rosters.forked(), trees);
+    Currency currency = WitnessTally.of(proof, rosters.roster(), rosters.forked(), trees);
     Anchor anchor = proof.anchor();
     return new Examined(
         rosters, proof.frontier(), currency, anchor == null ? List.of() : anchor.nonceParts());

@@ -22,7 +22,7 @@ import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 
 /** Checks what a proof can show of claim 1: the roster, an entry for each unit, and the heads. */
-final class Completeness {
+public final class Completeness {
   private static final int MAX_ROSTERS = 16;
 
   /**
@@ -65,7 +65,9 @@ final class Completeness {
     requireSigned(
         proof.logs().stream().skip(branchCount).map(Log::head).filter(Objects::nonNull).toList(),
         roster);
-    requireNoEntryIsAPrefix(proof);
+    if (proof.logs().size() > roster.units().size() + 1) {
+      requireNoEntryIsAPrefix(proof);
+    }
     boolean forked = Roster.choose(branches) == null;
     return new Rosters(
         roster, forked ? carried : List.of(carried.get(branches.indexOf(roster))), carried, forked);
@@ -86,6 +88,8 @@ final class Completeness {
   }
 
   private void requireSigned(List<Head> all, Roster roster) {
+    roster.checkAhead(
+        all.stream().filter(head -> !heads.hasPassed(head, roster.keyOf(head.unit()))));
     Head forged =
         spread.apply(all.stream()).filter(head -> !isSigned(head, roster)).findFirst().orElse(null);
     if (forged != null) {
@@ -123,7 +127,7 @@ final class Completeness {
     }
   }
 
-  static String nameOf(long unit, Roster roster) {
+  public static String nameOf(long unit, Roster roster) {
     UnitInfo info = roster.unit(unit);
     return info == null ? "the roster" : info.name();
   }

@@ -36,7 +36,7 @@ public record Currency(
    * @throws muster.proof.codec.MalformedException if a witness or the anchor is forged
    */
   public static Currency of(ProofContents proof, Roster roster, StateTrees trees) {
-    return RollCall.of(proof, roster, false, trees);
+    return WitnessTally.of(proof, roster, false, trees);
   }
 
   public boolean isShown() {

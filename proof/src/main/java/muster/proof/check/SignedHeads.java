@@ -5,6 +5,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies heads, and remembers the last few of each log that passed. A busy log cannot push out a
@@ -26,18 +27,24 @@ final class SignedHeads {
     this.cluster = cluster;
   }
 
+  boolean hasPassed(Head head, @Nullable VerifyingKey key) {
+    Signed known = passed.get(slotOf(head));
+    return known != null && known.head.equals(head) && known.key.equals(key);
+  }
+
   boolean verifies(Head head, VerifyingKey key) {
-    int slot =
-        Math.floorMod(UnitId.ordinal(head.unit()), LOGS) * HEADS_OF_A_LOG
-            + Math.floorMod(head.size(), HEADS_OF_A_LOG);
-    Signed known = passed.get(slot);
-    if (known != null && known.head.equals(head) && known.key.equals(key)) {
+    if (hasPassed(head, key)) {
       return true;
     }
     boolean signed = head.verifies(cluster, key);
     if (signed) {
-      passed.set(slot, new Signed(head, key));
+      passed.set(slotOf(head), new Signed(head, key));
     }
     return signed;
+  }
+
+  private static int slotOf(Head head) {
+    return Math.floorMod(UnitId.ordinal(head.unit()), LOGS) * HEADS_OF_A_LOG
+        + Math.floorMod(head.size(), HEADS_OF_A_LOG);
   }
 }

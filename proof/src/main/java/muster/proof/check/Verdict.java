@@ -70,7 +70,7 @@ public sealed interface Verdict {
               .anyMatch(b -> b.hubWithKey(other.key()) != null && !b.quorum().contains(other.id()));
     }
 
-    Valid with(Findings findings) {
+    public Valid with(Findings findings) {
       return new Valid(
           hub,
           confirmedBy,

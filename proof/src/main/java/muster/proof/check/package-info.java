@@ -1,6 +1,6 @@
 /**
  * The outside checker, which trusts only the cluster id. {@link muster.proof.check.Checker} judges
- * a proof file, and {@link muster.proof.check.Audit} then tests that the hub holds the records.
+ * a proof file. It reads neither records nor answers, which {@code muster.merge.audit} does.
  */
 @NullMarked
 package muster.proof.check;

@@ -86,7 +86,10 @@ public final class Deltas {
 
   private static final class BitWriter {
     private final Encoder out;
+
+    /** The bits that are not yet written, from its top down. */
     private long pending;
+
     private int pendingBits;
 
     BitWriter(Encoder out) {
@@ -95,23 +98,29 @@ public final class Deltas {
 
     void gamma(long value) {
       int width = Long.SIZE - Long.numberOfLeadingZeros(value);
-      put(0, width - 1);
-      put(value, width);
+      if (width <= Integer.SIZE) {
+        put(value, 2 * width - 1);
+      } else {
+        put(0, width - 1);
+        put(value, width);
+      }
     }
 
     void finish() {
-      put(0, -pendingBits & 7);
+      for (; pendingBits > 0; pendingBits -= Byte.SIZE, pending <<= Byte.SIZE) {
+        out.u8((int) (pending >>> (Long.SIZE - Byte.SIZE)));
+      }
     }
 
+    /** Takes 1 to 63 bits. */
     private void put(long value, int width) {
-      if (width > Integer.SIZE) {
-        put(value >>> Integer.SIZE, width - Integer.SIZE);
-        put(value & 0xffffffffL, Integer.SIZE);
-        return;
-      }
-      pending = pending << width | value;
-      for (pendingBits += width; pendingBits >= 8; pendingBits -= 8) {
-        out.u8((int) (pending >>> (pendingBits - 8)) & 0xff);
+      long leading = value << (Long.SIZE - width);
+      pending |= leading >>> pendingBits;
+      pendingBits += width;
+      if (pendingBits >= Long.SIZE) {
+        out.i64(pending);
+        pendingBits -= Long.SIZE;
+        pending = leading << (width - pendingBits);
       }
     }
   }

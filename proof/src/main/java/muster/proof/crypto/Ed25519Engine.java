@@ -4,7 +4,7 @@ package muster.proof.crypto;
  * One library's Ed25519, held to Muster's acceptance rule: the key and R are canonical encodings of
  * points of prime order, S is below the group order, and [S]B = R + [k]A.
  */
-sealed interface Ed25519Engine permits CorrettoEngine, BouncyCastleEngine {
+public sealed interface Ed25519Engine permits CorrettoEngine, BouncyCastleEngine {
   /** Signs messages with one key. Thread-safe. */
   interface Signer {
     byte[] sign(byte[] message);
@@ -12,12 +12,14 @@ sealed interface Ed25519Engine permits CorrettoEngine, BouncyCastleEngine {
 
   /** Checks signatures against one key. Thread-safe. */
   interface Verifier {
+    Verifier OF_INVALID_KEY = (_, _) -> false;
+
     boolean verifies(byte[] message, byte[] signature);
   }
 
   Signer signer(byte[] seed);
 
-  /** A verifier that accepts nothing if {@code key} is not a canonical prime-order point. */
+  /** It is {@link Verifier#OF_INVALID_KEY} if {@code key} is not a canonical prime-order point. */
   Verifier verifier(byte[] key);
 
   /** A program that embeds Muster need not have the native library on its class path. */

@@ -1,48 +1,30 @@
 package muster.proof.file;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import muster.proof.codec.MalformedException;
 
 /** The sizes at which one entry's shared prefix proof is cut. Writer and reader must agree. */
 final class Cuts {
-  static final Cuts NO_WITNESSES = new Cuts(new long[0][]);
+  static final long[] NONE = {};
 
-  private static final long[] NONE = {};
-
-  private final long[][] deltas;
-  private final BitSet anyBelow = new BitSet();
-
-  /**
-   * @param deltas for each witness, how far it is below each entry
-   */
-  Cuts(long[][] deltas) {
-    this.deltas = deltas;
-    for (long[] below : deltas) {
-      for (int entry = 0; entry < below.length; entry++) {
-        if (below[entry] != 0) {
-          anyBelow.set(entry);
-        }
-      }
-    }
-  }
+  private Cuts() {}
 
   /**
    * The distinct sizes, ascending, strictly between 0 and the entry's own.
    *
+   * @param below how far each witness is below the entry
    * @param listed sizes that are of interest though no witness has them
    */
-  long[] of(int entry, long size, List<Long> listed) {
-    if (!anyBelow.get(entry) && listed.isEmpty()) {
+  static long[] of(long size, long[] below, List<Long> listed) {
+    if (below.length == 0 && listed.isEmpty()) {
       return NONE;
     }
-    long[] cuts = new long[deltas.length + listed.size()];
+    long[] cuts = new long[below.length + listed.size()];
     int count = 0;
     // Most witnesses are a little below, and alike, so those repeats are dropped before sorting.
     long smallSeen = 1;
-    for (long[] below : deltas) {
-      long delta = below[entry];
+    for (long delta : below) {
       long bit = delta < Long.SIZE ? 1L << delta : 0;
       if ((smallSeen & bit) == 0 && delta < size) {
         smallSeen |= bit;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.stream.LongStream;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Decoder;
@@ -41,16 +40,34 @@ final class ProofReader {
   /**
    * A witness whose frontier is not yet known.
    *
-   * @param below for each of {@code places}, how far it is below the entry there
+   * @param deltas how far it is below each entry, from the place in hand on
+   * @param listed its entries at the varying places before that one
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Offer(
       Inventory inventory,
-      BitSet places,
-      long[] below,
+      Deltas.Cursor deltas,
+      List<Entry> listed,
       List<Entry> beyond,
       long echoedCounter,
-      List<Hash> echoPath) {}
+      List<Hash> echoPath) {
+    /** Places must come in order. */
+    long takeBelow(int place) {
+      if (deltas.index() != place) {
+        return 0;
+      }
+      long below = deltas.value();
+      deltas.next();
+      return below;
+    }
+
+    void list(Log log, long below) {
+      long size = log.entry().size() - below;
+      MalformedException.require(size >= -1, "a witness has a negative size");
+      if (size >= 0) {
+        listed.add(Objects.requireNonNull(log.prefix(size)));
+      }
+    }
+  }
 
   /** Makes the log at each place, in order. */
   private interface Folding {
@@ -58,6 +75,7 @@ final class ProofReader {
   }
 
   private final Decoder in;
+  private final BitSet varying = new BitSet();
   private long previousUnit;
   private int previousHub = -1;
 
@@ -125,19 +143,11 @@ final class ProofReader {
     List<Offer> offers =
         in.list(Math.min(maxHubs, maxWitnesses), _ -> offer(outlines.size(), anchor != null));
 
-    BitSet varying = varying(outlines, offers);
+    BitSet forked = forkedPlaces(outlines);
+    // A forked log's prefixes may come in another order.
+    varying.or(forked);
     int[] places = varying.stream().toArray();
-    long[][] below = offers.stream().map(offer -> belowAt(places, offer)).toArray(long[][]::new);
-    Cuts cuts = new Cuts(below);
-    List<Log> logs = new ArrayList<>(outlines.size());
-    for (int place = 0, rank = 0; place < outlines.size(); place++) {
-      Outline outline = outlines.get(place);
-      long[] sizes =
-          varying.get(place)
-              ? cuts.of(rank++, outline.size(), outline.listedCuts())
-              : Cuts.NO_WITNESSES.of(0, outline.size(), outline.listedCuts());
-      logs.add(folding.logAt(place, sizes));
-    }
+    List<Log> logs = logs(outlines, offers, folding);
     List<Entry> entries = logs.stream().map(Log::entry).toList();
     Frontier frontier = Frontier.of(entries);
     MalformedException.require(frontier.entries().equals(entries), "the entries are out of order");
@@ -147,39 +157,53 @@ final class ProofReader {
       if (standing == null) {
         throw new MalformedException("a witness's standing is missing");
       }
-      Frontier part = listed(logs, places, below[testimonies.size()], offer.beyond());
+      List<Entry> part = offer.listed();
+      boolean hasOurUnits =
+          forked.isEmpty() && offer.beyond().isEmpty() && part.size() == places.length;
+      if (!hasOurUnits) {
+        part.addAll(offer.beyond());
+        part = Frontier.of(part).entries();
+        hasOurUnits = frontier.hasUnitsOf(part, places);
+      }
       Witness witness =
           new Witness(
               offer.inventory(),
               standing,
-              frontier.replacing(places, part),
+              hasOurUnits ? frontier.overlaid(places, part) : frontier.replacing(places, part),
               offer.echoedCounter(),
               offer.echoPath());
-      testimonies.add(
-          new Testimony(
-              witness, offer.beyond(), frontier.hasUnitsOf(part, places) ? part.entries() : null));
+      testimonies.add(new Testimony(witness, offer.beyond(), hasOurUnits ? part : null));
     }
     return new ProofContents(cluster, branches, frontier, logs, varying, testimonies, anchor);
   }
 
-  /** All of a forked log's places count, since their prefixes may come in another order. */
-  private static BitSet varying(List<Outline> outlines, List<Offer> offers) {
-    BitSet varying = new BitSet();
-    offers.forEach(offer -> varying.or(offer.places()));
-    for (int place = 1; place < outlines.size(); place++) {
-      if (outlines.get(place).unit() == outlines.get(place - 1).unit()) {
-        varying.set(place - 1, place + 1);
+  /** Each witness takes its entry from a log while that is still in the processor's cache. */
+  private List<Log> logs(List<Outline> outlines, List<Offer> offers, Folding folding) {
+    List<Log> logs = new ArrayList<>(outlines.size());
+    long[] ofEachWitness = new long[offers.size()];
+    for (int place = 0; place < outlines.size(); place++) {
+      long[] below = varying.get(place) ? ofEachWitness : Cuts.NONE;
+      for (int i = 0; i < below.length; i++) {
+        below[i] = offers.get(i).takeBelow(place);
       }
+      Outline outline = outlines.get(place);
+      Log log = folding.logAt(place, Cuts.of(outline.size(), below, outline.listedCuts()));
+      for (int i = 0; i < below.length; i++) {
+        offers.get(i).list(log, below[i]);
+      }
+      logs.add(log);
     }
-    return varying;
+    return logs;
   }
 
-  private static long[] belowAt(int[] places, Offer offer) {
-    long[] below = new long[places.length];
-    for (int i = 0, next = 0; i < places.length; i++) {
-      below[i] = offer.places().get(places[i]) ? offer.below()[next++] : 0;
+  private static BitSet forkedPlaces(List<Outline> outlines) {
+    BitSet forked = new BitSet();
+    for (int place = 1; place < outlines.size(); place++) {
+      if (outlines.get(place).unit() == outlines.get(place - 1).unit()) {
+        forked.set(place - 1, place + 1);
+      }
     }
-    return below;
+    return forked;
   }
 
   private Outline outline() {
@@ -198,19 +222,19 @@ final class ProofReader {
     MalformedException.require(
         inventory.hub() > previousHub, "witnesses are repeated or out of order");
     previousHub = inventory.hub();
-    Deltas.Cursor deltas = new Deltas.Cursor(in, entryCount);
-    BitSet places = new BitSet();
-    LongStream.Builder values = LongStream.builder();
+    // They are read twice, which is quicker than keeping a number for each witness and entry.
+    var again =
+        new Deltas.Cursor(new Decoder(in.source(), in.position(), in.remaining()), entryCount);
+    var deltas = new Deltas.Cursor(in, entryCount);
     for (; deltas.index() < deltas.count(); deltas.next()) {
-      places.set(deltas.index());
-      values.add(deltas.value());
+      varying.set(deltas.index());
     }
     MalformedException.require(deltas.count() == entryCount, "a witness leaves out entries");
-    long[] below = values.build().toArray();
+    List<Entry> listed = new ArrayList<>();
     List<Entry> beyond = in.list(Frontier.MAX_ENTRIES, Entry::read);
     return anchored
-        ? new Offer(inventory, places, below, beyond, in.i64(), in.list(MAX_ECHO_PATH, Hash::read))
-        : new Offer(inventory, places, below, beyond, 0, List.of());
+        ? new Offer(inventory, again, listed, beyond, in.i64(), in.list(MAX_ECHO_PATH, Hash::read))
+        : new Offer(inventory, again, listed, beyond, 0, List.of());
   }
 
   private Log fold(Outline outline, long[] cuts) {
@@ -243,21 +267,6 @@ final class ProofReader {
 
   private Peaks extend(Peaks peaks, long toSize) {
     return peaks.extend(toSize, Tiles.read(in, peaks.size(), toSize));
-  }
-
-  /** What a witness lists in place of the entries at those places. */
-  private static Frontier listed(List<Log> logs, int[] places, long[] below, List<Entry> beyond) {
-    List<Entry> entries = new ArrayList<>(below.length + beyond.size());
-    for (int i = 0; i < below.length; i++) {
-      Log log = logs.get(places[i]);
-      long size = log.entry().size() - below[i];
-      MalformedException.require(size >= -1, "a witness has a negative size");
-      if (size >= 0) {
-        entries.add(Objects.requireNonNull(log.prefix(size)));
-      }
-    }
-    entries.addAll(beyond);
-    return Frontier.of(entries);
   }
 
   private static long sum(long a, long b) {

@@ -119,15 +119,19 @@ public final class ProofWriter {
   public Proof write(List<SizedWitness> witnesses, @Nullable Anchor anchor) {
     int[] varying = varyingPlaces(witnesses);
     part.optional(anchor, Anchor::write);
-    Cuts cuts = new Cuts(writeWitnesses(witnesses, varying, anchor != null));
+    long[][] deltas = writeWitnesses(witnesses, varying, anchor != null);
+    long[] below = new long[deltas.length];
     byte[][] currency = {part.take()};
     byte[][] tiles = uncutTiles.clone();
     for (int i = 0; i < varying.length; i++) {
       int place = varying[i];
+      for (int witness = 0; witness < below.length; witness++) {
+        below[witness] = deltas[witness][i];
+      }
       tiles[place] =
           tiles(
               logs[place],
-              cuts.of(i, entrySizes[place], listedCuts.getOrDefault(place, List.of())));
+              Cuts.of(entrySizes[place], below, listedCuts.getOrDefault(place, List.of())));
     }
     return new Proof(new ProofLayout(opening, outlines.clone(), currency, tiles), tree.frontier());
   }
@@ -229,7 +233,7 @@ public final class ProofWriter {
         part.list(listed, (cut, to) -> to.varint(cut));
       }
       outlines[place] = part.take();
-      uncutTiles[place] = tiles(logs[place], Cuts.NO_WITNESSES.of(0, entry.size(), listed));
+      uncutTiles[place] = tiles(logs[place], Cuts.of(entry.size(), Cuts.NONE, listed));
     }
   }
 

@@ -362,10 +362,10 @@ public final class FieldRecord {
   }
 
   public List<RecordId> supersedes() {
-    return RecordId.withoutMarks(listedIds);
+    return RecordId.withoutTags(listedIds);
   }
 
-  /** The encoded field: what it supersedes, and any {@linkplain RecordId#mark marks}. */
+  /** The encoded field: what it supersedes, and any {@linkplain RecordId#tag tags}. */
   public List<RecordId> listedIds() {
     return listedIds;
   }
@@ -375,7 +375,7 @@ public final class FieldRecord {
     return ids.equals(listedIds) ? this : rewritten(ids, version() == 1 ? null : details);
   }
 
-  public FieldRecord withoutMarks() {
+  public FieldRecord withoutTags() {
     return listing(supersedes());
   }
 

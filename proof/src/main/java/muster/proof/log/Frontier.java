@@ -50,38 +50,39 @@ public final class Frontier {
   }
 
   /** Whether {@code part} has the units that this frontier has at those places, in that order. */
-  public boolean hasUnitsOf(Frontier part, int[] places) {
-    boolean same = part.entries.size() == places.length;
+  public boolean hasUnitsOf(List<Entry> part, int[] places) {
+    boolean same = part.size() == places.length;
     for (int i = 0; same && i < places.length; i++) {
-      same = part.entries.get(i).unit() == entries.get(places[i]).unit();
+      same = part.get(i).unit() == entries.get(places[i]).unit();
     }
     return same;
   }
 
-  /**
-   * This frontier, with other entries for those at some places. Nothing is copied if it {@link
-   * #hasUnitsOf} them.
-   *
-   * @param places rising, and with all of a unit's places or none
-   */
-  public Frontier replacing(int[] places, Frontier part) {
-    if (!hasUnitsOf(part, places)) {
-      List<Entry> all = new ArrayList<>(part.entries);
-      for (int place = 0, next = 0; place < entries.size(); place++) {
-        if (next < places.length && places[next] == place) {
-          next++;
-        } else {
-          all.add(entries.get(place));
-        }
+  /** This frontier, with other entries for those at some rising places. */
+  public Frontier replacing(int[] places, List<Entry> part) {
+    List<Entry> all = new ArrayList<>(part);
+    for (int place = 0, next = 0; place < entries.size(); place++) {
+      if (next < places.length && places[next] == place) {
+        next++;
+      } else {
+        all.add(entries.get(place));
       }
-      return of(all);
     }
+    return of(all);
+  }
+
+  /**
+   * The same with nothing copied, for entries in order that it {@link #hasUnitsOf}.
+   *
+   * @param places with all of a unit's places or none
+   */
+  public Frontier overlaid(int[] places, List<Entry> part) {
     return new Frontier(
         new AbstractList<>() {
           @Override
           public Entry get(int place) {
             int found = Arrays.binarySearch(places, place);
-            return found < 0 ? entries.get(place) : part.entries.get(found);
+            return found < 0 ? entries.get(place) : part.get(found);
           }
 
           @Override
@@ -103,6 +104,18 @@ public final class Frontier {
 
   public List<Entry> entries() {
     return entries;
+  }
+
+  /** Each unit once, in order. */
+  public long[] units() {
+    long[] units = new long[entries.size()];
+    int count = 0;
+    for (Entry entry : entries) {
+      if (count == 0 || units[count - 1] != entry.unit()) {
+        units[count++] = entry.unit();
+      }
+    }
+    return Arrays.copyOf(units, count);
   }
 
   /** The unit's branches; none if the frontier does not know the unit. */

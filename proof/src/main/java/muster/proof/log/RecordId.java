@@ -14,14 +14,14 @@ public record RecordId(long unit, long position, Hash root) implements Comparabl
       Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})-([0-9a-f]{64})");
 
   /** "carried!" in ASCII. */
-  private static final long MARK_TAG = 0x6361727269656421L;
+  private static final long TAG_MAGIC = 0x6361727269656421L;
 
   /**
    * Three numbers in the shape of an id, for a record to list. It names no record, so to a release
-   * that knows no marks it supersedes nothing.
+   * that knows no tags it supersedes nothing.
    */
-  public static RecordId mark(long first, long second, long third) {
-    return new RecordId(UnitId.ROSTER, 0, new Hash(MARK_TAG, first, second, third));
+  public static RecordId tag(long first, long second, long third) {
+    return new RecordId(UnitId.ROSTER, 0, new Hash(TAG_MAGIC, first, second, third));
   }
 
   /** Reads the form that {@link #text} writes. */
@@ -39,13 +39,13 @@ public record RecordId(long unit, long position, Hash root) implements Comparabl
     return new RecordId(in.i64(), in.varint(), Hash.read(in));
   }
 
-  public boolean isMark() {
-    return unit == UnitId.ROSTER && position == 0 && root.w0() == MARK_TAG;
+  public boolean isTag() {
+    return unit == UnitId.ROSTER && position == 0 && root.w0() == TAG_MAGIC;
   }
 
-  /** Those of the ids that are no marks. */
-  public static List<RecordId> withoutMarks(List<RecordId> ids) {
-    return ids.isEmpty() ? ids : ids.stream().filter(id -> !id.isMark()).toList();
+  /** Those of the ids that are no tags. */
+  public static List<RecordId> withoutTags(List<RecordId> ids) {
+    return ids.isEmpty() ? ids : ids.stream().filter(id -> !id.isTag()).toList();
   }
 
   public void write(Encoder out) {

@@ -16,7 +16,7 @@ import muster.proof.crypto.Hash;
  * @param follows earlier versions, which are no rivals of this one wherever they were imported
  * @param replaces old imports of this kind, which count no more
  * @param unnamed whether nobody has said how it relates to other imports
- * @param sample marks of some rows. Sheets that share one may be versions of each other.
+ * @param sample fingerprints of some rows. Sheets that share one may be versions of each other.
  */
 public record SheetVersion(
     Hash version,
@@ -42,7 +42,8 @@ public record SheetVersion(
         in.list(MAX_ITEMS, Hash::read),
         in.list(MAX_ITEMS, OldImport::read),
         in.bool(),
-        in.list(MAX_ITEMS, mark -> ByteBuffer.wrap(mark.raw(Integer.BYTES)).getInt()));
+        in.list(
+            MAX_ITEMS, fingerprint -> ByteBuffer.wrap(fingerprint.raw(Integer.BYTES)).getInt()));
   }
 
   void write(Encoder out) {
@@ -52,7 +53,9 @@ public record SheetVersion(
         .list(replaces, OldImport::write)
         .bool(unnamed)
         .list(
-            sample, (mark, to) -> to.raw(ByteBuffer.allocate(Integer.BYTES).putInt(mark).array()));
+            sample,
+            (fingerprint, to) ->
+                to.raw(ByteBuffer.allocate(Integer.BYTES).putInt(fingerprint).array()));
   }
 
   private static <T> List<T> limited(List<T> items, String what) {

@@ -85,7 +85,7 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
         .with(other.ended);
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     present.write(out);
     out.list(
         ended,

@@ -53,7 +53,7 @@ class CompletenessTest extends CheckerCase {
   @Test
   void changingCuttingOrAddingAnyByteOfAFileMakesItInvalid() {
     Proof proof = proof();
-    Attested read = cluster.answer(proof, Label.COMPLETE, WATER, merged(WATER, logs));
+    Attested read = cluster.answer(proof, Label.COMPLETE, QUERY, ANSWER);
     byte[] file = new ProofFile(proof, List.of(read)).toBytes();
     valid(checker.check(file));
     for (int i = 0; i < file.length; i++) {
@@ -172,12 +172,11 @@ class CompletenessTest extends CheckerCase {
   @Test
   void anAttestationHoldsForOneProofAndOneAnswer() {
     Proof proof = proof();
-    Attested read = cluster.answer(proof, Label.COMPLETE, WATER, merged(WATER, logs));
+    Attested read = cluster.answer(proof, Label.COMPLETE, QUERY, ANSWER);
     Proof other = cluster.proof(logs, cluster.witnesses(4, logs), null);
     assertThat(reason(checker.check(new ProofFile(other, List.of(read)))))
         .contains("another proof");
-    Attested swapped =
-        new Attested(read.attestation(), Bytes.of(merged(WATER, List.of(roster, u1)).encode()));
+    Attested swapped = new Attested(read.attestation(), Bytes.of(OTHER_ANSWER));
     assertThat(reason(checker.check(new ProofFile(proof, List.of(read, swapped)))))
         .contains("answer");
   }
@@ -187,7 +186,7 @@ class CompletenessTest extends CheckerCase {
     Proof proof = proof();
     List<Attested> reads =
         Stream.of(Label.COMPLETE, Label.PROVISIONAL, Label.HISTORICAL)
-            .map(label -> cluster.answer(proof, label, WATER, merged(WATER, logs)))
+            .map(label -> cluster.answer(proof, label, QUERY, ANSWER))
             .toList();
     assertThat(valid(checker.check(new ProofFile(proof, reads))).label())
         .isEqualTo(Label.PROVISIONAL);

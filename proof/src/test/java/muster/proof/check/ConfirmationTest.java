@@ -13,7 +13,6 @@ import muster.proof.file.Confirmation;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
-import muster.proof.merge.Answer;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
@@ -41,11 +40,9 @@ class ConfirmationTest extends CheckerCase {
   @Test
   void aConfirmationHoldsForNoOtherAnswerFrontierOrChoiceOfReads() {
     List<Confirmation> honest = signedBy(file, 4).confirmations();
-    Attested lie =
-        cluster.answer(file.proof(), Label.HISTORICAL, WATER, new Answer(List.of(), null));
+    Attested lie = cluster.answer(file.proof(), Label.HISTORICAL, QUERY, OTHER_ANSWER);
     ProofFile later = fileAt(List.of(roster, u0, u1, u2.plus(0)));
-    Attested sameAnswer =
-        cluster.answer(later.proof(), Label.HISTORICAL, WATER, merged(WATER, logs));
+    Attested sameAnswer = cluster.answer(later.proof(), Label.HISTORICAL, QUERY, ANSWER);
 
     for (ProofFile other :
         List.of(
@@ -79,8 +76,7 @@ class ConfirmationTest extends CheckerCase {
 
   private ProofFile fileAt(List<TestLog> held) {
     Proof proof = cluster.proof(held, List.of(), null);
-    return new ProofFile(
-        proof, List.of(cluster.answer(proof, Label.HISTORICAL, WATER, merged(WATER, held))));
+    return new ProofFile(proof, List.of(cluster.answer(proof, Label.HISTORICAL, QUERY, ANSWER)));
   }
 
   private ProofFile signedBy(ProofFile bare, int... hubs) {

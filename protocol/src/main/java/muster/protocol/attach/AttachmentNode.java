@@ -62,7 +62,7 @@ public final class AttachmentNode {
   private final CodingChecker checker;
   private final ShareTaker taker;
   private final Dispersals dispersals;
-  private final UploadDesk desk;
+  private final UploadService desk;
   private final ShareSweep sweep;
   private final ShareEraser eraser;
   private final Set<Integer> handingOver = new TreeSet<>();
@@ -77,7 +77,7 @@ public final class AttachmentNode {
     checker = new CodingChecker(context, supply, key);
     taker = new ShareTaker(context, own, room, supply);
     dispersals = new Dispersals(context, supply, room, key);
-    desk = new UploadDesk(context, own, room, dispersals);
+    desk = new UploadService(context, own, room, dispersals);
     sweep = new ShareSweep(context, own, dispersals);
     eraser = new ShareEraser(context, own, key);
   }

@@ -33,9 +33,9 @@ import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
 import muster.protocol.node.Turn;
-import muster.protocol.repair.Donations;
+import muster.protocol.repair.PullServer;
 import muster.protocol.repair.Puller;
-import muster.protocol.repair.Salvage;
+import muster.protocol.repair.UnrepairableDamage;
 import muster.protocol.replica.Donor;
 import muster.protocol.replica.Replica;
 import muster.protocol.save.Admission;
@@ -46,13 +46,14 @@ import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.save.SharedRoom;
 import muster.protocol.save.SignerChoice;
-import muster.protocol.save.UnitDesk;
+import muster.protocol.save.UnitService;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.StandingRecovery;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.ConfirmMessage;
+import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
@@ -103,11 +104,11 @@ public final class HubNode implements Node {
   private final CheckPlan checkPlan;
   private final HeadChecks checks;
   private final SharedRoom room;
-  private final UnitDesk desk;
+  private final UnitService desk;
   private final Puller puller;
   private final BacklogPush release;
   private final PeerRecords peerRecords;
-  private final Salvage salvage;
+  private final UnrepairableDamage salvage;
   private final Ingestion ingestion;
   private final OwnEnrolment enrolment;
   private final HeadAnnouncer headAnnouncer;
@@ -169,7 +170,7 @@ public final class HubNode implements Node {
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
     release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
     desk =
-        new UnitDesk(
+        new UnitService(
             ledger,
             intake,
             bundler,
@@ -180,10 +181,10 @@ public final class HubNode implements Node {
             publisher::isCurrentSince,
             turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
-    Donations donations = new Donations(monitor, release::covers, turn);
+    PullServer donations = new PullServer(monitor, release::covers, turn);
     peerRecords = new PeerRecords(self, ledger, intake, signer, puller, donations);
     checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
-    salvage = new Salvage(replica, ledger, identity, turn);
+    salvage = new UnrepairableDamage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
     confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
@@ -303,7 +304,7 @@ public final class HubNode implements Node {
       case ConfirmMessage.Confirm asked -> confirmer.receive(peer, asked);
       case ConfirmMessage.Confirmed reply -> confirmations.receive(peer, reply);
       case ConfirmMessage.Unconfirmed reply -> confirmations.receive(peer, reply);
-      case Message.Ping _, SampleMessage _, AttachmentMessage _ -> {}
+      case Message.Ping _, SampleMessage _, AttachmentMessage _, GrantMessage _ -> {}
       case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }
   }

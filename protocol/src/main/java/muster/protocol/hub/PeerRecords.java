@@ -7,7 +7,7 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.link.Peer;
-import muster.protocol.repair.Donations;
+import muster.protocol.repair.PullServer;
 import muster.protocol.repair.Puller;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -21,7 +21,7 @@ record PeerRecords(
     Intake intake,
     ReceiptSigner signer,
     Puller puller,
-    Donations donations) {
+    PullServer donations) {
   void take(Bundle bundle, WorkShare share) {
     if (bundle.origin() == self) {
       return;

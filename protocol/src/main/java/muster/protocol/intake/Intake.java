@@ -384,7 +384,7 @@ public final class Intake {
     if (ledger.roster().keyOf(run.unit()) == null) {
       return Outcome.UNSIGNED;
     }
-    Splice splice = Splice.find(branches, run);
+    JoinPoint splice = JoinPoint.find(branches, run);
     if (splice == null) {
       return run.start() > ledger.writtenSize(run.unit()) ? Outcome.GAP : Outcome.MISMATCH;
     }

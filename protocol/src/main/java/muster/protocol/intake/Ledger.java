@@ -228,7 +228,7 @@ public final class Ledger {
   }
 
   /** Writes the part of a checked run that the log lacks. The log must have no tail. */
-  void append(Run run, Splice splice) {
+  void append(Run run, JoinPoint splice) {
     LogState log = stateOf(run.unit());
     if (!log.tail.isEmpty()) {
       throw new IllegalStateException("log " + run.unit() + " has runs that are not checked");
@@ -432,7 +432,7 @@ public final class Ledger {
     return records;
   }
 
-  private List<FieldRecord> rosterAfter(Splice splice, List<FieldRecord> fresh) {
+  private List<FieldRecord> rosterAfter(JoinPoint splice, List<FieldRecord> fresh) {
     List<FieldRecord> records = new ArrayList<>();
     if (splice.base() != null) {
       records.addAll(recordsOf(splice.base()).subList(0, (int) splice.position()));

@@ -1,6 +1,6 @@
 package muster.protocol.inventory;
 
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -274,7 +274,7 @@ public final class InventoryListener {
   private void askAboutStuckLogs() {
     Holdings held = ledger.stored();
     int[] listing = new int[held.count()];
-    Map<Peer, List<Long>> asks = new LinkedHashMap<>();
+    Map<Peer, BitSet> asks = new LinkedHashMap<>();
     for (Peer peer : peers.all()) {
       long stuckMillis = STUCK_MILLIS + 2 * peer.roundTripMillis();
       ReceivedInventory aged = witnesses.of(peer.hub()).arrivedBy(turn.millis() - stuckMillis);
@@ -291,11 +291,13 @@ public final class InventoryListener {
                     && !isRevoked(held.unitAt(ordinal)));
     if (behind) {
       // Only spelling out can show which branch of a forked log to fetch.
-      asks.values().forEach(stuck -> stuck.removeIf(unit -> held.branches(unit).size() < 2));
+      BitSet forked = new BitSet();
+      held.forked().forEach(forked::set);
+      asks.values().forEach(stuck -> stuck.and(forked));
     }
     asks.forEach((peer, stuck) -> {
-      if (!stuck.isEmpty() && stuck.size() <= MAX_EXPLAINED) {
-        peers.send(peer, new Explain(stuck));
+      if (!stuck.isEmpty() && stuck.cardinality() <= MAX_EXPLAINED) {
+        peers.send(peer, new Explain(stuck.stream().mapToObj(held::unitAt).toList()));
       }
     });
   }
@@ -303,16 +305,15 @@ public final class InventoryListener {
   /**
    * The logs whose entries we cannot work out. It counts those that are longer in {@code listing}.
    */
-  private static List<Long> stuckLogs(ReceivedInventory aged, Holdings held, int[] listing) {
-    List<Long> stuck = new ArrayList<>();
-    for (int ordinal : aged.sizes().above(held.sizes()).stream().toArray()) {
-      stuck.add(held.unitAt(ordinal));
-      listing[ordinal]++;
+  private static BitSet stuckLogs(ReceivedInventory aged, Holdings held, int[] listing) {
+    BitSet stuck = aged.sizes().above(held.sizes());
+    for (int at = stuck.nextSetBit(0); at >= 0; at = stuck.nextSetBit(at + 1)) {
+      listing[at]++;
     }
     for (int ordinal : held.forked()) {
       List<Entry> spelled = aged.spelled().get(ordinal);
       if (spelled == null && held.prefixAt(ordinal, aged.sizeAt(ordinal)) == null) {
-        stuck.add(held.unitAt(ordinal));
+        stuck.set(ordinal);
       }
     }
     return stuck;

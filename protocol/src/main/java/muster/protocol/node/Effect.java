@@ -15,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Something for a hub's sockets and threads to do. */
 public sealed interface Effect {
+  /**
+   * Whether every save waits for a message like this, so that it should leave at once: a bundle,
+   * the receipts of a commit, or a unit's receipts.
+   */
+  default boolean isUrgentAfter(Event cause) {
+    return this instanceof Broadcast
+        || (this instanceof ToPeer && cause instanceof Event.Synced)
+        || (this instanceof ToUnit send && send.message() instanceof HubMessage.Receipts);
+  }
+
   /** Sends a message to a hub. With no connection it is dropped. */
   record ToPeer(int hub, Message message) implements Effect {}
 

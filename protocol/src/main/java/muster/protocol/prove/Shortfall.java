@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import muster.merge.Revocation;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Revocation;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
@@ -197,13 +197,22 @@ final class Shortfall {
         .forEach((ordinal, heard) -> {
           Head head = heard.head();
           if (now.millisSince(heard.at()) > UNOFFERED_AFTER_MILLIS
-              && !held.holds(head.entry())
-              && newest.stream().allMatch(other -> other.sizeAt(ordinal) < head.size())) {
+              && !isListed(newest, ordinal, head.size())
+              && !held.holds(head.entry())) {
             unoffered.add(head);
           }
         });
     unoffered.sort(Comparator.comparingLong(Head::unit));
     return unoffered;
+  }
+
+  private static boolean isListed(List<ReceivedInventory> inventories, int ordinal, long size) {
+    for (int i = 0; i < inventories.size(); i++) {
+      if (inventories.get(i).sizeAt(ordinal) >= size) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<ReceivedInventory> newestOfEach() {

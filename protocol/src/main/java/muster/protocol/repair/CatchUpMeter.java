@@ -16,29 +16,29 @@ public final class CatchUpMeter {
   private record Reading(long atMillis, long addedRecords, long behindRecords) {}
 
   /** The first reading of a catch-up, and those from which its last two spans began. */
-  private record Marks(Reading first, Reading older, Reading newer) {}
+  private record Readings(Reading first, Reading older, Reading newer) {}
 
-  private @Nullable Marks marks;
+  private @Nullable Readings readings;
 
   /** Null unless the hub is catching up. */
   public SyncStatus.@Nullable CatchUp read(long nowMillis, long addedRecords, long behindRecords) {
     if (behindRecords <= MIN_RECORDS) {
-      marks = null;
+      readings = null;
       return null;
     }
     Reading now = new Reading(nowMillis, addedRecords, behindRecords);
-    if (marks == null) {
-      marks = new Marks(now, now, now);
-    } else if (nowMillis - marks.newer().atMillis() >= SPAN_MILLIS) {
-      marks = new Marks(marks.first(), marks.newer(), now);
+    if (readings == null) {
+      readings = new Readings(now, now, now);
+    } else if (nowMillis - readings.newer().atMillis() >= SPAN_MILLIS) {
+      readings = new Readings(readings.first(), readings.newer(), now);
     }
-    if (nowMillis - marks.first().atMillis() < MIN_MILLIS) {
+    if (nowMillis - readings.first().atMillis() < MIN_MILLIS) {
       return null;
     }
     // New records keep coming, so the pace is how fast the gap shrinks.
-    double gained = (double) marks.older().behindRecords() - behindRecords;
-    double leftMillis = behindRecords / gained * (nowMillis - marks.older().atMillis());
+    double gained = (double) readings.older().behindRecords() - behindRecords;
+    double leftMillis = behindRecords / gained * (nowMillis - readings.older().atMillis());
     return new SyncStatus.CatchUp(
-        addedRecords - marks.first().addedRecords(), gained > 0 ? Math.round(leftMillis) : null);
+        addedRecords - readings.first().addedRecords(), gained > 0 ? Math.round(leftMillis) : null);
   }
 }

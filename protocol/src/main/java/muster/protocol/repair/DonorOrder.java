@@ -33,7 +33,7 @@ final class DonorOrder {
     }
     for (PullSource donor : donors) {
       double millis = donor.expectedMillis(nowMillis);
-      double slowness = 1 + millis / PullPatience.LEAST_MILLIS;
+      double slowness = 1 + millis / PullTimeout.LEAST_MILLIS;
       HubLoad load = monitor.loadOf(donor.peer);
       donor.reserve =
           donor.isResting(nowMillis) || millis > SLOW_MILLIS + SLOW_TIMES * quickestMillis;

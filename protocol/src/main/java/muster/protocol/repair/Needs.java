@@ -1,7 +1,6 @@
 package muster.protocol.repair;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,24 +31,13 @@ final class Needs {
   /** What comes from further beyond a gap might find no room to wait, and be fetched twice. */
   private static final long MAX_AHEAD_BYTES = 32 << 20;
 
-  /** Makes any rank less than all that are drawn. */
-  private static final double FIRST = 1e-32;
-
   private final Replica replica;
   private final Ledger ledger;
   private final Intake intake;
   private final ForkQuota forks;
   private final RecordSize recordSize;
   private final Map<Long, List<Want>> asked = new HashMap<>();
-
-  /** By hub, its last inventory that listed no more than is held. Each is offered many times. */
-  private final Map<Integer, ReceivedInventory> heldWhole = new HashMap<>();
-
-  /** By ordinal, how far some logs are known in this round to be held, parked or asked for. */
-  private long[] coveredUpTo = new long[0];
-
-  /** The ordinals of those logs. */
-  private final BitSet looked = new BitSet();
+  private final LackingLogs lackingLogs = new LackingLogs(this::coveredEnd);
 
   Needs(Replica replica, Ledger ledger, Intake intake, ForkQuota forks, RecordSize recordSize) {
     this.recordSize = recordSize;
@@ -61,50 +49,27 @@ final class Needs {
 
   /** Starts a round of asking. */
   void begin() {
-    looked.clear();
-    if (coveredUpTo.length != ledger.stored().count()) {
-      coveredUpTo = new long[ledger.stored().count()];
-    }
+    lackingLogs.begin(ledger.stored().sizes());
   }
 
   /** The ordinals of the logs in which an inventory lists what nothing covers yet. */
   BitSet lacking(ReceivedInventory offer) {
     Holdings held = ledger.stored();
-    if (offer.equals(heldWhole.get(offer.hub())) || !offer.comparable(held)) {
+    BitSet lacking = lackingLogs.in(offer);
+    if (lacking.isEmpty() || !offer.comparable(held)) {
       return new BitSet();
     }
-    BitSet lacking = offer.sizes().above(held.sizes());
-    if (lacking.isEmpty()) {
-      heldWhole.put(offer.hub(), offer);
-    }
-    for (int at = lacking.nextSetBit(0); at >= 0; at = lacking.nextSetBit(at + 1)) {
-      if (offer.sizeAt(at) <= coveredUpTo(at) || !forks.hasRoom(offer.hub(), held.unitAt(at))) {
-        lacking.clear(at);
+    for (int ordinal : held.forked()) {
+      if (lacking.get(ordinal) && !forks.hasRoom(offer.hub(), held.unitAt(ordinal))) {
+        lacking.clear(ordinal);
       }
     }
     return lacking;
   }
 
-  private long coveredUpTo(int ordinal) {
-    return looked.get(ordinal) ? coveredUpTo[ordinal] : ledger.stored().sizeAt(ordinal);
-  }
-
-  /**
-   * Puts logs in a random order in which each comes first as often as its share of what is missing.
-   * All then finish together, and few records must wait in memory behind any one slow answer.
-   * Before them come the logs for which a receipt is awaited, the nearest to done first.
-   */
+  /** As {@link LackingLogs#draw}. */
   int[] inTurn(BitSet lacking, BitSet awaited, ReceivedInventory offer, RandomGenerator random) {
-    long[] draws = new long[lacking.cardinality()];
-    int count = 0;
-    for (int ordinal = lacking.nextSetBit(0); ordinal >= 0; ) {
-      long missing = offer.sizeAt(ordinal) - coveredUpTo(ordinal);
-      double rank = awaited.get(ordinal) ? FIRST * missing : random.nextExponential() / missing;
-      // Positive floats sort as their bits do.
-      draws[count++] = (long) Float.floatToIntBits((float) rank) << Integer.SIZE | ordinal;
-      ordinal = lacking.nextSetBit(ordinal + 1);
-    }
-    return Arrays.stream(draws).sorted().mapToInt(draw -> (int) draw).toArray();
+    return lackingLogs.draw(lacking, awaited, offer.sizes(), random);
   }
 
   /** Whether some hub's newest inventory names a roster that has not been written here. */
@@ -157,23 +122,17 @@ final class Needs {
     if (shared != null) {
       return asked.containsKey(unit) ? null : new Want(unit, 0, offered, null, haves(unit, shared));
     }
-    long from = ledger.writtenSize(unit);
-    long to = offered;
-    for (Span span : from < offered ? covered(unit) : List.<Span>of()) {
-      if (span.from() > from) {
-        to = Math.min(to, span.from());
-        break;
-      }
-      from = Math.max(from, span.to());
+    Span gap = firstGap(unit);
+    long from = gap.from();
+    long to = Math.min(offered, gap.to());
+    if (from >= to) {
+      lackingLogs.watch(UnitId.ordinal(unit));
+      return null;
     }
-    coveredUpTo[UnitId.ordinal(unit)] = from;
-    looked.set(UnitId.ordinal(unit));
     // A want for a single record passes for an audit, which no donor declines.
     long most = Math.max(2, (long) (maxBytes / recordSize.meanBytes()));
     boolean fits = (from - ledger.writtenSize(unit)) * recordSize.meanBytes() < MAX_AHEAD_BYTES;
-    return from < to && fits
-        ? new Want(unit, from, Math.min(to, from + most), null, List.of())
-        : null;
+    return fits ? new Want(unit, from, Math.min(to, from + most), null, List.of()) : null;
   }
 
   /** An answer has at least one record, however large. */
@@ -185,10 +144,12 @@ final class Needs {
 
   void ask(Want want) {
     asked.computeIfAbsent(want.unit(), _ -> new ArrayList<>()).add(want);
+    lackingLogs.asked(UnitId.ordinal(want.unit()));
   }
 
   void release(Want want) {
     asked.computeIfPresent(want.unit(), (_, all) -> all.remove(want) && all.isEmpty() ? null : all);
+    lackingLogs.watch(UnitId.ordinal(want.unit()));
   }
 
   /** What an answer of about that many bytes may well come to. */
@@ -234,6 +195,23 @@ final class Needs {
       }
     }
     return haves;
+  }
+
+  private long coveredEnd(int ordinal) {
+    long unit = ledger.stored().unitAt(ordinal);
+    return asked.containsKey(unit) ? firstGap(unit).from() : ledger.writtenSize(unit);
+  }
+
+  /** The first stretch of a log that nothing covers, which may have no end. */
+  private Span firstGap(long unit) {
+    long from = ledger.writtenSize(unit);
+    for (Span span : covered(unit)) {
+      if (span.from() > from) {
+        return new Span(from, span.from());
+      }
+      from = Math.max(from, span.to());
+    }
+    return new Span(from, Long.MAX_VALUE);
   }
 
   /**

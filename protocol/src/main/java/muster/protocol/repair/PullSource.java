@@ -179,7 +179,9 @@ final class PullSource {
     declines = 0;
   }
 
-  /** The ordinals of the logs that it has just left out of an answer; see {@link Handouts}. */
+  /**
+   * The ordinals of the logs that it has just left out of an answer; see {@link RecentlyServed}.
+   */
   BitSet declinedLogs(long nowMillis) {
     if (nowMillis - declinedAtMillis >= DECLINE_MILLIS) {
       declined.clear();

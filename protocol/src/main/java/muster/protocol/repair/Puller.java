@@ -45,6 +45,10 @@ public final class Puller {
   private static final long FAR_MILLIS = 200;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
+
+  /** A round compares every log with each peer's, so it waits as long again for so many more. */
+  private static final int LOGS_FOR_A_REPLAN = 4_096;
+
   private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
 
@@ -66,7 +70,7 @@ public final class Puller {
   private final RecordSize recordSize = new RecordSize();
   private final Needs needs;
   private final PullWindow window;
-  private final PullPatience patience;
+  private final PullTimeout patience;
   private final RepairGrace grace;
   private final Map<Integer, PullSource> sources = new HashMap<>();
   private final Map<Long, OpenPull> open = new LinkedHashMap<>();
@@ -103,7 +107,7 @@ public final class Puller {
     this.forks = new ForkQuota(ledger, witnesses, this.random);
     this.needs = new Needs(replica, ledger, intake, forks, recordSize);
     this.window = new PullWindow();
-    this.patience = new PullPatience(sources.values(), window, witnesses, turn);
+    this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
     this.lastId = random.nextLong(1L << 34);
   }
@@ -190,9 +194,13 @@ public final class Puller {
       take(asked, pulled.runs(), bytes);
     }
     if (asked.pull().lane() == Lane.BULK
-        && (open.size() < FEW_PULLS || turn.millis() - plannedAtMillis >= REPLAN_MILLIS)) {
+        && (open.size() < FEW_PULLS || turn.millis() - plannedAtMillis >= replanMillis())) {
       plan();
     }
+  }
+
+  private long replanMillis() {
+    return REPLAN_MILLIS * Math.ceilDiv(ledger.stored().count(), LOGS_FOR_A_REPLAN);
   }
 
   /** Learns the pace of the link and of the donor from an answer. */
@@ -201,7 +209,7 @@ public final class Puller {
     if (asked.pull().lane() == Lane.BULK && bytes > 0) {
       asked.source().answered(asked.pull().id(), bytes, tookMillis, turn.millis());
       patience.answeredInBulk(tookMillis);
-      crawledAtMillis = tookMillis > PullPatience.LEAST_MILLIS ? turn.millis() : crawledAtMillis;
+      crawledAtMillis = tookMillis > PullTimeout.LEAST_MILLIS ? turn.millis() : crawledAtMillis;
     }
     if (late) {
       window.late(tookMillis);
@@ -224,7 +232,7 @@ public final class Puller {
     long bytesBefore = intake.addedBytes();
     boolean bulk = asked.pull().lane() == Lane.BULK;
     // A donor stops where its answer is full, and has declined nothing beyond that.
-    boolean mayBeFull = bytes >= Donations.MIN_ANSWER_BYTES;
+    boolean mayBeFull = bytes >= PullServer.MIN_ANSWER_BYTES;
     boolean helpful = false;
     int index = 0;
     for (Want want : asked.pull().wants()) {
@@ -239,7 +247,9 @@ public final class Puller {
     if (helpful) {
       source.served(asked, turn.millis());
       source.peer.noteGiving(true, turn.millis());
-    } else if (bulk && runs.isEmpty() && asked.pull().wants().stream().allMatch(Handouts::counts)) {
+    } else if (bulk
+        && runs.isEmpty()
+        && asked.pull().wants().stream().allMatch(RecentlyServed::counts)) {
       source.declinedAll(turn.millis());
     } else {
       source.failed(turn.millis());
@@ -397,7 +407,7 @@ public final class Puller {
         new Pull(
             ++lastId,
             lane,
-            Math.clamp(2L * bytes, Donations.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES),
+            Math.clamp(2L * bytes, PullServer.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES),
             wants);
     open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis(), patience.heardMillis()));
     source.pulls++;
@@ -445,7 +455,7 @@ public final class Puller {
   /** Whether a catch-up is under way at a low rate, however soon its small answers come. */
   private boolean isThinFlow() {
     double perSecond = patience.bytesPerSecond();
-    return perSecond > PullPatience.LEAST_BYTES_PER_SECOND
+    return perSecond > PullTimeout.LEAST_BYTES_PER_SECOND
         && perSecond < THIN_BYTES_PER_SECOND
         && isPullingInBulk();
   }

@@ -183,8 +183,8 @@ final class ColumnMaintainer {
     return columnStore.stripes(stripe.unit()).stream()
         .filter(old ->
             old.from() == stripe.from()
-                && Kinship.of(old.entry(), stripe.entry(), sampleContext.held())
-                    == Kinship.ONE_BRANCH)
+                && BranchRelation.of(old.entry(), stripe.entry(), sampleContext.held())
+                    == BranchRelation.ONE_BRANCH)
         .max(Comparator.comparingLong(Stripe::to))
         .orElse(null);
   }

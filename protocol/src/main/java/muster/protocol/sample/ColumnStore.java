@@ -38,9 +38,9 @@ public interface ColumnStore {
       long unit, long position, @Nullable Entry branch, Holdings held) {
     return stripes(unit).stream()
         .filter(stripe -> stripe.covers(position))
-        .filter(stripe -> Kinship.of(stripe.entry(), branch, held) != Kinship.FORKED)
+        .filter(stripe -> BranchRelation.of(stripe.entry(), branch, held) != BranchRelation.FORKED)
         .min(
-            Comparator.comparing((Stripe stripe) -> Kinship.of(stripe.entry(), branch, held))
+            Comparator.comparing((Stripe stripe) -> BranchRelation.of(stripe.entry(), branch, held))
                 .thenComparingLong(stripe -> -stripe.to()))
         .map(this::certificate)
         .orElse(null);
@@ -53,6 +53,7 @@ public interface ColumnStore {
             .anyMatch(before ->
                 before.isFull()
                     && before.to() == stripe.from()
-                    && Kinship.of(before.entry(), stripe.entry(), held) == Kinship.ONE_BRANCH);
+                    && BranchRelation.of(before.entry(), stripe.entry(), held)
+                        == BranchRelation.ONE_BRANCH);
   }
 }

@@ -91,7 +91,8 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
     Entry whole = coded == null ? null : coded.branch().entry();
     return findings.stream()
         .filter(finding ->
-            finding.unit() == unit && Kinship.of(finding.branch(), whole, held) != Kinship.FORKED)
+            finding.unit() == unit
+                && BranchRelation.of(finding.branch(), whole, held) != BranchRelation.FORKED)
         .sorted(Comparator.comparingLong(Finding::from))
         .toList();
   }
@@ -103,7 +104,7 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
   /** How much of a shorter branch a hub may have, going by its inventory. */
   private static long listedSize(ReceivedInventory listed, Branch branch, Holdings held) {
     return listed.spelled().getOrDefault(held.ordinalOf(branch.unit()), List.of()).stream()
-        .filter(entry -> Kinship.of(entry, branch.entry(), held) != Kinship.FORKED)
+        .filter(entry -> BranchRelation.of(entry, branch.entry(), held) != BranchRelation.FORKED)
         .mapToLong(entry -> Math.min(entry.size(), branch.size()))
         .max()
         .orElse(0);

@@ -25,7 +25,7 @@ record Target(
   boolean mayBeIn(Stripe stripe, Holdings held) {
     return stripe.unit() == unit
         && stripe.covers(position)
-        && Kinship.of(stripe.entry(), branch, held) != Kinship.FORKED;
+        && BranchRelation.of(stripe.entry(), branch, held) != BranchRelation.FORKED;
   }
 
   /**
@@ -33,8 +33,8 @@ record Target(
    * hub has itself gets the benefit of the doubt.
    */
   boolean isAnsweredBy(@Nullable Entry prefix, Holdings held) {
-    Kinship kinship = Kinship.of(prefix, branch, held);
-    return missing ? kinship == Kinship.ONE_BRANCH : kinship != Kinship.FORKED;
+    BranchRelation kinship = BranchRelation.of(prefix, branch, held);
+    return missing ? kinship == BranchRelation.ONE_BRANCH : kinship != BranchRelation.FORKED;
   }
 
   boolean isAnsweredBy(Finding finding, Holdings held) {

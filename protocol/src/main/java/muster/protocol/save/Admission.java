@@ -30,6 +30,9 @@ public final class Admission {
   /** If so much has brought no save, the other hubs have the gap too, and could only drop more. */
   private static final int MAX_PUSHED_BEYOND_GAP_BYTES = 1 << 20;
 
+  /** A hub that reaches too few others for a proof holds a unit back for no longer than this. */
+  private static final long CUT_OFF_PATIENCE_MILLIS = 4_000;
+
   private static final int SMALL_BACKLOG_BYTES_PER_SECOND = 500;
   private static final long SMALL_BACKLOG_BURST_MILLIS = 30_000;
 
@@ -57,6 +60,7 @@ public final class Admission {
   private final Map<Long, Long> gapAtMillis = new HashMap<>();
 
   private boolean canSave;
+  private boolean cutOff;
   private int busyUnits;
   private long heldAtMillis = Long.MIN_VALUE / 2;
   private long heldLiveAtMillis = Long.MIN_VALUE / 2;
@@ -100,8 +104,11 @@ public final class Admission {
     }
     boolean backlog = session.share.isBacklog(append, turn.millis()) && !passesAsSmall(append);
     boolean unsavable = !canSave || isBehindGap(session);
-    // Promise 5: what a partition or a gap keeps from being saved, only the disk may hold back.
-    if (intake.room().pressure() > PAUSE_AT_PRESSURE || !(unsavable || allows(session, backlog))) {
+    boolean paced = !unsavable && allows(session, backlog);
+    boolean overdue = cutOff && session.heldSinceMillis < turn.millis() - CUT_OFF_PATIENCE_MILLIS;
+    // Promise 5: in a partition or behind a gap, only the disk may hold records back for long.
+    if (intake.room().pressure() > PAUSE_AT_PRESSURE || !(paced || unsavable || overdue)) {
+      session.heldSinceMillis = Math.min(session.heldSinceMillis, turn.millis());
       heldAtMillis = turn.millis();
       heldLiveAtMillis = backlog ? heldLiveAtMillis : turn.millis();
       return false;
@@ -116,7 +123,10 @@ public final class Admission {
         append.wantsReceipts()
             && isBehindGap(session)
             && session.bytesSinceSave > MAX_PUSHED_BEYOND_GAP_BYTES;
-    session.pushesNext = !unsavable || (!useless && allows(session, false));
+    session.pushesNext = paced || (unsavable && !useless && allows(session, false));
+    if (paced && append.behind() == 0 && !session.isKeptWaiting()) {
+      session.heldSinceMillis = Long.MAX_VALUE;
+    }
     if (session.pushesNext) {
       control.took(bytes, backlog, turn.millis());
     }
@@ -145,10 +155,16 @@ public final class Admission {
     for (UnitSession session : sessions) {
       gapAtMillis.computeIfPresent(
           session.unit, (_, at) -> session.savedAtMillis >= at ? null : at);
-      busyUnits += session.isBusy() ? 1 : 0;
+      if (session.isBusy()) {
+        busyUnits++;
+      } else {
+        session.heldSinceMillis = Long.MAX_VALUE;
+      }
     }
     Quorum quorum = ledger.roster().quorum();
-    canSave = peers.all().stream().filter(Peer::reachable).count() + 1 >= quorum.receipts();
+    long reached = peers.all().stream().filter(Peer::reachable).count() + 1;
+    canSave = reached >= quorum.receipts();
+    cutOff = reached < quorum.witnesses();
     control.review(
         monitor.links(),
         quorum.liars(),

@@ -35,7 +35,7 @@ public final class ReceiptSigner {
 
   private static final long MAX_PARTIAL_MILLIS = 40;
 
-  /** Each further one costs a signature here and a check there, so they are few. */
+  /** Each further one costs a signature and a packet, so it also waits as long as the last had. */
   private static final long PARTIAL_AGAIN_MILLIS = 150;
 
   private static final long EXPIRE_MILLIS = 3_000;
@@ -256,7 +256,8 @@ public final class ReceiptSigner {
       request.missing = except;
     }
     request.signedFor = request.entries.size() - except.size();
-    request.partialAtMillis = turn.millis() + PARTIAL_AGAIN_MILLIS;
+    long waitedMillis = turn.millis() - request.atMillis;
+    request.partialAtMillis = turn.millis() + PARTIAL_AGAIN_MILLIS + waitedMillis;
     Standing standing = currentStanding.standing();
     Hash manifest = request.manifest;
     Receipt receipt =
@@ -278,6 +279,9 @@ public final class ReceiptSigner {
 
   /** An entry of a size that its log has reached, and yet not held, costs a look-up each time. */
   private List<Integer> stillMissing(Request request, List<Integer> indexes) {
+    if (!isAnyWritten(request, indexes)) {
+      return indexes;
+    }
     Holdings held = ledger.holdings();
     List<Integer> missing = new ArrayList<>(0);
     for (int index : indexes) {
@@ -293,6 +297,16 @@ public final class ReceiptSigner {
       }
     }
     return missing;
+  }
+
+  private boolean isAnyWritten(Request request, List<Integer> indexes) {
+    for (int i = 0; i < indexes.size(); i++) {
+      Entry entry = request.entries.get(indexes.get(i));
+      if (entry.size() <= ledger.writtenSize(entry.unit())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean maySignFor(Request request, int index) {

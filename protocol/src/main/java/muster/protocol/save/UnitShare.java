@@ -28,7 +28,7 @@ final class UnitShare {
 
   private static final int RESUMED_SECONDS = 3;
 
-  /** While a unit is asked for patience, that is said again this often. */
+  /** While a unit is asked for patience, that is said again at most this often. */
   private static final long RENEW_MILLIS = 250;
 
   private static final long HELD_PATIENCE_MILLIS = 1_000;
@@ -115,7 +115,7 @@ final class UnitShare {
     boolean due =
         last == null
             || next.bytes() > 1.5 * last.bytes()
-            || (nowMillis - givenAtMillis >= RENEW_MILLIS
+            || (nowMillis - givenAtMillis >= renewMillis(last)
                 && (next.patienceMillis() > 0
                     || last.bytes() > 2 * next.bytes()
                     || differ(last.batchMillis(), next.batchMillis())
@@ -126,6 +126,11 @@ final class UnitShare {
       givenAtMillis = nowMillis;
       send.accept(next);
     }
+  }
+
+  /** Each credit is a packet, and a hub that asks for much patience has none to spare. */
+  private static long renewMillis(Credit last) {
+    return Math.clamp(2 * last.patienceMillis(), RENEW_MILLIS, HELD_PATIENCE_MILLIS - RENEW_MILLIS);
   }
 
   private static boolean differ(long one, long other) {

@@ -59,7 +59,7 @@ final class Failover {
   private final List<HubSession> dialling = new ArrayList<>();
   private final HubBackoff backoff = new HubBackoff();
   private final Standby standby = new Standby();
-  private final Patience patience = new Patience();
+  private final FailoverTimeouts patience = new FailoverTimeouts();
 
   /** The hubs that were left for being overdue since anything was last saved. */
   private final Set<HubInfo> fruitless = new HashSet<>();
@@ -150,7 +150,7 @@ final class Failover {
       }
       return Math.min(nextMillis, dialAtMillis);
     }
-    if (active != null && active.window.isCrowded()) {
+    if (!mayDialByChoice(now.millis())) {
       return Math.min(nextMillis, dueMillis);
     }
     if (active != null
@@ -263,6 +263,13 @@ final class Failover {
       }
     }
     fruitless.clear();
+  }
+
+  /** On a thin link, handshakes crowd out the records and each other. */
+  private boolean mayDialByChoice(long nowMillis) {
+    return active != null
+        && active.window.hasRoomToDial(nowMillis)
+        && dialling.stream().filter(HubSession::isReached).count() < QuoteRound.HUBS;
   }
 
   /** Whether a hub is worth leaving a working one for. */
@@ -448,10 +455,9 @@ final class Failover {
   /** Opens, keeps up or ends the standby link, and returns when to call again. */
   private long tendStandby(Moment now) {
     boolean calm =
-        active != null
+        mayDialByChoice(now.millis())
             && dialling.isEmpty()
             && now.millis() - activeSinceMillis > PARTING_MILLIS
-            && !active.window.isCrowded()
             && !isKeptWaiting(now.millis());
     standby.follow(writing.isBusy(now.millis()), now.millis());
     HubSession idle = standby.session();

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.Objects;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.UnitMessage.Append;
+import muster.transport.flow.RateMeter;
 
 /** The batches under way on one link: how much more may be sent, and when the hub is overdue. */
 final class SendWindow {
@@ -47,6 +48,9 @@ final class SendWindow {
   /** Batches that span more than this with no answer may be behind a queue of receipts. */
   private static final long USUAL_SPAN_MILLIS = 1_000;
 
+  /** Hubs ask for batches this far apart when most of them are short of CPU. */
+  private static final long STRAINED_BATCH_MILLIS = 100;
+
   private enum Kind {
     NEW,
     FILL,
@@ -69,6 +73,7 @@ final class SendWindow {
   private final ReplyTimeout forAnswer;
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
+  private final RateMeter answeredBytes = new RateMeter(SPELL_MILLIS, -NEVER);
   private Credit credit = Credit.FIRST;
   private Transfer oldestMoving = new Transfer(-NEVER, 0);
   private boolean crawled;
@@ -162,11 +167,13 @@ final class SendWindow {
 
   /**
    * The same, or 0 for a backlog or after about a second with no records, since no quicker hub
-   * would then help.
+   * would then help. Nor would it while most hubs lag and this one's quote does not stand out, and
+   * handshakes would add to that lag.
    */
   long saveMillisInUse(long nowMillis) {
     boolean idle = unanswered.isEmpty() && unsaved.isEmpty() && nowMillis - savedAtMillis > 1_000;
-    return idle || backlogEnd > 0 ? 0 : saveMillis();
+    boolean allStrained = batchMillis() > Math.max(STRAINED_BATCH_MILLIS, credit.saveMillis() / 2);
+    return idle || allStrained || backlogEnd > 0 ? 0 : saveMillis();
   }
 
   void sent(long end, int bytes, long nowMillis) {
@@ -251,6 +258,14 @@ final class SendWindow {
   }
 
   /**
+   * Whether the link has shown that it has room for handshakes: it has lately carried as much in a
+   * second as is now under way.
+   */
+  boolean hasRoomToDial(long nowMillis) {
+    return !isCrowded() && unansweredBytes <= TIMED_BYTES + answeredBytes.perSecond(nowMillis);
+  }
+
+  /**
    * Since when the hub has kept records waiting, whatever it has said. Time on the unit's own link
    * is left out, and a batch gets as long again as sending it elsewhere would take.
    */
@@ -276,7 +291,7 @@ final class SendWindow {
 
   /** The longest that records should wait here, by the hub's own word. */
   long offerMillis() {
-    return Math.min(Patience.MAX_MILLIS, 2 * saveMillis() + credit.patienceMillis());
+    return Math.min(FailoverTimeouts.MAX_MILLIS, 2 * saveMillis() + credit.patienceMillis());
   }
 
   /** Whether the hub has been taking earlier records that it lacks since then. */
@@ -337,6 +352,7 @@ final class SendWindow {
 
   private void noteAnswer(Batch batch, long nowMillis) {
     unansweredBytes -= batch.bytes;
+    answeredBytes.add(batch.bytes, nowMillis);
     // Time spent behind earlier batches, or held by the hub, is not the link's.
     if (nowMillis >= excusedUntilMillis) {
       forAnswer.replied(

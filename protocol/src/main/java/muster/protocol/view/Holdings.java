@@ -5,14 +5,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
@@ -123,19 +124,21 @@ public final class Holdings {
     }
     SharedArray<List<Branch>> otherLogs = logs.with(ordinals, logAt);
     Sizes otherSizes = sizes.with(ordinals, at -> Branch.longest(otherLogs.get(at)));
-    List<Integer> otherForked =
-        IntStream.concat(forked.stream().mapToInt(Integer::intValue), ordinals.stream())
-            .filter(ordinal -> otherLogs.get(ordinal).size() > 1)
-            .boxed()
-            .distinct()
-            .toList();
+    Set<Integer> otherForked = new LinkedHashSet<>(forked);
+    for (int at = ordinals.nextSetBit(0); at >= 0; at = ordinals.nextSetBit(at + 1)) {
+      if (otherLogs.get(at).size() > 1) {
+        otherForked.add(at);
+      } else if (!otherForked.isEmpty()) {
+        otherForked.remove(at);
+      }
+    }
     return new Holdings(
         roster,
         rosterBranches,
         rosterForked,
         otherLogs,
         otherSizes,
-        otherForked,
+        List.copyOf(otherForked),
         version + 1,
         idleTrees);
   }

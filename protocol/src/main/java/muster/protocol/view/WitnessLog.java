@@ -20,6 +20,9 @@ public final class WitnessLog {
   /** When each arrived. Thinning reads them all for each report, and is quicker with them here. */
   private final long[] arrivals;
 
+  /** So many of the oldest are known not to be bulky. */
+  private volatile int foundLean;
+
   public WitnessLog(List<ReceivedInventory> inventories) {
     this(inventories, inventories.stream().mapToLong(each -> each.arrivedAt().millis()).toArray());
   }
@@ -54,10 +57,11 @@ public final class WitnessLog {
 
   /** Whether any of them {@linkplain ReceivedInventory#isBulky would swell} a proof. */
   public boolean isBulky(Holdings held) {
-    for (ReceivedInventory received : inventories) {
-      if (received.isBulky(held)) {
+    for (int i = foundLean; i < inventories.size(); i++) {
+      if (inventories.get(i).isBulky(held)) {
         return true;
       }
+      foundLean = i + 1;
     }
     return false;
   }
@@ -76,7 +80,9 @@ public final class WitnessLog {
     if (kept.size() > MAX_INVENTORIES) {
       times = remove(leastMissed(times, now), kept, times);
     }
-    return new WitnessLog(Collections.unmodifiableList(kept), times);
+    WitnessLog next = new WitnessLog(Collections.unmodifiableList(kept), times);
+    next.foundLean = Math.max(0, foundLean - (inventories.size() + 1 - kept.size()));
+    return next;
   }
 
   private static long[] remove(int index, List<ReceivedInventory> kept, long[] times) {

@@ -12,6 +12,7 @@ public sealed interface Message
         SampleMessage,
         ConfirmMessage,
         AttachmentMessage,
+        GrantMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */

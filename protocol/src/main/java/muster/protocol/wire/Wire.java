@@ -10,6 +10,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.protocol.grant.Denials;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.wire.HubMessage.Accepted;
 import muster.protocol.wire.HubMessage.Fill;
@@ -144,6 +145,8 @@ public final class Wire {
       case ConfirmMessage.Confirmed _ -> 51;
       case ConfirmMessage.Unconfirmed _ -> 52;
       case PeerMessage.ReportWanted _ -> 53;
+      case GrantMessage.AskDenials _ -> 110;
+      case GrantMessage.TellDenials _ -> 111;
       case AttachmentMessage attachment -> attachment.tag();
     };
   }
@@ -200,6 +203,8 @@ public final class Wire {
       case 51 -> ConfirmMessage.Confirmed.read(in);
       case 52 -> new ConfirmMessage.Unconfirmed(in.i64(), in.bool());
       case 53 -> new PeerMessage.ReportWanted(in.varint());
+      case 110 -> new GrantMessage.AskDenials(in.varint(), Entry.read(in));
+      case 111 -> new GrantMessage.TellDenials(in.varint(), Denials.read(in));
       default -> AttachmentMessage.read(tag, in);
     };
   }

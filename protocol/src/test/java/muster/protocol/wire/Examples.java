@@ -21,6 +21,8 @@ import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
+import muster.protocol.grant.Denials;
+import muster.protocol.grant.LogPositions;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
 import muster.protocol.share.ShareName;
@@ -102,6 +104,14 @@ final class Examples {
         new UnitMessage.ShowRoster(RUN.withBefore(null)),
         new UnitMessage.Reserve(200_000, 900_000),
         new HubMessage.Reserved(900_000),
+        new GrantMessage.AskDenials(7, RUN.head().entry()),
+        new GrantMessage.TellDenials(
+            7,
+            new Denials(
+                RUN.head().entry(),
+                900,
+                new LogPositions(3, List.of(new LogPositions.Range(1, 3))),
+                LogPositions.NONE)),
         new HubMessage.RosterUpdate(RUN.withBefore(null)),
         new HubMessage.Welcome(
             List.of(ENTRY), List.of(SEAL), List.of(new HubMessage.Kept(1, ENTRY))),

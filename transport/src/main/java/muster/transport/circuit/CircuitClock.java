@@ -19,7 +19,7 @@ public final class CircuitClock {
 
   private volatile long heardMillis = -1;
 
-  CircuitClock(int circuitId, long nowMicros) {
+  public CircuitClock(int circuitId, long nowMicros) {
     this.circuitId = circuitId;
     this.zeroMillis = nowMicros / 1000 & ~(long) Packet.CLOCK_MASK;
   }

@@ -135,6 +135,7 @@ public final class Endpoint {
     for (Circuit circuit : stirred) {
       if (!circuit.isClosed()) {
         circuit.sender.poll(nowMicros);
+        circuit.sender.reviewTurn(circuit.receiver.takenBytes, nowMicros);
         schedule(circuit);
       }
     }

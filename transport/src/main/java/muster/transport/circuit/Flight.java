@@ -96,8 +96,11 @@ final class Flight {
       boolean reorders = reorderMicros >= REORDER_STEP_MICROS / 4;
       return oldestAtMicros + (reorders ? rtt.smoothedMicros() + reorderMicros : 0);
     }
-    return Math.max(oldestAtMicros, timedOutAtMicros)
-        + (rtt.probeTimeoutMicros() << Math.min(timeouts, MAX_DOUBLINGS));
+    return Math.max(oldestAtMicros, timedOutAtMicros) + timeoutMicros();
+  }
+
+  long timeoutMicros() {
+    return rtt.probeTimeoutMicros() << Math.min(timeouts, MAX_DOUBLINGS);
   }
 
   /**

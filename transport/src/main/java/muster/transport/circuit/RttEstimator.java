@@ -25,6 +25,10 @@ final class RttEstimator {
     smoothedMicros += (bounded - smoothedMicros) / 8;
   }
 
+  boolean isMeasured() {
+    return measured;
+  }
+
   long smoothedMicros() {
     return smoothedMicros;
   }

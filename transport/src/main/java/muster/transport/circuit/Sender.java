@@ -2,6 +2,7 @@ package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
 import muster.transport.circuit.QueueDelay.RoundTrip;
+import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a circuit's packets, and sends again what is lost. */
@@ -35,8 +36,12 @@ final class Sender {
   /** A busy hub often leaves packets unread for this long. */
   private static final int HUB_PAUSE_MILLIS = 60;
 
-  /** The round trip of a local network, without its queues. */
-  private static final int NEAR_MILLIS = 2;
+  /**
+   * A hub sends a unit this much ahead of live records, and as much more as that has lately sent.
+   */
+  private static final int UNEARNED_BYTES = 16 << 10;
+
+  private static final int EARNING_SECONDS = 30;
 
   final RttEstimator rtt = new RttEstimator();
   final BulkWindow bulk = new BulkWindow();
@@ -57,11 +62,10 @@ final class Sender {
   /** When the other hub was last known to be filling its own downlink. */
   long pulledFullAtMicros = Long.MIN_VALUE / 2;
 
-  /**
-   * Such a unit has bytes to spare for longer parity, so it fills its packets. Only full ones show
-   * that the path has shrunk.
-   */
-  private boolean nearItsHub;
+  private final RateMeter heardBytes;
+
+  /** Whether its control messages go in the turns of bulk. */
+  private boolean yielding;
 
   private long lastNumber;
   private long statusAtMicros;
@@ -75,6 +79,7 @@ final class Sender {
     this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
     this.window = new CongestionWindow(nowMicros);
     this.statusAtMicros = nowMicros;
+    this.heardBytes = new RateMeter(1000L * EARNING_SECONDS, nowMicros / 1000);
   }
 
   SendQueue queue(TrafficClass trafficClass) {
@@ -120,6 +125,9 @@ final class Sender {
 
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */
   boolean wants(TrafficClass turn) {
+    if (yielding && queue(TrafficClass.CONTROL).bytes() > 0) {
+      return turn == TrafficClass.BULK && !isWindowFull();
+    }
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
@@ -159,7 +167,7 @@ final class Sender {
       while (end - out.position() >= MIN_PIECE_BYTES
           && takesPart(queue, turn, flags == Packet.URGENT)) {
         boolean again = queue.hasLost();
-        if (first == null && !nearItsHub && queue.bytes() > end - from) {
+        if (first == null && queue.bytes() > end - from) {
           end = from + queue.evenBytes(end - from);
         }
         Piece piece = queue.take(end - out.position());
@@ -187,6 +195,21 @@ final class Sender {
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
       sendParity(nowMicros);
+    }
+  }
+
+  /**
+   * A large roster for many quiet units must not hold up a hub's live records. Call it before the
+   * circuit is offered its turns.
+   *
+   * @param takenBytes all that has come from the other end
+   */
+  void reviewTurn(long takenBytes, long nowMicros) {
+    if (!endpoint.isUnit && !setup.betweenHubs()) {
+      heardBytes.follow(takenBytes, nowMicros / 1000);
+      yielding =
+          queue(TrafficClass.CONTROL).bytes()
+              > UNEARNED_BYTES + EARNING_SECONDS * heardBytes.perSecond(nowMicros / 1000);
     }
   }
 
@@ -245,7 +268,6 @@ final class Sender {
     int roundTripMillis = Math.max(0, Packet.wrap((long) ack.delayMillis() + inwardMillis));
     RoundTrip roundTrip =
         new RoundTrip(roundTripMillis, bothWays.sample(roundTripMillis, null, nowMicros));
-    nearItsHub = endpoint.isUnit && roundTripMillis - roundTrip.queueMillis() <= NEAR_MILLIS;
     int queueMillis = outward.sample(ack.delayMillis(), roundTrip, nowMicros);
     long roundTripMicros = 1000L * roundTripMillis;
     rtt.sample(roundTripMicros);
@@ -344,7 +366,9 @@ final class Sender {
 
   /** It is not charged to the pacer: most are too large to leave the machine. */
   private void probe(long nowMicros) {
-    PathFinder.Probe probe = path.next(rtt.probeTimeoutMicros(), nowMicros);
+    // The first guess at the timeout is a second, and a probe each second fills a thin link.
+    long timeoutMicros = rtt.isMeasured() ? rtt.probeTimeoutMicros() : flight.timeoutMicros();
+    PathFinder.Probe probe = path.next(timeoutMicros, nowMicros);
     if (probe != null) {
       sendParity(nowMicros);
       endpoint.makeRoomFor(probe.bytes());

@@ -22,6 +22,7 @@ final class UplinkRate {
   private static final double WELL_USED = 0.35;
 
   private static final double FULLY_USED = 0.8;
+  private static final double BURST_SECONDS = 2;
   private static final double KEEPING_UP = 0.95;
   private static final double FIRST_GROWTH = 0.015;
   private static final double MAX_GROWTH = 0.6;
@@ -252,7 +253,9 @@ final class UplinkRate {
         && deliveredBytes < KEEPING_UP * sentBytes) {
       linkBytesPerSecond /= use > FULLY_USED ? 1 + growth : 1;
     } else if (!loss.isHigh(nowMicros)) {
-      grow(use, seconds);
+      // One burst says little, and a thin link that seems wide is soon flooded with relaying.
+      boolean lasting = use > FULLY_USED || seconds > BURST_SECONDS;
+      grow(lasting ? use : Math.min(use, lastSentPerSecond / linkBytesPerSecond), seconds);
     }
     linkBytesPerSecond = Math.clamp(linkBytesPerSecond, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
     round++;

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import muster.transport.circuit.Outgoing;
 import muster.transport.circuit.TrafficClass;
@@ -29,18 +28,13 @@ final class Broadcaster {
   /** A chunk gets parity if so many hubs would share the delay of a loss. */
   private static final int GUARDED_FROM_HUBS = 4;
 
-  /** A relay that is suspected, or seems to have stopped, is used only if there is no other. */
-  private static final double LAST_RESORT = 1e-9;
-
   private record Draw(Neighbour relay, double weight, double rank) {}
 
   private final RandomGenerator random;
   private final CopyBudget budget;
   private final Handovers handovers = new Handovers();
   private final Bottleneck bottleneck = new Bottleneck();
-  private Set<Integer> suspects = Set.of();
-  private long roundTripMicros;
-  private double usualRoomBytesPerSecond = 1;
+  private final RelayWeights weights = new RelayWeights();
   private int chunkBytes = MIN_CHUNK_BYTES;
   private int serial;
 
@@ -51,7 +45,7 @@ final class Broadcaster {
   }
 
   void follow(Mesh.Advice advice) {
-    suspects = advice.suspects();
+    weights.setSuspects(advice.suspects());
     budget.setSavers(advice.savers());
   }
 
@@ -89,16 +83,14 @@ final class Broadcaster {
   void tick(
       LinkState links,
       double streamBytesPerSecond,
-      long strainMillis,
+      AverageLag lag,
       List<Neighbour> answering,
       long nowMicros) {
+    weights.review(links, answering, nowMicros);
+    long strainMillis = lag.asWaitMillis(weights.usualLagMillis());
     budget.follow(links, streamBytesPerSecond, strainMillis, nowMicros / 1000);
     chunkBytes =
         Math.clamp((long) (CHUNK_SECONDS * streamBytesPerSecond), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    long[] roundTrips =
-        answering.stream().mapToLong(each -> each.circuit.roundTripMicros()).sorted().toArray();
-    roundTripMicros = answering.isEmpty() ? 0 : roundTrips[roundTrips.length / 2];
-    usualRoomBytesPerSecond = links.relaysRoomBytesPerSecond();
     bottleneck.review(answering, nowMicros);
     for (Handovers.Handover failed : handovers.takeFailed(nowMicros)) {
       failed.relay.failed(nowMicros);
@@ -159,7 +151,7 @@ final class Broadcaster {
   private List<Draw> draw(List<Neighbour> hubs, long nowMicros) {
     List<Draw> draws = new ArrayList<>(hubs.size());
     for (Neighbour hub : hubs) {
-      double weight = weightOf(hub, nowMicros);
+      double weight = weights.of(hub, nowMicros);
       draws.add(new Draw(hub, weight, random.nextExponential() / weight));
     }
     draws.sort(Comparator.comparingDouble(Draw::rank));
@@ -194,19 +186,5 @@ final class Broadcaster {
     byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
     Outgoing sent = enqueue(chunk, bytes, relay, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
-  }
-
-  /**
-   * A relay's room. It counts for less if it is further off than most, or has less room: one chunk
-   * for many hubs would fill a thin uplink for long.
-   */
-  private double weightOf(Neighbour relay, long nowMicros) {
-    boolean sound = relay.mayRelay(nowMicros) && !suspects.contains(relay.hub);
-    long detourMillis = (relay.circuit.roundTripMicros() - roundTripMicros) / 2000;
-    double room = relay.load().roomBytesPerSecond();
-    return room
-        * Math.min(1, room / usualRoomBytesPerSecond)
-        * Mesh.discount(detourMillis)
-        * (sound ? 1 : LAST_RESORT);
   }
 }

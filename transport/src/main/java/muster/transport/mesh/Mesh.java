@@ -36,20 +36,6 @@ public final class Mesh {
   /** A wait of this long halves what a hub offers. */
   private static final double HALVING_WAIT_MILLIS = 30;
 
-  /** Sending takes the processor too, so a lag of 1 ms that lasts counts as a wait of this many. */
-  private static final double STRAIN_WEIGHT = 3;
-
-  /** For each tick, so that the lag is averaged over about a second. */
-  private static final double STRAIN_GAIN = 0.02;
-
-  private static final int MAX_STRAIN_MILLIS = 100;
-
-  /** Lag beyond that of most hubs counts this much more, since they can take over the sending. */
-  private static final double EXCESS_STRAIN_WEIGHT = 8;
-
-  /** Lag is told in whole milliseconds. */
-  private static final double STRAIN_SLACK_MILLIS = 2;
-
   /**
    * An uplink that has never been full is thought the wider the more it sends. Offering all of that
    * would draw ever more to it. So no hub offers more than the largest of these: a rate, a multiple
@@ -105,6 +91,7 @@ public final class Mesh {
 
   private final RateMeter sentPackets;
   private final RateMeter lostPackets;
+  private final AverageLag lag = new AverageLag();
   private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
   private final Set<Neighbour> confirming = new LinkedHashSet<>();
   private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of(), 0);
@@ -112,8 +99,6 @@ public final class Mesh {
   private long tickAtMicros;
   private long leastWaitMicros = Long.MAX_VALUE;
   private long usualWaitMicros;
-  private double strainMillis;
-  private double usualStrainMillis;
 
   public Mesh(
       int maxMessageBytes, Tally tally, RandomGenerator random, Listener listener, long nowMicros) {
@@ -306,12 +291,7 @@ public final class Mesh {
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
     state = new LinkState(uplink, own, peers, paths, loss, stream);
-    broadcaster.tick(state, stream, strainWaitMillis(), answering, nowMicros);
-  }
-
-  private long strainWaitMillis() {
-    double excessMillis = Math.max(0, strainMillis - usualStrainMillis - STRAIN_SLACK_MILLIS);
-    return (long) (STRAIN_WEIGHT * strainMillis + EXCESS_STRAIN_WEIGHT * excessMillis);
+    broadcaster.tick(state, stream, lag, answering, nowMicros);
   }
 
   private HubLoad ownLoad(double uplink, double stream, int sendWaitMillis, long nowMicros) {
@@ -329,12 +309,8 @@ public final class Mesh {
         ((leastWaitMicros == Long.MAX_VALUE ? 0 : leastWaitMicros) - usualWaitMicros) / 4;
     leastWaitMicros = Long.MAX_VALUE;
     int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
-    strainMillis += (Math.min(lagMillis, MAX_STRAIN_MILLIS) - strainMillis) * STRAIN_GAIN;
-    usualStrainMillis +=
-        (Math.min(state.median(HubLoad::lagMillis), MAX_STRAIN_MILLIS) - usualStrainMillis)
-            * STRAIN_GAIN;
-    double room = spare * discount(sendWaitMillis + downlinkMillis / 2 + strainWaitMillis());
-
+    lag.follow(lagMillis);
+    double room = spare * discount(sendWaitMillis);
     return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
   }
 }

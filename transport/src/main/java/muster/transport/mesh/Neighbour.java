@@ -42,6 +42,7 @@ final class Neighbour {
   final RateMeter relayedForIt;
 
   final Confirmations confirmations = new Confirmations();
+  final AverageLag lag = new AverageLag();
   private long shunnedUntilMicros = Long.MIN_VALUE / 2;
   private long shunMicros;
   private double waitMillis;
@@ -67,6 +68,7 @@ final class Neighbour {
 
   /** Measures the path anew. */
   PathState review(int sharedQueueMillis, long nowMicros) {
+    lag.follow(load().lagMillis());
     circuit.followDownlink(load().linkMillis(), !load().takesPushes(), nowMicros);
     long presentMillis =
         Math.max(

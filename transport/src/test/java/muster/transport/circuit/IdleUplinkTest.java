@@ -34,6 +34,17 @@ class IdleUplinkTest {
     assertThat(leastRateWhileSending(2e4, 200)).isLessThan(1e5);
   }
 
+  @Test
+  void singleBurstsDoNotWidenItsLink() {
+    for (int burst = 0; burst < 20; burst++) {
+      rate.sent(300_000);
+      rate.delivered(300_000);
+      leastRateWhileSending(2e4, 0);
+    }
+
+    assertThat(rate.linkBytesPerSecond()).isEqualTo(4e6);
+  }
+
   private double leastRateWhileSending(double bytesPerSecond, int queueMillis) {
     double least = Double.MAX_VALUE;
     for (int step = 0; step < 300; step++) {

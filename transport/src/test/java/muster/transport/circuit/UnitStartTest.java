@@ -3,6 +3,8 @@ package muster.transport.circuit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,5 +17,19 @@ class UnitStartTest {
     unit.uplink.sample(new UplinkRate.Path(), 0, 0, 1000 * roundTripMillis);
 
     assertThat(unit.uplinkBytesPerSecond()).isEqualTo(mbit * 1e6 / 8);
+  }
+
+  @Test
+  void aLinkThatIsYetToBeAnsweredLeavesHalfOfTheThinnestUplink() {
+    Endpoint unit = Endpoint.forUnit(new Tally(), new SplittableRandom(1), 0);
+    AtomicInteger sentBytes = new AtomicInteger();
+    UnansweredCircuit.open(unit, false, sentBytes::addAndGet)
+        .send(TrafficClass.CONTROL, new byte[100], true, 0);
+
+    for (long micros = 0; micros < 15_000_000; micros += 1_000) {
+      unit.poll(micros);
+    }
+
+    assertThat(sentBytes).hasValueBetween(3 * 1_232, 15 * 9_600 / 8 / 2);
   }
 }

@@ -30,4 +30,14 @@ final class BytePool {
   byte[] get(int address) {
     return Objects.requireNonNull(chunks.get(address / UNITS)).getBytes(address % UNITS);
   }
+
+  void save(ColumnFile.Saving out) {
+    out.head().varint(end);
+    chunks.save(out);
+  }
+
+  void load(ColumnFile.Loading in) {
+    end = in.head().count(Integer.MAX_VALUE);
+    chunks.load(in);
+  }
 }

@@ -30,4 +30,25 @@ final class ChunkList {
     }
     return chunk;
   }
+
+  void save(ColumnFile.Saving out) {
+    out.head().varint(chunks.length);
+    for (ColumnChunk chunk : chunks) {
+      out.head().bool(chunk != null);
+      if (chunk != null) {
+        out.head().i64(chunk.sum());
+        out.chunks().add(chunk);
+      }
+    }
+  }
+
+  void load(ColumnFile.Loading in) {
+    long count = in.head().varint();
+    for (int index = 0; index < count; index++) {
+      if (in.head().bool()) {
+        made(index).expect((int) in.head().i64());
+        in.chunks().add(made(index));
+      }
+    }
+  }
 }

@@ -1,11 +1,10 @@
 package muster.hub.index.column;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * A stretch of a column. Its pages may go to a disk and come back changed, so the sum of its words
@@ -15,13 +14,13 @@ final class ColumnChunk {
   static final int BYTES = 32 << 10;
   static final int WORDS = BYTES / Integer.BYTES;
 
-  private final MemorySegment memory;
+  private final ByteBuffer memory;
   private final ColumnSpace space;
   private int sum;
   private int checkedInRound;
 
   ColumnChunk(MemorySegment zeros, ColumnSpace space) {
-    this.memory = zeros;
+    this.memory = zeros.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     this.space = space;
   }
 
@@ -29,18 +28,18 @@ final class ColumnChunk {
     if (checkedInRound != space.round()) {
       check();
     }
-    return memory.getAtIndex(JAVA_INT_UNALIGNED, word);
+    return memory.getInt(word * Integer.BYTES);
   }
 
   void set(int word, int value) {
-    sum += value - memory.getAtIndex(JAVA_INT_UNALIGNED, word);
-    memory.setAtIndex(JAVA_INT_UNALIGNED, word, value);
+    sum += value - memory.getInt(word * Integer.BYTES);
+    memory.putInt(word * Integer.BYTES, value);
   }
 
   /** Reads what {@link #setBytes} wrote there. */
   byte[] getBytes(int word) {
     byte[] bytes = new byte[get(word)];
-    MemorySegment.copy(memory, JAVA_BYTE, (word + 1L) * Integer.BYTES, bytes, 0, bytes.length);
+    memory.get((word + 1) * Integer.BYTES, bytes);
     return bytes;
   }
 
@@ -48,11 +47,33 @@ final class ColumnChunk {
   void setBytes(int word, byte[] bytes) {
     set(word, bytes.length);
     // Through a copy, so that only what was meant to be written is summed.
-    int[] words = new int[wordsFor(bytes) - 1];
-    MemorySegment.copy(bytes, 0, MemorySegment.ofArray(words), JAVA_BYTE, 0, bytes.length);
-    for (int i = 0; i < words.length; i++) {
-      set(word + 1 + i, words[i]);
+    ByteBuffer words =
+        ByteBuffer.allocate((wordsFor(bytes) - 1) * Integer.BYTES)
+            .order(memory.order())
+            .put(0, bytes);
+    for (int next = word + 1; words.hasRemaining(); next++) {
+      set(next, words.getInt());
     }
+  }
+
+  int sum() {
+    return sum;
+  }
+
+  /** For a chunk that is about to be {@linkplain #copyFrom copied in}. */
+  void expect(int savedSum) {
+    sum = savedSum;
+  }
+
+  void copyTo(byte[] whole) {
+    check();
+    memory.get(0, whole);
+    space.touched(BYTES);
+  }
+
+  void copyFrom(byte[] whole) {
+    memory.put(0, whole);
+    space.touched(BYTES);
   }
 
   static int wordsFor(byte[] bytes) {
@@ -70,7 +91,7 @@ final class ColumnChunk {
   private boolean addsUp() {
     int found = 0;
     for (int word = 0; word < WORDS; word++) {
-      found += memory.getAtIndex(JAVA_INT_UNALIGNED, word);
+      found += memory.getInt(word * Integer.BYTES);
     }
     return found == sum;
   }

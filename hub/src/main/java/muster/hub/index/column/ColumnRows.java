@@ -1,6 +1,6 @@
 package muster.hub.index.column;
 
-import muster.proof.merge.RowReport;
+import muster.merge.RowReport;
 
 /** A table's records, by their row numbers. */
 public interface ColumnRows {

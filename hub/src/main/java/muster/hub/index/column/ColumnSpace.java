@@ -21,6 +21,7 @@ public final class ColumnSpace implements AutoCloseable {
   private final List<MemorySegment> slabs = new CopyOnWriteArrayList<>();
   private MemorySegment left = MemorySegment.NULL;
   private long bytes;
+  private long touchedBytes;
   private int round;
 
   /** {@code writing} is held for every write, and is reentrant. */
@@ -39,9 +40,22 @@ public final class ColumnSpace implements AutoCloseable {
     slabs.stream().filter(MemorySegment::isMapped).forEach(MemorySegment::unload);
   }
 
+  /** For the thread that writes. It keeps a long pass from making the whole table resident. */
+  public void touched(long moreBytes) {
+    touchedBytes += moreBytes;
+    if (touchedBytes > 2 * MAX_SLAB_BYTES) {
+      touchedBytes = 0;
+      unload();
+    }
+  }
+
   @Override
   public void close() {
     arena.close();
+  }
+
+  public long bytes() {
+    return bytes;
   }
 
   int round() {

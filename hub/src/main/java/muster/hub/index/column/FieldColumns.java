@@ -15,9 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
-import muster.proof.field.FieldName;
-import muster.proof.field.ValueFields;
-import muster.proof.merge.RowReport;
+import muster.merge.RowReport;
+import muster.merge.field.FieldName;
+import muster.merge.field.ValueFields;
+import muster.proof.codec.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,5 +140,49 @@ public final class FieldColumns {
       }
     }
     return cell;
+  }
+
+  public void save(ColumnFile.Saving out) {
+    out.head().bool(hasAllNames).bool(hasPlaces).varint(columns.size());
+    columns.forEach((name, column) -> {
+      // A name may have half a surrogate pair, which UTF-8 would lose.
+      out.head()
+          .list(name.chars().boxed().toList(), (letter, to) -> to.varint(letter))
+          .optional(
+              column.shared,
+              (shared, to) ->
+                  to.list(
+                      shared.entrySet().stream().filter(one -> one.getValue() != UNKNOWN).toList(),
+                      (one, into) -> into.text(one.getKey()).varint(one.getValue())));
+      column.cells.save(out);
+    });
+    values.save(out);
+    places.save(out);
+  }
+
+  public void load(ColumnFile.Loading in) {
+    Decoder head = in.head();
+    hasAllNames = head.bool();
+    hasPlaces = head.bool();
+    for (long left = head.varint(); left > 0; left--) {
+      Field column = new Field(space);
+      columns.put(
+          String.join(
+              "", head.list(head.remaining(), from -> Character.toString((char) from.varint()))),
+          column);
+      column.shared = head.optional(FieldColumns::readShared);
+      sharedCount += column.sharedCount();
+      column.cells.load(in);
+    }
+    values.load(in);
+    places.load(in);
+  }
+
+  private static Map<String, Integer> readShared(Decoder in) {
+    Map<String, Integer> shared = new HashMap<>();
+    for (long left = in.varint(); left > 0; left--) {
+      shared.put(new String(in.bytes(in.remaining()), UTF_8), in.count(Integer.MAX_VALUE));
+    }
+    return shared;
   }
 }

@@ -28,4 +28,12 @@ public final class IntColumn {
   public void flag(int row, int flag) {
     set(row, get(row) | flag);
   }
+
+  public void save(ColumnFile.Saving out) {
+    chunks.save(out);
+  }
+
+  public void load(ColumnFile.Loading in) {
+    chunks.load(in);
+  }
 }

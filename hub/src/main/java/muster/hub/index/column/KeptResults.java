@@ -1,9 +1,9 @@
 package muster.hub.index.column;
 
 import java.util.function.Supplier;
+import muster.merge.Result;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
-import muster.proof.merge.Result;
 
 /** For each series, the result that was last made of two of its rows. Not thread-safe. */
 public final class KeptResults {
@@ -33,8 +33,27 @@ public final class KeptResults {
     return made;
   }
 
+  /** Keeps it if the series has none. */
+  public void offer(int series, int one, int other, Result result) {
+    if (addresses.get(series) == 0) {
+      var _ = get(series, one, other, () -> result);
+    }
+  }
+
   private static boolean isClear(Result result) {
     return result instanceof Result.Latest set
         && set.candidates().stream().allMatch(one -> one.content().protection() == null);
+  }
+
+  public void save(ColumnFile.Saving out) {
+    pool.save(out);
+    addresses.save(out);
+    rows.save(out);
+  }
+
+  public void load(ColumnFile.Loading in) {
+    pool.load(in);
+    addresses.load(in);
+    rows.load(in);
   }
 }

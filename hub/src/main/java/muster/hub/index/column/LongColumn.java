@@ -18,4 +18,14 @@ public final class LongColumn {
     high.set(row, (int) (value >> Integer.SIZE));
     low.set(row, (int) value);
   }
+
+  public void save(ColumnFile.Saving out) {
+    high.save(out);
+    low.save(out);
+  }
+
+  public void load(ColumnFile.Loading in) {
+    high.load(in);
+    low.load(in);
+  }
 }

@@ -3,8 +3,8 @@ package muster.hub.index.column;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.DoubleSummaryStatistics;
 import java.util.function.DoubleConsumer;
-import muster.proof.field.Circle;
-import muster.proof.merge.Match;
+import muster.merge.Match;
+import muster.merge.field.Circle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,5 +79,19 @@ final class PlaceColumn {
 
   private static void set(IntColumn column, int row, double value) {
     column.set(row, Float.floatToIntBits((float) value));
+  }
+
+  void save(ColumnFile.Saving out) {
+    x.save(out);
+    y.save(out);
+    z.save(out);
+    radii.save(out);
+  }
+
+  void load(ColumnFile.Loading in) {
+    x.load(in);
+    y.load(in);
+    z.load(in);
+    radii.load(in);
   }
 }

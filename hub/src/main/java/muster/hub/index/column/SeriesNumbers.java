@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  */
 public final class SeriesNumbers {
   /** Keys come from units, which must not be able to make them all land in one place. */
-  private final long hashKey = new SplittableRandom().nextLong() | 1;
+  private long hashKey = new SplittableRandom().nextLong() | 1;
 
   private final ColumnSpace space;
   private final Function<byte[], String> foldOf;
@@ -111,5 +111,21 @@ public final class SeriesNumbers {
       hash = Long.rotateLeft((hash + next + 129) * hashKey, 29);
     }
     return (int) ((hash * hashKey) >>> 33);
+  }
+
+  public void save(ColumnFile.Saving out) {
+    out.head().i64(hashKey).varint(capacity).varint(count);
+    pool.save(out);
+    addresses.save(out);
+    slots.save(out);
+  }
+
+  public void load(ColumnFile.Loading in) {
+    hashKey = in.head().i64();
+    capacity = in.head().count(Integer.MAX_VALUE);
+    count = in.head().count(Integer.MAX_VALUE);
+    pool.load(in);
+    addresses.load(in);
+    slots.load(in);
   }
 }

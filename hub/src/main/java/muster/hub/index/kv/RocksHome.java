@@ -50,10 +50,15 @@ public record RocksHome(Path folder) implements StoreHome {
 
   @Override
   public MemorySegment scratch(long bytes, Arena arena) {
-    if (folder.toFile().getUsableSpace() < ROOM_FOR_RECORDS_BYTES) {
+    if (!canSpare(bytes)) {
       throw new UncheckedIOException(new IOException("the disk has under 1 GiB free"));
     }
     return new TemporaryScratch(folder).map(bytes, arena);
+  }
+
+  @Override
+  public boolean canSpare(long bytes) {
+    return folder.toFile().getUsableSpace() - bytes >= ROOM_FOR_RECORDS_BYTES;
   }
 
   @Override

@@ -2,6 +2,8 @@ package muster.hub.index.kv;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Where an ordered store lives between one opening and the next. */
 public interface StoreHome {
@@ -13,6 +15,16 @@ public interface StoreHome {
 
   /** Whether a store that has refused writes is worth opening again. */
   boolean hasRoom();
+
+  /** Where other files may lie that {@link #erase} deletes too, if anywhere. */
+  default @Nullable Path folder() {
+    return null;
+  }
+
+  /** Whether so many bytes of working data would leave room for records. */
+  default boolean canSpare(long bytes) {
+    return true;
+  }
 
   /**
    * Zeros for working data that need not outlast the arena.

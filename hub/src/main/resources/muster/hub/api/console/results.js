@@ -42,7 +42,7 @@ function paintAge(age) {
 keepPainting(() => byId("look-up").querySelectorAll(".age").forEach(paintAge));
 
 export function report(item, lead = "from ") {
-  const marks = [item.superseded && "superseded", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
+  const marks = [item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));

@@ -59,7 +59,7 @@ function showPeers({ peers, budget, need_upgrade: needUpgrade }) {
   byId("peers").replaceChildren(...rows);
 }
 
-function showFacts({ cluster, version, records, root, disk, counters, stop_advice: stopAdvice, need_upgrade: needUpgrade, in_the_clear: exposed }) {
+function showFacts({ cluster, version, records, root, disk, counters, stop_advice: stopAdvice, need_upgrade: needUpgrade, in_the_clear: exposed, denied }) {
   const facts = {
     Records: count(records),
     "State root": `${root.slice(0, 16)}…`,
@@ -68,6 +68,7 @@ function showFacts({ cluster, version, records, root, disk, counters, stop_advic
     "Stopping it": stopAdvice,
     ...(needUpgrade.length > 0 && { "Refused until upgraded": userText(some(needUpgrade)) }),
     ...(exposed && { "Protected, but IN THE CLEAR": userText(`${count(exposed.records)}; latest: ${some(exposed.latest)}`) }),
+    ...(denied && { "DENIED by a grant": userText(`${count(denied.records)}, of ${some(denied.units.map(({ unit }) => unit))}`) }),
     Cluster: `${cluster.slice(0, 12)}…, version ${version}`,
   };
   byId("facts").replaceChildren(...Object.entries(facts).map(([name, value]) =>

@@ -1,0 +1,137 @@
+package muster.api.secret;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import muster.merge.Content;
+import muster.merge.Retries;
+import muster.merge.field.ValueFields;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Domain;
+import muster.proof.crypto.SealingKey;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordKey;
+import muster.proof.log.RecordProtection;
+import muster.proof.roster.RosterChange.ProtectKind;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encrypts the records of one append. While it lives it could open what it has sealed, so drop it
+ * afterwards. Not thread-safe.
+ */
+public final class Encrypter {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private static final String HMAC = "HmacSHA256";
+
+  private record Agreed(HPKEContextWithEncapsulation context, RecordProtection.Sealing sealing) {
+    static Agreed with(SealingKey key) {
+      HPKEContextWithEncapsulation context = OpeningKey.sendingTo(key, BodyCipher.info());
+      return new Agreed(
+          context,
+          new RecordProtection.Sealing(key.id(), SealingKey.of(context.getEncapsulation())));
+    }
+  }
+
+  private final Map<SealingKey, Agreed> agreements = new HashMap<>();
+  private final SigningKey writer;
+  private @Nullable Mac mac;
+
+  public Encrypter(SigningKey writer) {
+    this.writer = writer;
+  }
+
+  /** The protected form of a plain record that has no attachments, with its key beside it. */
+  public FieldRecord encrypt(FieldRecord record, ProtectKind rule) {
+    return encrypt(record, rule, List.of(), List.of(), false);
+  }
+
+  /**
+   * The same for any plain record.
+   *
+   * @param stored its attachments' ciphertexts, and then any files that were sent in the clear
+   * @param files what those hide
+   * @param repeatsPlain whether it was once written in the clear, and must pass for a retry of that
+   */
+  public FieldRecord encrypt(
+      FieldRecord record,
+      ProtectKind rule,
+      List<Attachment> stored,
+      List<HiddenFile> files,
+      boolean repeatsPlain) {
+    Long retryDigest = null;
+    if (!record.requestId().isEmpty()) {
+      retryDigest = repeatsPlain ? Retries.digest(record) : keyedDigest(record);
+    }
+    RecordKey key = RecordKey.random(RANDOM);
+    Agreed agreed =
+        rule.key() == null ? null : agreements.computeIfAbsent(rule.key(), Agreed::with);
+    BodyCipher cipher =
+        agreed == null ? BodyCipher.erasable(key) : BodyCipher.sealed(agreed.context, key);
+    String kind = record.kind();
+    String name = record.key();
+    byte[] header = BodyCipher.header(kind, name, record.timeMillis());
+    byte[] hidden = cipher.encrypt(BodyCipher.Piece.VALUE, header, Plaintext.encode(record, files));
+    var protection =
+        new RecordProtection(
+            key.hash(),
+            agreed == null ? null : agreed.sealing,
+            retryDigest,
+            record.op() == Op.SET && Content.of(record, false).isWholeNumber(),
+            Bytes.of(hidden));
+    return FieldRecord.of(
+            kind,
+            name,
+            record.op(),
+            record.timeMillis(),
+            record.requestId(),
+            record.listedIds(),
+            record.op().series() == Op.ADD ? record.value() : clearPart(record, rule.clear()),
+            record.blobLength() == 0
+                ? new byte[0]
+                : cipher.encrypt(BodyCipher.Piece.BLOB, header, record.blob()),
+            record.details().withAttachments(stored).withProtection(protection))
+        .withRecordKey(key);
+  }
+
+  private static byte[] clearPart(FieldRecord record, List<String> fields) {
+    return (fields.isEmpty()
+            ? "{}"
+            : ValueFields.only(ValueFields.visible(record.value()), fields).toString())
+        .getBytes(UTF_8);
+  }
+
+  /**
+   * Tells one writer's equal secrets from different ones. Whoever has the writer's key can test a
+   * guess of the whole secret against it.
+   */
+  public long tag(Encoder secret) {
+    try {
+      if (mac == null) {
+        mac = Mac.getInstance(HMAC);
+        mac.init(new SecretKeySpec(writer.seed(), HMAC));
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+    return ByteBuffer.wrap(
+            mac.doFinal(Domain.RETRY.begin().raw(secret.toByteArray()).toByteArray()))
+        .getLong();
+  }
+
+  private long keyedDigest(FieldRecord record) {
+    return tag(new Encoder().text(record.requestId()).i64(Retries.digest(record)));
+  }
+}

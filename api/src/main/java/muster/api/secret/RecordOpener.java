@@ -1,0 +1,85 @@
+package muster.api.secret;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import muster.client.read.KeyState;
+import muster.client.read.WantedKey;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.RecordKey;
+import muster.proof.log.RecordProtection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens protected records, with their keys from a hub or an export. It keeps neither keys nor what
+ * it opens.
+ */
+public record RecordOpener(@Nullable KeySource keys, Rings rings) {
+  /** With no source of keys, nothing opens. */
+  public static final RecordOpener NONE = new RecordOpener(null, _ -> Keyring.EMPTY);
+
+  private static final int MAX_AGREEMENTS_IN_TURN = 16;
+
+  /** Gives a state for each, and throws if a key is withheld. */
+  public interface KeySource {
+    List<KeyState> of(List<WantedKey> wanted) throws IOException;
+  }
+
+  /** Gives the reader's keys, which should have those with these ids. */
+  public interface Rings {
+    Keyring with(Set<Long> keyIds) throws IOException;
+  }
+
+  /** In the same order. */
+  public List<Opening> open(List<LockedRecord> records) throws IOException {
+    Set<Long> keyIds =
+        records.stream()
+            .map(record -> record.protection().sealing())
+            .filter(Objects::nonNull)
+            .map(RecordProtection.Sealing::keyId)
+            .collect(Collectors.toSet());
+    Keyring ring = keyIds.isEmpty() ? Keyring.EMPTY : rings.with(keyIds);
+    List<LockedRecord> fitting =
+        records.stream().filter(record -> ring.fits(record.protection())).toList();
+    List<KeyState> states =
+        keys == null || fitting.isEmpty()
+            ? List.of()
+            : keys.of(fitting.stream().map(LockedRecord::wanted).toList());
+    IntStream each = IntStream.range(0, states.size());
+    // Each encapsulation costs a key agreement, which is many times all the rest.
+    boolean heavy =
+        fitting.stream()
+            .map(record -> record.protection().sealing())
+            .distinct()
+            .skip(MAX_AGREEMENTS_IN_TURN)
+            .anyMatch(_ -> true);
+    Iterator<Opening> opened =
+        (heavy ? each.parallel() : each)
+            .mapToObj(i -> open(fitting.get(i), states.get(i), ring))
+            .toList()
+            .iterator();
+    List<Opening> openings = new ArrayList<>();
+    for (LockedRecord record : records) {
+      openings.add(
+          !ring.fits(record.protection())
+              ? Opening.Unopened.SEALED
+              : keys == null ? Opening.Unopened.ENCRYPTED : opened.next());
+    }
+    return openings;
+  }
+
+  private static Opening open(LockedRecord record, KeyState state, Keyring ring) {
+    try {
+      return state instanceof KeyState.Held(RecordKey key)
+          ? Plaintext.open(record, ring.cipher(record.protection(), key))
+          : Opening.Unopened.ERASED;
+    } catch (MalformedException _) {
+      return Opening.Unopened.DAMAGED;
+    }
+  }
+}

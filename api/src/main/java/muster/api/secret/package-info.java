@@ -1,0 +1,5 @@
+/** Encrypts and opens the records of erasable and sealed kinds, as docs/sealing.md sets out. */
+@NullMarked
+package muster.api.secret;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,230 @@
+package muster.client.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.client.read.HubReplies.MAX_REPLY_BYTES;
+import static muster.client.read.HubReplies.NOT_A_HUB;
+import static muster.client.read.HubReplies.json;
+import static muster.client.read.HubReplies.whole;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import muster.api.Words;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.file.Attestation;
+import muster.proof.file.Proof;
+import muster.proof.file.ProofPatch;
+import muster.proof.log.Frontier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a client's reads, each at the hub that it is given. It keeps the last proof, so that a hub
+ * need send only the changes, and asks again in the words of 0.3 if a hub knows no others.
+ * Thread-safe.
+ */
+final class ReadRequests {
+  private static final Duration LAG_WAIT = Duration.ofSeconds(5);
+
+  private volatile @Nullable HeldProof lastProof;
+
+  void startFrom(Proof proof) {
+    lastProof = new HeldProof(proof.hash(), proof.bytes());
+  }
+
+  Reading prove(HubConnection hub, ReadOptions options) throws IOException {
+    return read(hub, "/v1/prove", new LinkedHashMap<>(), options);
+  }
+
+  Reading query(HubConnection hub, Question question, ReadOptions options) throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    question.addTo(parameters);
+    try {
+      return read(hub, "/v1/query", parameters, options);
+    } catch (ApiException e) {
+      if (String.valueOf(e.getMessage()).contains("Unknown parameter causes.")) {
+        // A hub of release 0.3 has only its own rules, and signs which those are.
+        parameters.remove("causes");
+        return read(hub, "/v1/query", parameters, options);
+      }
+      if (question.subject() instanceof Question.Selected
+          && String.valueOf(e.getMessage()).contains("Unknown parameter")) {
+        throw new ApiException(
+            e.httpStatus(),
+            "This hub runs release 0.3, which cannot filter or count. Ask a newer hub.");
+      }
+      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE) {
+        throw e;
+      }
+      // Only now, since a hub that does not ask for this parameter may not know it.
+      parameters.put("abridged", true);
+      return read(hub, "/v1/query", parameters, options);
+    }
+  }
+
+  static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)
+      throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    parameters.put("cursor", cursor);
+    return json(openCurrent(hub, "/v1/kinds", parameters, null, options), Reading.class);
+  }
+
+  static InputStream openChanges(
+      HubConnection hub,
+      String path,
+      ChangeFilter filter,
+      @Nullable FeedCursor since,
+      ReadOptions options)
+      throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    filter.addTo(parameters);
+    return openCurrent(
+        hub, path, parameters, since == null ? null : since.text().getBytes(UTF_8), options);
+  }
+
+  static byte[] proofAt(HubConnection hub, String hash) throws IOException {
+    return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ZERO));
+  }
+
+  static byte @Nullable [] encoded(@Nullable Frontier frontier) {
+    if (frontier == null) {
+      return null;
+    }
+    var out = new Encoder();
+    frontier.write(out);
+    return out.toByteArray();
+  }
+
+  private static InputStream openCurrent(
+      HubConnection hub,
+      String path,
+      Map<String, @Nullable Object> parameters,
+      byte @Nullable [] body,
+      ReadOptions options)
+      throws IOException {
+    if (options.at() != null) {
+      throw new IllegalArgumentException(path + " reads only at the hub's current frontier");
+    }
+    options.addTo(parameters);
+    parameters.remove("include_proof");
+    return hub.open(
+        path, parameters, body, Objects.requireNonNullElse(options.fresh(), Duration.ZERO));
+  }
+
+  private Reading read(
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      throws IOException {
+    long askedMillis = System.currentTimeMillis();
+    Reading reading = readAtAnyRelease(hub, path, parameters, options);
+    boolean named = options.proof() != null || parameters.get("cursor") != null;
+    if (named || !reading.complete() || reading.evidence() == null) {
+      return reading;
+    }
+    long hubMillis = hubMillis(reading.evidence(), askedMillis);
+    var lag = new ClockLag.Sample(askedMillis - hubMillis, System.currentTimeMillis() - hubMillis);
+    if (options.fresh() != null) {
+      hub.clockLag().provedCurrent(lag);
+    } else if (hub.clockLag().hasGrownTo(lag)) {
+      return unlessPaused(
+          read(hub, path, parameters, options.withFresh(LAG_WAIT)), lag.leastMillis());
+    }
+    return reading;
+  }
+
+  private static long hubMillis(Evidence evidence, long otherwise) {
+    try {
+      return Decoder.whole(evidence.attestation(), Attestation::read).timeMillis();
+    } catch (MalformedException _) {
+      // That is for a checker to report.
+      return otherwise;
+    }
+  }
+
+  private static Reading unlessPaused(Reading fresh, long lagMillis) {
+    String why =
+        "This hub's clock %s this machine's, so it may have been paused, and only a fresh proof will do."
+            .formatted(
+                lagMillis > 0 ? "is " + Words.duration(lagMillis) + " behind" : "has lost time on");
+    return fresh.complete()
+        ? fresh
+        : fresh.withReasons(Stream.concat(fresh.reasons().stream(), Stream.of(why)).toList());
+  }
+
+  private Reading readAtAnyRelease(
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      throws IOException {
+    try {
+      return readOnce(hub, path, parameters, options);
+    } catch (ApiException e) {
+      if (parameters.get("have") != null
+          && String.valueOf(e.getMessage()).contains("Unknown parameter have.")) {
+        hub.noteNoPatches();
+        return readAtAnyRelease(hub, path, parameters, options);
+      }
+      // A hub of 0.3 refuses the parameter.
+      if (!options.confirmable() || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw e;
+      }
+      return readOnce(hub, path, parameters, options.withConfirmable(false));
+    }
+  }
+
+  private Reading readOnce(
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      throws IOException {
+    options.addTo(parameters);
+    byte[] body = encoded(options.at());
+    Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
+    parameters.put("format", "split");
+    if (path.equals("/v1/prove")) {
+      parameters.remove("include_proof");
+    }
+    boolean getsProof = options.includeProof() || path.equals("/v1/prove");
+    HeldProof base = getsProof && hub.sendsPatches() ? lastProof : null;
+    parameters.put("have", base == null ? null : base.hash().hex());
+    try (var reply = new DataInputStream(hub.open(path, parameters, body, wait))) {
+      int jsonBytes = length(reply, MAX_REPLY_BYTES);
+      int proofBytes = length(reply, Proof.MAX_BYTES);
+      byte[] json = part(reply, jsonBytes);
+      byte[] proof = part(reply, proofBytes);
+      Reading reading = json(json, Reading.class);
+      Evidence evidence = reading.evidence();
+      if (proof.length == 0 || evidence == null) {
+        return reading;
+      }
+      HeldProof whole =
+          base != null && ProofPatch.isPatch(proof)
+              ? base.patched(proof, evidence.proofHash())
+              : HeldProof.of(proof);
+      lastProof = whole;
+      return reading.withProof(whole.bytes().clone());
+    } catch (EOFException e) {
+      throw new IOException("The hub's reply ends too early. Try again, or ask another hub.", e);
+    }
+  }
+
+  private static int length(DataInputStream reply, int maxBytes) throws IOException {
+    int length = reply.readInt();
+    if (length < 0 || length > maxBytes) {
+      throw new IOException(NOT_A_HUB);
+    }
+    return length;
+  }
+
+  /** Takes memory as the bytes come, since the length is only the hub's word. */
+  private static byte[] part(InputStream reply, int length) throws IOException {
+    byte[] bytes = reply.readNBytes(length);
+    if (bytes.length < length) {
+      throw new EOFException();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,134 @@
+package muster.hub.index;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counted adds of a sum that come on top of its count.
+ *
+ * @param count null if it has none
+ */
+record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
+  private record NamedFact(RecordAddress count, FactLabel name) {}
+
+  /** What the count covers. Null if there is none. */
+  @Nullable ListedLogs covers() {
+    return count == null ? null : new ListedLogs(count, false);
+  }
+
+  @Override
+  public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+    Rule counted =
+        all.group().has(Trait.COUNT) ? Rule.NEVER : ByStatus.COUNTED.ruleFor(series, all, verdicts);
+    ListedLogs covers = covers();
+    if (covers == null || counted == Rule.NEVER) {
+      return counted;
+    }
+    Rule beyond = covers.extentOf(all, verdicts).beyond();
+    return beyond == Rule.UNLESS_FLAGGED
+            || SheetReader.leavesOut(verdicts, series, all.group(), covers)
+        ? Rule.UNLESS_FLAGGED
+        : beyond;
+  }
+
+  @Override
+  public boolean includes(Posting record, Verdicts verdicts) {
+    return verdicts.counts(record) && !takesIn(record, verdicts);
+  }
+
+  /** Whether the count takes in the fact of a standing add. */
+  boolean takesIn(Posting add, Verdicts verdicts) {
+    ListedLogs covers = covers();
+    if (covers == null) {
+      return false;
+    }
+    if (!verdicts.isFlagged(add)) {
+      return wasThere(add, covers, verdicts);
+    }
+    byte[] series = add.series();
+    if (!add.has(Trait.NAMED)) {
+      return verdicts.anyWithIdentity(
+          series,
+          verdicts.identityOf(add),
+          one -> one.isAdd() && !one.has(Trait.NAMED) && has(one, covers, verdicts));
+    }
+    FactLabel name = FactLabel.ofName(series, verdicts.nameOf(add));
+    return verdicts
+        .tracer()
+        .remembering(
+            new NamedFact(covers.count(), name),
+            own ->
+                Optional.of(covers.count())
+                    .filter(_ ->
+                        own.tracer()
+                            .anyWith(
+                                series,
+                                name,
+                                false,
+                                one -> own.stands(one) && has(one, covers, own))))
+        .isPresent();
+  }
+
+  /** Whether the count includes a name that looks like the one by which it would include this. */
+  boolean includesLookAlike(Posting add, Verdicts verdicts) {
+    ListedLogs covers = covers();
+    String name = verdicts.source().read(add.address()).nameOrRequestId();
+    return covers != null
+        && verdicts
+            .tracer()
+            .anyWith(
+                add.series(),
+                FactLabel.ofFold(add.series(), name),
+                true,
+                other -> isHeeded(other, covers, verdicts));
+  }
+
+  /** Whether it lies within what the count covers, and its sheet had it then. */
+  static boolean wasThere(Posting add, ListedLogs covers, Verdicts verdicts) {
+    return covers.has(add, verdicts)
+        && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers);
+  }
+
+  private static boolean has(Posting add, ListedLogs covers, Verdicts verdicts) {
+    boolean within =
+        covers.has(add, verdicts)
+            || verdicts
+                .tracer()
+                .anyCopyAtAll(
+                    add.series(), verdicts.identityOf(add), copy -> covers.has(copy, verdicts));
+    return (within && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
+        || isListed(add, covers, verdicts);
+  }
+
+  /** Whether the winner includes whatever this count does. */
+  private static boolean isHeeded(Posting count, ListedLogs covers, Verdicts verdicts) {
+    return (count.address().equals(covers.count()) || covers.has(count, verdicts))
+        && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(count, verdicts);
+  }
+
+  /** Whether a count includes it, or a repeat of it is covered. */
+  private static boolean isListed(Posting add, ListedLogs covers, Verdicts verdicts) {
+    QuerySource source = verdicts.source();
+    LinkResolver tracer = verdicts.tracer();
+    byte[] series = add.series();
+    FieldRecord own = source.read(add.address());
+    String requestId = own.requestId();
+    Predicate<Posting> heeded = other -> isHeeded(other, covers, verdicts);
+    Predicate<Posting> coveredRepeat =
+        other ->
+            source.scope().unitOf(other.segment()) == source.scope().unitOf(add.segment())
+                && !verdicts.stands(other)
+                && covers.has(other, verdicts)
+                && source.read(other.address()).requestId().equals(requestId);
+    RecordId origin = verdicts.originOf(add);
+    FactLabel byId = FactLabel.ofFold(series, requestId);
+    FactLabel byName = FactLabel.ofName(series, own.nameOrRequestId());
+    return tracer.anyWith(series, byName, true, heeded)
+        || tracer.anyWithOrigin(series, source.idAt(add.address()), true, heeded)
+        || (origin != null && tracer.anyWithOrigin(series, origin, true, heeded))
+        || (!requestId.isEmpty() && tracer.anyWith(series, byId, false, coveredRepeat));
+  }
+}

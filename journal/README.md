@@ -1,0 +1,124 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried, their numbers, and what went wrong. A file tells
+of the code as it was then, and some classes have [since been renamed](modules-and-names.md). For Muster as it is now, read [the manual](../README.md).
+
+Start with [what "complete" means](definition-of-complete.md), [the sizes of quorums](quorum-sizes.md), [why 0.1 collapsed](collapse.md) and
+[record version 2](record-version-2.md).
+
+[bugs/](bugs) has a short file for each bug, open or fixed. The files named `changed-tests` list every test that a redesign replaced, and why.
+
+## Promises and proofs
+
+[definition-of-complete](definition-of-complete.md), [quorum-sizes](quorum-sizes.md), [two-level-tree](two-level-tree.md), [proof-encoding](proof-encoding.md),
+[what-a-hub-lists](what-a-hub-lists.md), [signature-rule](signature-rule.md), [confirmations](confirmations.md),
+[patches-and-short-proofs](patches-and-short-proofs.md), [reads-that-went-back](reads-that-went-back.md), [silent-units](silent-units.md),
+[audit-memory](audit-memory.md), [what-a-liar-can-cost](what-a-liar-can-cost.md)
+
+## The roster, lost disks and forks
+
+[administration](administration.md), [hand-over](hand-over.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
+[late-loss-notices](late-loss-notices.md), [forked-logs](forked-logs.md), [lost-cut-offs](lost-cut-offs.md), [beyond-a-gap](beyond-a-gap.md),
+[upgrading](upgrading.md), [rolling-upgrade](rolling-upgrade.md), [what-earlier-releases-left](what-earlier-releases-left.md)
+
+## Values and doubts
+
+[record-version-2](record-version-2.md), [record-versions-at-units](record-versions-at-units.md), [doubts](doubts.md),
+[second-rules-of-doubt](second-rules-of-doubt.md), [doubts-for-old-readers](doubts-for-old-readers.md), [counts](counts.md),
+[time-of-a-count](time-of-a-count.md), [age-of-a-sum](age-of-a-sum.md), [what-a-correction-saw](what-a-correction-saw.md), [copies](copies.md),
+[look-alike-names](look-alike-names.md), [fold-tables](fold-tables.md)
+
+## Importing
+
+[sheets](sheets.md), [imports-and-the-log](imports-and-the-log.md), [repeated-imports](repeated-imports.md), [rows-with-no-name](rows-with-no-name.md),
+[asking-about-files](asking-about-files.md), [quotes-and-totals](quotes-and-totals.md), [import-speed](import-speed.md)
+
+## Units and decisions
+
+[outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
+[other-copies](other-copies.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
+[requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md)
+
+## Reading
+
+[query-index](query-index.md), [bounded-reads](bounded-reads.md), [bounds-on-readers](bounds-on-readers.md), [questions](questions.md),
+[question-speed](question-speed.md), [following-changes](following-changes.md), [what-followers-cost](what-followers-cost.md), [whole-tables](whole-tables.md),
+[reading-from-exports](reading-from-exports.md), [moving-readers](moving-readers.md), [console](console.md)
+
+## Access and privacy
+
+[cluster-tokens](cluster-tokens.md), [tokens-for-kinds](tokens-for-kinds.md), [strangers](strangers.md), [grants](grants.md),
+[telling-of-denied-records](telling-of-denied-records.md), [sealing](sealing.md), [erasure](erasure.md)
+
+## Storage and sampling
+
+[storage-layout](storage-layout.md), [bad-sectors](bad-sectors.md), [sharing-the-disks](sharing-the-disks.md), [large-store](large-store.md),
+[attachments](attachments.md), [erasure-coding](erasure-coding.md), [coding-by-transform](coding-by-transform.md), [sampling-rule](sampling-rule.md),
+[sample-speed](sample-speed.md)
+
+## Links
+
+[one-transport](one-transport.md), [datagrams](datagrams.md), [transport-and-the-rfcs](transport-and-the-rfcs.md), [broadcast](broadcast.md),
+[mending-losses](mending-losses.md), [longer-paths](longer-paths.md), [thin-links](thin-links.md), [names-and-addresses](names-and-addresses.md),
+[cost-of-mending-links](cost-of-mending-links.md), [pacer-on-a-busy-machine](pacer-on-a-busy-machine.md), [unit-link](unit-link.md),
+[progress-on-a-units-link](progress-on-a-units-link.md), [unit-failover](unit-failover.md), [standby-links](standby-links.md), [stale-batches](stale-batches.md)
+
+## Overload and uneven hubs
+
+[collapse](collapse.md), [overload](overload.md), [pushing-back](pushing-back.md), [intake-in-overload](intake-in-overload.md),
+[feedback-in-overload](feedback-in-overload.md),
+[returning-crowds](returning-crowds.md), [busiest-hub](busiest-hub.md), [spreading-units](spreading-units.md), [who-sends-the-copies](who-sends-the-copies.md),
+[eclipse](eclipse.md), [waiting-while-things-fail](waiting-while-things-fail.md)
+
+## Catching up
+
+[rejoin](rejoin.md), [catch-up-on-the-new-transport](catch-up-on-the-new-transport.md), [catch-up-speed](catch-up-speed.md), [giving-way](giving-way.md),
+[narrow-downlinks](narrow-downlinks.md), [index-after-a-catch-up](index-after-a-catch-up.md),
+[planning-pulls](planning-pulls.md)
+
+## The speed of saving
+
+[flat-path](flat-path.md), [hub-event-loop](hub-event-loop.md), [lazy-checks](lazy-checks.md), [checking-fewer-heads](checking-fewer-heads.md),
+[signature-tables](signature-tables.md),
+[signatures-in-lanes](signatures-in-lanes.md), [flights-and-signers](flights-and-signers.md), [how-long-units-gather](how-long-units-gather.md),
+[counting-packets](counting-packets.md), [packet-path](packet-path.md), [hot-path-profile](hot-path-profile.md), [cpu-at-peak](cpu-at-peak.md),
+[cpu-in-a-crowd](cpu-in-a-crowd.md), [peak-tail](peak-tail.md), [roster-of-15000](roster-of-15000.md)
+
+## The speed of proving
+
+[fresh-reads](fresh-reads.md), [asked-reports](asked-reports.md), [sharing-proofs](sharing-proofs.md), [proofs-at-peak](proofs-at-peak.md),
+[sparse-frontiers](sparse-frontiers.md), [sizes-in-blocks](sizes-in-blocks.md), [checking-what-is-new](checking-what-is-new.md),
+[reads-beside-writes](reads-beside-writes.md), [reads-in-a-crowd](reads-in-a-crowd.md), [what-a-query-waits-for](what-a-query-waits-for.md),
+[cold-queries](cold-queries.md),
+[proofs-in-a-crowd](proofs-in-a-crowd.md)
+
+## The JVM and the kernel
+
+[start-up](start-up.md), [cold-starts](cold-starts.md), [cpu-and-warm-up](cpu-and-warm-up.md), [collector](collector.md),
+[compilers-and-pauses](compilers-and-pauses.md), [one-core-stalls](one-core-stalls.md), [short-time-slices](short-time-slices.md)
+
+## Measurements
+
+[baseline](baseline.md), [past-measurements](past-measurements.md), [peers](peers.md), [scale](scale.md), [peak-on-full-cores](peak-on-full-cores.md),
+[profiles-from-sixty-machines](profiles-from-sixty-machines.md), [sixty-machines-after-the-flat-path](sixty-machines-after-the-flat-path.md),
+[the-crowd-on-sixty-machines-again](the-crowd-on-sixty-machines-again.md)
+
+## Tools for testing
+
+[simulator](simulator.md), [timed-simulator](timed-simulator.md), [history-checker](history-checker.md), [link-emulation](link-emulation.md),
+[one-machine](one-machine.md), [slow-motion](slow-motion.md), [lean-units](lean-units.md), [one-hub-among-stand-ins](one-hub-among-stand-ins.md),
+[depot-model](depot-model.md), [merge-from-its-page](merge-from-its-page.md), [quick-ci](quick-ci.md)
+
+## Reviews
+
+[independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
+[independent-check-of-questions-and-privacy](independent-check-of-questions-and-privacy.md),
+[independent-check-of-the-flat-path](independent-check-of-the-flat-path.md),
+[independent-check-of-units-and-imports](independent-check-of-units-and-imports.md), [independent-check](independent-check.md),
+[untested-claims](untested-claims.md), [reading-the-libraries](reading-the-libraries.md), [brief-and-manual](brief-and-manual.md),
+[review-of-changed-tests](review-of-changed-tests.md), [independent-check-of-the-release](independent-check-of-the-release.md),
+[scenarios-for-0.4](scenarios-for-0.4.md), [sixty-machines-for-0.4](sixty-machines-for-0.4.md)
+
+## The code and the manual
+
+[modules-and-names](modules-and-names.md), [package](package.md), [manual](manual.md)

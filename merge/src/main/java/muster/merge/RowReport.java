@@ -1,0 +1,42 @@
+package muster.merge;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import muster.merge.field.FieldName;
+import muster.merge.field.GeometryFinder;
+import muster.merge.field.ValueFields;
+import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a question sees of one record, or of a sum. Every filter and count reads it through this.
+ */
+public record RowReport(String key, long timeMillis, JsonNode value) {
+  public static RowReport of(Series series, long timeMillis, Content content) {
+    return new RowReport(series.key(), timeMillis, ValueFields.visible(content.value().toArray()));
+  }
+
+  public static RowReport of(FieldRecord record) {
+    return new RowReport(record.key(), record.timeMillis(), ValueFields.visible(record.value()));
+  }
+
+  public static RowReport of(Report report) {
+    return of(report.series(), report.timeMillis(), report.content());
+  }
+
+  /** Its time is the highest of its parts'. */
+  public static RowReport of(Result.Sum sum) {
+    return new RowReport(
+        sum.series().key(),
+        sum.parts().stream().mapToLong(Part::timeMillis).max().orElseThrow(),
+        new BigIntegerNode(sum.total()));
+  }
+
+  public JsonNode field(String name) {
+    return FieldName.isOfKey(name) ? FieldName.inKey(key, name) : ValueFields.find(value, name);
+  }
+
+  public @Nullable JsonNode geometry() {
+    return GeometryFinder.USUAL.in(value);
+  }
+}

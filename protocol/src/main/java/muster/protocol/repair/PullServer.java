@@ -1,0 +1,75 @@
+package muster.protocol.repair;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import muster.protocol.link.LinkMonitor;
+import muster.protocol.link.Peer;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Turn;
+import muster.protocol.wire.Lane;
+import muster.protocol.wire.PeerMessage.Pull;
+import muster.protocol.wire.Want;
+import muster.transport.flow.TokenBucket;
+
+/**
+ * Decides what to give for a pull. The transport sends catch-ups with what live records leave, so
+ * nothing is paced here.
+ */
+public final class PullServer {
+  /** One answer takes the uplink no longer than this, so that askers take turns. */
+  private static final long ANSWER_MILLIS = 100;
+
+  static final int MIN_ANSWER_BYTES = 16 << 10;
+
+  /** The share of the uplink on which one peer's repairs go ahead of live records. */
+  private static final double REPAIR_SHARE = 0.1;
+
+  private static final long REPAIR_BURST_MILLIS = 1_000;
+
+  private final LinkMonitor monitor;
+  private final LongPredicate pushing;
+  private final Turn turn;
+  private final RecentlyServed handouts = new RecentlyServed();
+  private final Map<Integer, TokenBucket> repairs = new HashMap<>();
+
+  /** {@code pushing} names the logs that every hub is about to be sent anyway. */
+  public PullServer(LinkMonitor monitor, LongPredicate pushing, Turn turn) {
+    this.monitor = monitor;
+    this.pushing = pushing;
+    this.turn = turn;
+  }
+
+  public void offer(Peer peer, Pull asked) {
+    if (!peer.partner()) {
+      return;
+    }
+    double uplink = monitor.links().uplinkBytesPerSecond();
+    List<Want> wants = new ArrayList<>(asked.wants());
+    wants.removeIf(want -> RecentlyServed.counts(want) && pushing.test(want.unit()));
+    List<Want> granted =
+        asked.lane() == Lane.BULK ? handouts.grant(peer.hub(), wants, turn.millis()) : wants;
+    int maxBytes =
+        (int) Math.min(asked.maxBytes(), Math.max(MIN_ANSWER_BYTES, uplink * ANSWER_MILLIS / 1000));
+    boolean urgent =
+        granted.isEmpty() || (asked.lane() == Lane.LIVE && affordsRepair(peer, maxBytes, uplink));
+    turn.emit(
+        new Effect.Serve(
+            peer.hub(), new Pull(asked.id(), urgent ? Lane.LIVE : Lane.BULK, maxBytes, granted)));
+  }
+
+  private boolean affordsRepair(Peer peer, int maxBytes, double uplink) {
+    TokenBucket bucket =
+        repairs.computeIfAbsent(
+            peer.hub(),
+            _ -> new TokenBucket(REPAIR_SHARE * uplink, REPAIR_BURST_MILLIS, turn.millis()));
+    bucket.setPerSecond(REPAIR_SHARE * uplink);
+    boolean affordable =
+        monitor.links().own().sendWaitMillis() < ANSWER_MILLIS && bucket.balance(turn.millis()) > 0;
+    // An asker leaves room for twice what it expects.
+    bucket.spend(affordable ? maxBytes / 2.0 : 0, turn.millis());
+    return affordable;
+  }
+}

@@ -1,0 +1,216 @@
+package muster.protocol.repair;
+
+import java.util.Collection;
+import muster.proof.log.UnitId;
+import muster.protocol.inventory.Witnesses;
+import muster.protocol.node.Turn;
+import muster.protocol.view.ReceivedInventory;
+import muster.protocol.wire.Lane;
+import muster.transport.flow.PullWindow;
+import muster.transport.flow.RateMeter;
+
+/**
+ * Decides how long to wait for an answer. One that is given up still crosses the link, so a pull is
+ * given up only when asking again is likely to be quicker.
+ */
+final class PullTimeout {
+  static final long LEAST_MILLIS = 300;
+
+  /** Less than this is no flow, but what a meter remembers of one. */
+  static final double LEAST_BYTES_PER_SECOND = 200;
+
+  /** On a full link, the parts of one answer may come this far apart, beyond the round trips. */
+  private static final long PAUSE_MILLIS = 3_000;
+
+  /** A donor may trickle on purpose, so even an answer that is arriving is not awaited for ever. */
+  private static final long LEAST_CRAWL_MILLIS = 15_000;
+
+  private static final long MAX_TURN_MILLIS = 120_000;
+
+  private static final long PEAK_MEMORY_MILLIS = 5_000;
+
+  /** On a thinner link, to fetch an answer twice costs more than to wait for it. */
+  private static final double WIDE_BYTES_PER_SECOND = 200e3;
+
+  private static final int MAX_DOUBLINGS = 5;
+
+  /** Donors that share one full link may differ by less than this. */
+  private static final int MUCH_FASTER = 4;
+
+  /** What to do about an open pull. */
+  enum Verdict {
+    AWAITED,
+    /** It is late, but a slow link explains that. */
+    CRAWLING,
+    OVERDUE,
+    /** Its link has ended, and taken any part of the answer with it. */
+    BROKEN_OFF,
+    /** Its donor is slow, and not this hub's link. */
+    OUTRUN
+  }
+
+  private final Collection<PullSource> sources;
+  private final PullWindow window;
+  private final Witnesses witnesses;
+  private final Turn turn;
+
+  /** How long an answer that is arriving is waited for. It grows each time that was too short. */
+  private long crawlMillis = LEAST_CRAWL_MILLIS;
+
+  private long cutOffAtMillis = Long.MIN_VALUE / 2;
+  private long cutOffMillis;
+
+  /** When the last answer came, or patience last doubled. */
+  private long settledAtMillis = Long.MIN_VALUE / 2;
+
+  private int doublings;
+  private final RateMeter peak;
+  private double tickedBytesPerSecond;
+  private long busyAtMillis;
+  private long tickedAtMillis;
+
+  /**
+   * @param sources a live view
+   */
+  PullTimeout(Collection<PullSource> sources, PullWindow window, Witnesses witnesses, Turn turn) {
+    this.sources = sources;
+    this.window = window;
+    this.witnesses = witnesses;
+    this.turn = turn;
+    this.tickedAtMillis = turn.millis();
+    this.peak = new RateMeter(PEAK_MEMORY_MILLIS, turn.millis());
+    this.busyAtMillis = turn.millis();
+  }
+
+  void tick(boolean queued) {
+    double perSecond = bytesPerSecond();
+    tickedBytesPerSecond = perSecond;
+    peak.set(Math.max(perSecond, peak.perSecond(turn.millis())), turn.millis());
+    boolean idle =
+        !queued && peak.perSecond(turn.millis()) > 2 * Math.max(perSecond, WIDE_BYTES_PER_SECOND);
+    busyAtMillis = idle ? busyAtMillis : turn.millis();
+    if (sources.stream().noneMatch(PullSource::isAnswering)) {
+      cutOffMillis += turn.millis() - tickedAtMillis;
+      cutOffAtMillis = turn.millis();
+    }
+    tickedAtMillis = turn.millis();
+  }
+
+  /** A clock that stands still while no donor can be heard. */
+  long heardMillis() {
+    return turn.millis() - cutOffMillis;
+  }
+
+  long waitedMillis(OpenPull asked) {
+    return Math.max(0, heardMillis() - asked.heardMillis());
+  }
+
+  /** Some donor has answered, late or not. */
+  void answered() {
+    settledAtMillis = turn.millis();
+    doublings = 0;
+  }
+
+  /**
+   * A pull was overdue. If no donor has answered since it was sent, the fault is likelier to be
+   * this hub's own link, so patience doubles, as a timer of TCP does (RFC 6298, 5.5).
+   */
+  void gaveUp(OpenPull asked) {
+    if (asked.atMillis() >= settledAtMillis) {
+      settledAtMillis = turn.millis();
+      doublings = Math.min(MAX_DOUBLINGS, doublings + 1);
+    }
+  }
+
+  void answeredInBulk(long tookMillis) {
+    crawlMillis = Math.max(LEAST_CRAWL_MILLIS, Math.max(crawlMillis / 2, 4 * tookMillis));
+  }
+
+  /** How fast all answers together have been arriving. */
+  double bytesPerSecond() {
+    return sources.stream().mapToDouble(source -> source.bytesPerSecond(turn.millis())).sum();
+  }
+
+  Verdict judge(OpenPull asked) {
+    PullSource source = asked.source();
+    long waitedMillis = waitedMillis(asked);
+    if (!source.peer.direct() || source.peer.routedAtMillis() > asked.atMillis()) {
+      return Verdict.BROKEN_OFF;
+    }
+    if (waitedMillis > LEAST_MILLIS && sources.stream().anyMatch(other -> outruns(other, asked))) {
+      return Verdict.OUTRUN;
+    }
+    long usualMillis = asked.pull().lane() == Lane.BULK ? source.answerMillis : 0;
+    long patienceMillis =
+        (LEAST_MILLIS << doublings) + 3 * (source.peer.roundTripMillis() + window.answerMillis());
+    if (waitedMillis <= Math.max(patienceMillis, 2 * usualMillis)) {
+      return Verdict.AWAITED;
+    }
+    if (waitsItsTurn(asked)) {
+      return Verdict.CRAWLING;
+    }
+    if (!isArriving(asked)) {
+      return Verdict.OVERDUE;
+    }
+    if (waitedMillis <= crawlMillis) {
+      return Verdict.CRAWLING;
+    }
+    crawlMillis *= 4;
+    return Verdict.OVERDUE;
+  }
+
+  /**
+   * Whether another donor has these records and stands idle, though since they were asked for it
+   * has shown that the link carries far more than now comes.
+   */
+  private boolean outruns(PullSource other, OpenPull asked) {
+    if (other.pulls > 0 || !other.isAnswering() || other.isResting(turn.millis())) {
+      return false;
+    }
+    double needsMillis =
+        asked.source().peer.roundTripMillis() + 1000.0 * asked.bytes() / other.answerBytesPerSecond;
+    boolean quicker =
+        other.answeredAtMillis >= asked.atMillis()
+            && waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
+            && other.answerBytesPerSecond > MUCH_FASTER * tickedBytesPerSecond;
+    return (quicker || isStraggling(asked)) && offers(other, asked);
+  }
+
+  /** Whether its donor has far to go, while a link that has just carried much more stands empty. */
+  private boolean isStraggling(OpenPull asked) {
+    PullSource source = asked.source();
+    long againMillis = LEAST_MILLIS + 2 * source.peer.roundTripMillis();
+    double leftBytes = (double) source.askedBytes - source.arrivedBytes();
+    return Math.min(waitedMillis(asked), turn.millis() - busyAtMillis) > againMillis
+        && asked.pull().lane() == Lane.BULK
+        && leftBytes > MUCH_FASTER * source.bytesPerSecond(turn.millis()) * againMillis / 1000;
+  }
+
+  private boolean offers(PullSource source, OpenPull asked) {
+    ReceivedInventory offer = witnesses.of(source.peer.hub()).newest();
+    return offer != null
+        && asked.pull().wants().stream()
+            .filter(want -> want.root() == null && want.haves().isEmpty())
+            .anyMatch(want -> offer.sizeAt(UnitId.ordinal(want.unit())) > want.from());
+  }
+
+  /**
+   * Whether other donors' answers are arriving so slowly that the link cannot have had room for it.
+   */
+  private boolean waitsItsTurn(OpenPull asked) {
+    double othersPerSecond = tickedBytesPerSecond - asked.source().bytesPerSecond(turn.millis());
+    long waitedMillis = waitedMillis(asked);
+    return othersPerSecond > LEAST_BYTES_PER_SECOND
+        && waitedMillis < MAX_TURN_MILLIS
+        && othersPerSecond * waitedMillis / 1000 < 3.0 * window.askedBytes();
+  }
+
+  /** A donor answers in turn, so this answer is on its way unless a later one has come. */
+  private boolean isArriving(OpenPull asked) {
+    PullSource source = asked.source();
+    long movedAtMillis = Math.max(source.flowedAtMillis(), cutOffAtMillis);
+    return movedAtMillis > asked.atMillis()
+        && turn.millis() - movedAtMillis < PAUSE_MILLIS + 3 * source.peer.roundTripMillis()
+        && source.answeredId < asked.pull().id();
+  }
+}

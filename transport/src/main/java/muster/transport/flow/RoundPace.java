@@ -1,0 +1,40 @@
+package muster.transport.flow;
+
+/**
+ * How long a hub's socket rests between rounds of reading and sending. Each round wakes several
+ * threads with cold caches, so rounds are further apart where distance hides the wait.
+ * journal/peak-on-full-cores.md has the gain. For one thread.
+ */
+public final class RoundPace {
+  private static final long NEAR_NANOS = 1_500_000;
+  private static final long FAR_NANOS = 3_000_000;
+  private static final long FAR_ROUND_TRIP_MILLIS = 50;
+
+  /** With less traffic there is CPU to spare. */
+  private static final double BUSY_BYTES_PER_SECOND = 1_000_000;
+
+  private LinkState seen = LinkState.UNMEASURED;
+  private boolean slow;
+
+  @SuppressWarnings("ReferenceEquality") // A state is replaced only every few rounds.
+  public long restNanos(LinkState links) {
+    if (links != seen) {
+      seen = links;
+      slow = links.arrivingBytesPerSecond() >= BUSY_BYTES_PER_SECOND && mostAreFar(links);
+    }
+    return slow ? FAR_NANOS : NEAR_NANOS;
+  }
+
+  /** Whether the last rest is long enough to be worth ending for what a save waits for. */
+  public boolean isSlow() {
+    return slow;
+  }
+
+  private static boolean mostAreFar(LinkState links) {
+    int far = 0;
+    for (PathState path : links.paths().values()) {
+      far += path.roundTripMillis() >= FAR_ROUND_TRIP_MILLIS ? 1 : 0;
+    }
+    return 2 * far > links.paths().size();
+  }
+}

@@ -1,0 +1,34 @@
+package muster.transport.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import muster.transport.circuit.CircuitClock;
+import org.junit.jupiter.api.Test;
+
+class RoundPaceTest {
+  private final RoundPace pace = new RoundPace();
+
+  @Test
+  void onlyABusyHubWithMostPeersFarAwayRestsLong() {
+    long shortNanos = pace.restNanos(LinkState.UNMEASURED);
+
+    assertThat(pace.restNanos(links(20e6, 1, 80, 80))).isGreaterThan(shortNanos);
+    assertThat(pace.isSlow()).isTrue();
+
+    assertThat(pace.restNanos(links(1e5, 1, 80, 80))).isEqualTo(shortNanos);
+    assertThat(pace.restNanos(links(20e6, 1, 1, 600))).isEqualTo(shortNanos);
+    assertThat(pace.restNanos(links(20e6))).isEqualTo(shortNanos);
+    assertThat(pace.isSlow()).isFalse();
+  }
+
+  private static LinkState links(double bytesPerSecond, long... roundTripsMillis) {
+    Map<Integer, PathState> paths = new HashMap<>();
+    for (long millis : roundTripsMillis) {
+      paths.put(
+          paths.size(), new PathState(new CircuitClock(0, 0), Feeding.PUSHED, millis, 0, 0, 0));
+    }
+    return new LinkState(1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond);
+  }
+}
