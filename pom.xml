@@ -116,7 +116,7 @@
         <configuration>
           <forkCount>${test.forks}</forkCount>
           <!-- Some thirty of these JVMs run at once, and each would take a quarter of the memory. -->
-          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.module=ALL-UNNAMED</argLine>
+          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
           <properties>
             <configurationParameters>

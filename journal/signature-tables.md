@@ -1,6 +1,6 @@
 # Making signature checks cheaper
 
-Tables have since come back, [in vector lanes](signatures-in-lanes.md).
+Tables came back for a while, [in vector lanes](signatures-in-lanes.md).
 
 ## The problem
 

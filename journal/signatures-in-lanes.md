@@ -1,5 +1,8 @@
 # Checking signatures in vector lanes
 
+**This was taken out before any release had it.** It put our own curve arithmetic where a false yes forges a record, for speed alone, and it
+reached into an internal class of the JDK. Every signature is again checked by a library. Figures of crowds that were measured with it are marked so.
+
 ## The problem
 
 On sixty machines under `crowd.json`, Ed25519 checks were 13% of a hub's samples on its checking threads alone, and 36% of its readers'. Together that is about 0.5 core of four.

@@ -39,7 +39,6 @@ final class HeadChecker {
           .checkers
           .get(i)
           .execute(() -> {
-            keys.checkAhead(part.stream());
             part.forEach(keys::signed);
             if (unfinished.decrementAndGet() == 0) {
               threads.onLoop(done);
@@ -73,7 +72,6 @@ final class HeadChecker {
     if (known != null) {
       List<Head> heads =
           runs.stream().filter(run -> !run.records().isEmpty()).map(Run::head).toList();
-      known.checkAhead(heads.stream());
       heads.forEach(known::signed);
     }
   }

@@ -14,7 +14,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.io.address.AddressBook;
-import muster.io.ed25519.FastSignatures;
 import muster.io.tls.Tls;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
@@ -113,7 +112,6 @@ public final class Network {
   /** Admits the roster's units, and keeps links with these hubs and no others. */
   public void enrol(Roster current, List<Integer> peerIds) {
     roster = current;
-    FastSignatures.startFor(current.units().size());
     HubInfo self = current.hubWithKey(ownKey);
     for (PeerLink link : List.copyOf(peers.values())) {
       int id = link.hub().id();

@@ -14,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
-import muster.io.ed25519.FastSignatures;
 import muster.lab.history.Observation.Proved;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
@@ -60,7 +59,6 @@ final class EvidenceChecker implements AutoCloseable {
     this.recorder = recorder;
     this.keptProofs = Math.max(MIN_PROOFS, PROOFS_FOR_EACH_HUB * hubs);
     this.checker = new Checker(cluster, Stream::parallel, keptProofs);
-    FastSignatures.startFor(script.scenario().units());
   }
 
   /**

@@ -88,8 +88,6 @@ public final class Completeness {
   }
 
   private void requireSigned(List<Head> all, Roster roster) {
-    roster.checkAhead(
-        all.stream().filter(head -> !heads.hasPassed(head, roster.keyOf(head.unit()))));
     Head forged =
         spread.apply(all.stream()).filter(head -> !isSigned(head, roster)).findFirst().orElse(null);
     if (forged != null) {

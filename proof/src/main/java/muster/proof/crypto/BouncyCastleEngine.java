@@ -28,12 +28,10 @@ final class BouncyCastleEngine implements Ed25519Engine {
   @Override
   public Verifier verifier(byte[] key) {
     Ed25519.PublicPoint point = Ed25519.validatePublicKeyFullExport(key, 0);
-    if (point == null) {
-      return Verifier.OF_INVALID_KEY;
-    }
     // This library multiplies the equation by the cofactor, which hides a small-order part of R.
     return (message, signature) ->
-        Ed25519.verify(signature, 0, point, message, 0, message.length)
+        point != null
+            && Ed25519.verify(signature, 0, point, message, 0, message.length)
             && isPrimeOrderPoint(signature);
   }
 }

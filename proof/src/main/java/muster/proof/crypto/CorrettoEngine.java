@@ -58,7 +58,7 @@ final class CorrettoEngine implements Ed25519Engine {
   @Override
   public Verifier verifier(byte[] key) {
     if (!BouncyCastleEngine.isPrimeOrderPoint(key)) {
-      return Verifier.OF_INVALID_KEY;
+      return (message, signature) -> false;
     }
     byte[] encoded = new Encoder().raw(X509_PREFIX).raw(key).toByteArray();
     PublicKey parsed = call(() -> keys().generatePublic(new X509EncodedKeySpec(encoded)));

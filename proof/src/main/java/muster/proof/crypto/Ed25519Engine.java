@@ -12,14 +12,12 @@ public sealed interface Ed25519Engine permits CorrettoEngine, BouncyCastleEngine
 
   /** Checks signatures against one key. Thread-safe. */
   interface Verifier {
-    Verifier OF_INVALID_KEY = (_, _) -> false;
-
     boolean verifies(byte[] message, byte[] signature);
   }
 
   Signer signer(byte[] seed);
 
-  /** It is {@link Verifier#OF_INVALID_KEY} if {@code key} is not a canonical prime-order point. */
+  /** A verifier that accepts nothing if {@code key} is not a canonical prime-order point. */
   Verifier verifier(byte[] key);
 
   /** A program that embeds Muster need not have the native library on its class path. */

@@ -62,10 +62,6 @@ public final class SignatureMemo {
     return ScopedValue.where(CURRENT, new SignatureMemo(SLOTS)).call(work::get);
   }
 
-  static boolean isInUse() {
-    return CURRENT.isBound();
-  }
-
   static void note(SigningKey key, byte[] message, Signature signature) {
     if (CURRENT.isBound()) {
       SignatureMemo memo = CURRENT.get();

@@ -63,11 +63,6 @@ public final class VerifyingKey {
     verifier();
   }
 
-  /** The same as {@link #isValid}, but remembered. */
-  boolean verifiesAnything() {
-    return !verifier().equals(Ed25519Engine.Verifier.OF_INVALID_KEY);
-  }
-
   private Ed25519Engine.Verifier verifier() {
     Ed25519Engine.Verifier ready = verifier;
     if (ready == null) {

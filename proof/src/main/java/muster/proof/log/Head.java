@@ -5,7 +5,6 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
-import muster.proof.crypto.SignatureBatch;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 
@@ -26,11 +25,6 @@ public record Head(long unit, long size, Hash root, long timeMillis, Signature s
 
   public boolean verifies(Hash cluster, VerifyingKey key) {
     return key.verifies(message(cluster, entry(), timeMillis), signature);
-  }
-
-  /** What {@link #verifies} checks. */
-  public SignatureBatch.Signed signedBy(Hash cluster, VerifyingKey key) {
-    return new SignatureBatch.Signed(key, message(cluster, entry(), timeMillis), signature);
   }
 
   public Entry entry() {

@@ -7,11 +7,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
-import muster.proof.crypto.SignatureBatch;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -472,16 +470,5 @@ public final class Roster {
   public boolean signed(Head head) {
     VerifyingKey key = keyOf(head.unit());
     return key != null && head.verifies(cluster(), key);
-  }
-
-  /** May make {@link #signed} cheap for these very objects. See {@link SignatureBatch}. */
-  public void checkAhead(Stream<Head> heads) {
-    SignatureBatch.checkAhead(
-        heads.mapMulti((head, batch) -> {
-          VerifyingKey key = keyOf(head.unit());
-          if (key != null) {
-            batch.accept(head.signedBy(cluster(), key));
-          }
-        }));
   }
 }
