@@ -83,6 +83,10 @@ public final class LocalConnection extends SimpleChannelInboundHandler<HttpObjec
     }
   }
 
+  public boolean isClosed() {
+    return !channel.isOpen();
+  }
+
   public void close() {
     var _ = channel.close();
   }

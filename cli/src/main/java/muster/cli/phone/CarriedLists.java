@@ -39,7 +39,7 @@ final class CarriedLists implements Closeable {
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("phone-lists").factory());
   private @Nullable Future<?> asked;
-  private long askedNanos;
+  private volatile long askedNanos;
   private Set<String> askedKinds = Set.of();
 
   CarriedLists(Path folder, CurrentForms forms, @Nullable Path hub, Consumer<String> log)
@@ -59,7 +59,9 @@ final class CarriedLists implements Closeable {
   /** Asks the hub first, unless another phone has just had that done. */
   ServedFile latest(String kind) throws IOException {
     try {
-      recentRead(kind).get(PHONE_WAIT.toSeconds(), TimeUnit.SECONDS);
+      Future<?> read = recentRead(kind);
+      // The wait runs from the start of the read, so a form's many lists share one.
+      read.get(askedNanos + PHONE_WAIT.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException | TimeoutException _) {
       // The last list says how old it is.
     } catch (InterruptedException _) {

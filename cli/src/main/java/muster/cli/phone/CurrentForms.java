@@ -5,15 +5,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 
-/**
- * A folder's forms, read again when a file changes. While any is wrong, the last good ones serve.
- */
+/** A folder's forms, read again when a file changes. One that goes wrong serves as it last was. */
 final class CurrentForms {
   private record Stamp(Path file, long bytes, long modifiedMillis) {}
 
@@ -27,6 +25,7 @@ final class CurrentForms {
     this.log = log;
     stamps = stampsIn(folder);
     forms = FormFolder.read(folder);
+    nameProblems();
   }
 
   synchronized FormFolder get() {
@@ -34,8 +33,11 @@ final class CurrentForms {
       Set<Stamp> now = stampsIn(folder);
       if (!now.equals(stamps)) {
         try {
-          forms = FormFolder.read(folder);
-          log.accept("Read the forms in " + folder + " again.");
+          forms = forms.readAgain(folder);
+          nameProblems();
+          if (forms.problems().isEmpty()) {
+            log.accept("Read the forms in " + folder + " again.");
+          }
         } catch (CommandFailure wrongUntilChanged) {
           warn(wrongUntilChanged);
         }
@@ -47,15 +49,23 @@ final class CurrentForms {
     return forms;
   }
 
+  private void nameProblems() {
+    for (String problem : forms.problems()) {
+      log.accept("warning: " + problem + " That form stays as it last was, or is not served.");
+    }
+  }
+
   private void warn(Exception problem) {
     log.accept("warning: Phones keep the last good forms. " + problem.getMessage());
   }
 
   private static Set<Stamp> stampsIn(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
-      return all.filter(FormFolder::isListed)
-          .map(file -> new Stamp(file, file.toFile().length(), file.toFile().lastModified()))
-          .collect(Collectors.toSet());
+      Set<Stamp> stamps = new HashSet<>();
+      for (Path file : all.filter(FormFolder::isListed).toList()) {
+        stamps.add(new Stamp(file, Files.size(file), Files.getLastModifiedTime(file).toMillis()));
+      }
+      return stamps;
     }
   }
 }

@@ -28,6 +28,9 @@ final class Devices {
 
   private record Device(@Nullable String passwordSha256) {}
 
+  /** A name and a password that a request gave. */
+  record Login(String name, String passwordSha256) {}
+
   private final Path folder;
 
   Devices(Path unit) {
@@ -40,7 +43,7 @@ final class Devices {
   }
 
   void add(String name, String password) throws IOException {
-    PrivateJson.replace(folder.resolve(name + SUFFIX), deviceWith(password));
+    PrivateJson.replace(folder.resolve(name + SUFFIX), new Device(hashOf(password)));
   }
 
   void revoke(String name) throws IOException {
@@ -57,7 +60,7 @@ final class Devices {
   }
 
   /** The phone whose name and password the request has, by HTTP Basic, or null. */
-  @Nullable String senderOf(HttpRequest request) {
+  @Nullable Login senderOf(HttpRequest request) {
     String[] header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
     if (header.length < 2 || !header[0].equalsIgnoreCase("Basic")) {
       return null;
@@ -67,15 +70,25 @@ final class Devices {
       if (given.length < 2 || !NAME.matcher(given[0]).matches()) {
         return null;
       }
-      Device known =
-          ApiJson.MAPPER.readValue(folder.resolve(given[0] + SUFFIX).toFile(), Device.class);
-      return deviceWith(given[1]).equals(known) ? given[0] : null;
-    } catch (IllegalArgumentException | IOException unknown) {
+      Login login = new Login(given[0], hashOf(given[1]));
+      return admits(login) ? login : null;
+    } catch (IllegalArgumentException notBase64) {
       return null;
     }
   }
 
-  private static Device deviceWith(String password) {
-    return new Device(Hash.of(password.getBytes(UTF_8)).hex());
+  /** Whether that is a phone's password at this moment. */
+  boolean admits(Login login) {
+    try {
+      Device known =
+          ApiJson.MAPPER.readValue(folder.resolve(login.name + SUFFIX).toFile(), Device.class);
+      return new Device(login.passwordSha256).equals(known);
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
+  private static String hashOf(String password) {
+    return Hash.of(password.getBytes(UTF_8)).hex();
   }
 }

@@ -5,27 +5,34 @@ import static muster.proof.codec.MalformedException.require;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.proof.codec.MalformedException;
-import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 
-/** The forms that a gateway serves, and in {@code old/} those that it only still accepts. */
-record FormFolder(List<Form> offered, List<Form> old) {
+/**
+ * The forms that a gateway serves, and in {@code old/} those that it only still accepts.
+ *
+ * @param problems why any file could not be used
+ */
+record FormFolder(List<Form> offered, List<Form> old, List<String> problems) {
+  private static final String XML = ".xml";
   private static final List<String> SHIPPED = List.of("road", "delivery", "casualty");
 
-  record Form(XForm blank, FormRules rules, ServedFile xml, Map<String, ServedFile> media) {}
+  record Form(
+      Path file, XForm blank, FormRules rules, ServedFile xml, Map<String, ServedFile> media) {}
 
   /** Makes a folder with the forms that come with Muster. */
   static void create(Path folder) throws IOException {
@@ -39,22 +46,38 @@ record FormFolder(List<Form> offered, List<Form> old) {
     }
   }
 
+  /** Fails only if there is no form to offer. */
   static FormFolder read(Path folder) throws IOException {
-    List<Form> offered = formsIn(folder);
-    if (offered.isEmpty()) {
-      throw CommandFailure.badInput(
-          folder + " has no form, as NAME.xml.",
-          "Name a folder that does not exist, to get three forms to start from.");
-    }
-    Set<String> ids = new HashSet<>();
-    for (Form form : offered) {
-      if (!ids.add(form.blank.id())) {
-        throw CommandFailure.badInput(
-            "Two forms have the id " + form.blank.id() + ".",
-            "Move the older one to " + folder.resolve("old") + ".");
+    return new FormFolder(List.of(), List.of(), List.of()).readAgain(folder);
+  }
+
+  /** The same, but a form whose files have gone wrong stays as it is here. */
+  FormFolder readAgain(Path folder) throws IOException {
+    List<String> wrong = new ArrayList<>();
+    Map<String, List<Form>> byId =
+        formsIn(folder, offered, wrong).stream()
+            .collect(
+                Collectors.groupingBy(
+                    form -> form.blank.id(), LinkedHashMap::new, Collectors.toList()));
+    List<Form> forms = new ArrayList<>();
+    byId.forEach((id, namesakes) -> {
+      if (namesakes.size() == 1) {
+        forms.addAll(namesakes);
+      } else {
+        wrong.add(
+            "Two forms have the id %s. Move the older one to %s."
+                .formatted(id, folder.resolve("old")));
+        offered.stream().filter(form -> form.blank.id().equals(id)).forEach(forms::add);
       }
+    });
+    if (forms.isEmpty()) {
+      throw wrong.isEmpty()
+          ? CommandFailure.badInput(
+              folder + " has no form, as NAME.xml.",
+              "Name a folder that does not exist, to get three forms to start from.")
+          : CommandFailure.badInput(String.join(" ", wrong), "See docs/phones.md.");
     }
-    return new FormFolder(offered, formsIn(folder.resolve("old")));
+    return new FormFolder(forms, formsIn(folder.resolve("old"), old, wrong), wrong);
   }
 
   /** That version of a form if it is here, or else the one on offer. */
@@ -73,33 +96,47 @@ record FormFolder(List<Form> offered, List<Form> old) {
     return Files.isRegularFile(file) && !file.toFile().isHidden();
   }
 
-  private static List<Form> formsIn(Path folder) throws IOException {
+  private static List<Form> formsIn(Path folder, List<Form> lastGood, List<String> wrong)
+      throws IOException {
     List<Form> forms = new ArrayList<>();
     for (Path file : filesIn(folder)) {
-      if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
-        forms.add(form(file));
+      try {
+        if (file.toString().toLowerCase(Locale.ROOT).endsWith(XML)) {
+          forms.add(form(file));
+        }
+      } catch (IOException | RuntimeException e) {
+        wrong.add((e instanceof MalformedException ? e.getMessage() : file + ": " + e) + ".");
+        lastGood.stream().filter(form -> form.file.equals(file)).forEach(forms::add);
       }
     }
     return forms;
   }
 
   private static Form form(Path file) throws IOException {
-    String name = PathUtils.getBaseName(file);
     Map<String, ServedFile> media = new TreeMap<>();
-    for (Path each : filesIn(file.resolveSibling(name + "-media"))) {
-      media.put(each.getFileName().toString(), ServedFile.of(() -> Files.newInputStream(each)));
+    for (Path each : filesIn(sibling(file, "-media"))) {
+      media.put(
+          FilenameUtils.getName(each.toUri().getPath()),
+          ServedFile.of(() -> Files.newInputStream(each)));
     }
     Path reading = file;
     try {
       byte[] xml = Files.readAllBytes(file);
       XForm blank = XForm.parse(xml);
-      reading = file.resolveSibling(name + ".json");
+      reading = sibling(file, ".json");
       require(Files.exists(reading), "it is missing, and must say which records the form makes");
       FormRules rules = new FormRules(blank, Files.readAllBytes(reading));
-      return new Form(blank, rules, ServedFile.of(() -> new ByteArrayInputStream(xml)), media);
+      return new Form(
+          file, blank, rules, ServedFile.of(() -> new ByteArrayInputStream(xml)), media);
     } catch (MalformedException e) {
-      throw CommandFailure.badInput(reading + ": " + e.getMessage() + ".", "See docs/phones.md.");
+      throw new MalformedException(reading + ": " + e.getMessage());
     }
+  }
+
+  /** A URI keeps a name's bytes, which its text does not where the locale cannot spell it. */
+  private static Path sibling(Path xml, String ending) {
+    String uri = xml.toUri().toString();
+    return Path.of(URI.create(uri.substring(0, uri.length() - XML.length()) + ending));
   }
 
   private static List<Path> filesIn(Path folder) throws IOException {

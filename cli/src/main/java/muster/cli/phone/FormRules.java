@@ -24,6 +24,8 @@ import muster.api.ApiJson;
 import muster.api.Times;
 import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -35,6 +37,7 @@ final class FormRules {
   private static final int MAX_RECORDS = 1000;
   private static final int MAX_VALUE_CHARS = 4 << 20;
   private static final Pattern WHOLE = Pattern.compile("-?\\d{1,100}");
+  private static final Pattern TWO_READINGS = Pattern.compile("-?\\d{1,100}\\.\\d{3}");
   private static final Pattern QUESTION = Pattern.compile("\\$?\\{([^{}]+)}");
 
   /**
@@ -146,36 +149,32 @@ final class FormRules {
 
   /** When the form was finished, by the phone's clock, or now if it does not say. */
   long finishedMillis(Element filled, long nowMillis) {
-    long finished = timeMillis(form.endTime(), filled, Long.MAX_VALUE);
+    long finished = timeMillis(form.endTime(), new FormNode(form, filled), Long.MAX_VALUE);
     return finished == Long.MAX_VALUE ? nowMillis : finished;
   }
 
-  List<Fact> facts(Element filled, long nowMillis) {
-    Xml.tree(filled)
-        .map(XForm::pathOf)
-        .forEach(path ->
-            require(
-                form.types().containsKey(path) || path.startsWith("/meta/"),
-                "the unit's version of the form has no question " + path));
+  List<Fact> facts(Element data, long nowMillis) {
+    FormNode filled = new FormNode(form, data);
     List<Fact> facts = new ArrayList<>();
     long chars = 0;
     int turns = 0;
     for (Rule rule : rules) {
-      for (Element turn : XForm.find(filled, rule.each)) {
+      for (FormNode turn : filled.find(rule.each)) {
         JsonNode value =
-            rule.value.isMissingNode() ? form.answer(turn, rule.each) : fill(rule.value, turn);
+            rule.value.isMissingNode() ? turn.answer(rule.each) : fill(rule.value, turn);
         String json =
-            value.isMissingNode() ? "null" : rule.op == Op.ADD ? value.asText() : value.toString();
+            value.isMissingNode() ? "null" : rule.op == Op.ADD ? amount(value) : value.toString();
         chars += json.length();
         require(
             ++turns <= MAX_RECORDS && chars <= MAX_VALUE_CHARS,
             "it makes over 1,000 records, or over 4 MiB of them");
         List<String> files =
             rule.attach.stream()
-                .flatMap(path -> XForm.find(turn, path).stream())
-                .flatMap(form::fileNames)
+                .flatMap(path -> turn.find(path).stream())
+                .flatMap(FormNode::fileNames)
                 .distinct()
                 .toList();
+        require(files.size() <= Attachment.MAX_IN_A_RECORD, "a record may have 64 files");
         if (!value.isMissingNode() || !files.isEmpty()) {
           facts.add(
               new Fact(
@@ -193,11 +192,11 @@ final class FormRules {
     Set<String> attached =
         facts.stream().flatMap(fact -> fact.files.stream()).collect(Collectors.toSet());
     require(
-        form.fileNames(filled).allMatch(attached::contains),
+        filled.fileNames().allMatch(attached::contains),
         "it has a file, but not the answers for that file's record");
     // A form of an earlier version cannot be held to what is required today.
-    if (filled.getAttribute("version").equals(form.version())) {
-      form.requireAnswers(filled);
+    if (data.getAttribute("version").equals(form.version())) {
+      filled.requireAnswers();
     }
     return addedUp(facts);
   }
@@ -258,7 +257,7 @@ final class FormRules {
     return path;
   }
 
-  private JsonNode fill(JsonNode template, Element turn) {
+  private JsonNode fill(JsonNode template, FormNode turn) {
     if (template.isObject()) {
       ObjectNode filled = ApiJson.MAPPER.createObjectNode();
       template.forEachEntry((name, part) -> filled.set(name, fill(part, turn)));
@@ -274,37 +273,52 @@ final class FormRules {
     }
     Matcher questions = QUESTION.matcher(template.asText());
     return questions.matches()
-        ? form.answer(turn, form.pathNamed(questions.group(1)))
+        ? turn.answer(form.pathNamed(questions.group(1)))
         : TextNode.valueOf(
             questions.replaceAll(found -> Matcher.quoteReplacement(typed(found.group(1), turn))));
   }
 
-  private String name(Rule rule, Element turn) {
+  private String name(Rule rule, FormNode turn) {
     boolean blank =
         QUESTION
             .matcher(rule.name)
             .results()
-            .anyMatch(found -> Table.tidy(typed(found.group(1), turn)).isEmpty());
+            .anyMatch(found -> labelPart(found.group(1), turn).isEmpty());
     return blank ? "" : label(rule.name, turn);
   }
 
-  private String label(String template, Element turn) {
+  private String label(String template, FormNode turn) {
     return QUESTION
         .matcher(template)
         .replaceAll(found -> {
-          String part = Table.tidy(typed(found.group(1), turn));
+          String part = labelPart(found.group(1), turn);
           require(!part.isEmpty(), "\"" + found.group(1) + "\" is blank, and a key needs it");
           return Matcher.quoteReplacement(part);
         });
   }
 
-  private String typed(String question, Element turn) {
-    return Xml.text(XForm.find(turn, form.pathNamed(question)));
+  private String labelPart(String question, FormNode turn) {
+    String typed = typed(question, turn);
+    require(
+        typed.length() <= FieldRecord.MAX_KEY_BYTES,
+        "\"" + question + "\" is too long for a key or a name");
+    return Table.tidy(typed);
+  }
+
+  private static String amount(JsonNode value) {
+    require(
+        !value.isTextual() || !TWO_READINGS.matcher(value.asText()).matches(),
+        "the point in the amount " + value + " may mark thousands, so type only its digits");
+    return value.asText();
+  }
+
+  private String typed(String question, FormNode turn) {
+    return turn.text(form.pathNamed(question));
   }
 
   /** A phone's clock may be years ahead, and its report would then outrank all later ones. */
-  private static long timeMillis(@Nullable String path, Element turn, long nowMillis) {
-    String time = path == null ? "" : Xml.text(XForm.find(turn, path));
+  private static long timeMillis(@Nullable String path, FormNode turn, long nowMillis) {
+    String time = path == null ? "" : turn.text(path);
     return time.isEmpty() ? nowMillis : Math.min(nowMillis, Times.ISO_UTC.millis(time));
   }
 

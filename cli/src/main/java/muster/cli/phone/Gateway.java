@@ -34,6 +34,7 @@ public final class Gateway implements Closeable {
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
   private final CarriedLists lists;
+  private final PhoneConnections connections;
   private final UnitServer server;
   private final String url;
 
@@ -55,9 +56,10 @@ public final class Gateway implements Closeable {
         .forEach(why -> log.accept("warning: " + why));
     Submissions submissions = new Submissions(unit, forms, folder);
     lists = new CarriedLists(folder.resolve("lists"), forms, hub, log);
+    Devices devices = new Devices(unit.folder().path());
+    connections = new PhoneConnections(devices);
     var routes =
-        new OpenRosaRoutes(
-            new Devices(unit.folder().path()), forms, lists, submissions, options.saveWait, log);
+        new OpenRosaRoutes(devices, connections, forms, lists, submissions, options.saveWait, log);
     try {
       server =
           new UnitServer(
@@ -70,6 +72,7 @@ public final class Gateway implements Closeable {
               });
     } catch (BindException e) {
       lists.close();
+      connections.close();
       throw CommandFailure.failed(
           options.listen + " cannot be used: " + e.getMessage() + ".", "Give another --listen.");
     }
@@ -95,6 +98,7 @@ public final class Gateway implements Closeable {
   @Override
   public void close() {
     server.close();
+    connections.close();
     lists.close();
   }
 

@@ -39,6 +39,7 @@ import org.w3c.dom.Element;
 /** OpenRosa's requests: the list of forms, a form, its manifest and media, and a submission. */
 record OpenRosaRoutes(
     Devices devices,
+    PhoneConnections connections,
     CurrentForms forms,
     CarriedLists lists,
     Submissions submissions,
@@ -46,6 +47,8 @@ record OpenRosaRoutes(
     Consumer<String> log)
     implements UnitServer.Routes {
   private static final String XML = "text/xml; charset=utf-8";
+  private static final String NOT_ADMITTED =
+      "The username or password is wrong, or this phone has been revoked.";
   private static final int CHUNK_BYTES = 16 << 10;
   private static final int MAX_MESSAGE_CHARS = 500;
 
@@ -56,17 +59,18 @@ record OpenRosaRoutes(
 
   @Override
   public void answer(HttpRequest request, LocalConnection app) throws IOException {
-    String phone = devices.senderOf(request);
+    Devices.Login phone = devices.senderOf(request);
     if (phone == null) {
-      tell(app, 401, "The username or password is wrong, or this phone has been revoked.");
+      tell(app, 401, NOT_ADMITTED);
       return;
     }
+    connections.use(phone, app);
     try {
       route(phone, request, app);
     } catch (LocalConnection.AppGoneException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
-      log.accept("warning: Phone " + phone + ": " + brief(outcomeOf(e).message()));
+      log.accept("warning: Phone " + phone.name() + ": " + brief(outcomeOf(e).message()));
       fail(app, e);
     }
   }
@@ -94,7 +98,8 @@ record OpenRosaRoutes(
     };
   }
 
-  private void route(String phone, HttpRequest request, LocalConnection app) throws IOException {
+  private void route(Devices.Login phone, HttpRequest request, LocalConnection app)
+      throws IOException {
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
     UnaryOperator<String> parameter =
         name -> uri.parameters().getOrDefault(name, List.of("")).getFirst();
@@ -114,15 +119,26 @@ record OpenRosaRoutes(
       case "HEAD /submission", "GET /submission" ->
           send(app, 204, XML, InputStream::nullInputStream);
       case "POST /submission" -> {
-        Submissions.Outcome outcome = submissions.take(phone, request, app.body(), saveWait);
+        Submissions.Outcome outcome =
+            submissions.take(
+                new Submissions.Sender(phone.name(), () -> requireAdmitted(phone)),
+                request,
+                app.body(),
+                saveWait);
         if (outcome.status() == 403) {
-          log.accept("warning: Phone " + phone + ": " + outcome.message());
+          log.accept("warning: Phone " + phone.name() + ": " + outcome.message());
         }
         tell(app, outcome.status(), outcome.message());
       }
       default ->
           throw new PhoneRefusal(
               404, "This unit serves ODK Collect and KoboCollect, at /formList and /submission.");
+    }
+  }
+
+  private void requireAdmitted(Devices.Login phone) {
+    if (!devices.admits(phone)) {
+      throw new PhoneRefusal(401, NOT_ADMITTED);
     }
   }
 

@@ -69,6 +69,9 @@ final class Submissions {
     }
   }
 
+  /** A phone, with a check that throws once it has been revoked. */
+  record Sender(String name, Runnable requireAdmitted) {}
+
   private record Filled(
       String phone,
       String id,
@@ -95,7 +98,7 @@ final class Submissions {
     PathUtils.cleanDirectory(scratch);
   }
 
-  Outcome take(String phone, HttpRequest request, InputStream body, Duration wait)
+  Outcome take(Sender phone, HttpRequest request, InputStream body, Duration wait)
       throws IOException {
     Queued queued;
     long deadlineNanos;
@@ -104,7 +107,8 @@ final class Submissions {
       deadlineNanos = System.nanoTime() + wait.toNanos();
       inMemory.acquireUninterruptibly();
       try {
-        queued = queue(parse(phone, post.xml()), post);
+        phone.requireAdmitted.run();
+        queued = queue(parse(phone.name, post.xml()), post);
       } finally {
         inMemory.release();
       }

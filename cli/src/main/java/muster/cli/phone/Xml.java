@@ -1,10 +1,13 @@
 package muster.cli.phone;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -15,6 +18,8 @@ import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import muster.proof.codec.MalformedException;
 import org.w3c.dom.Element;
+import org.w3c.dom.Node;
+import org.w3c.dom.ProcessingInstruction;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -23,11 +28,21 @@ import org.xml.sax.helpers.DefaultHandler;
 final class Xml {
   private static final int MAX_DEPTH = 40;
 
+  /** XML forbids a reference to a control character, but JavaRosa writes one for pasted text. */
+  private static final Pattern CDATA_OR_CONTROL =
+      Pattern.compile("(?s)<!\\[CDATA\\[.*?(?:]]>|\\z)|&#([0-8]|1[124-9]|2\\d|3[01]);");
+
+  /** The processing instruction in which such a character passes the parser. */
+  private static final String CONTROL = "control-character";
+
   private Xml() {}
 
   static Element parse(byte[] bytes) {
     try {
-      return builder().parse(new ByteArrayInputStream(bytes)).getDocumentElement();
+      Element root =
+          builder().parse(new ByteArrayInputStream(wrapControls(bytes))).getDocumentElement();
+      unwrapControls(root);
+      return root;
     } catch (SAXException | IOException e) {
       String line = e instanceof SAXParseException at ? " on line " + at.getLineNumber() : "";
       throw new MalformedException(
@@ -94,6 +109,25 @@ final class Xml {
       throw new IllegalStateException(e);
     }
     return out.toByteArray();
+  }
+
+  private static byte[] wrapControls(byte[] xml) {
+    return CDATA_OR_CONTROL
+        .matcher(new String(xml, ISO_8859_1))
+        .replaceAll(found -> found.group(1) == null ? "$0" : "<?" + CONTROL + " $1?>")
+        .getBytes(ISO_8859_1);
+  }
+
+  private static void unwrapControls(Node parent) {
+    for (Node node = parent.getFirstChild(); node != null; node = node.getNextSibling()) {
+      if (node instanceof ProcessingInstruction wrapped
+          && wrapped.getTarget().equals(CONTROL)
+          && wrapped.getData().matches("\\d\\d?")) {
+        String character = Character.toString(Integer.parseInt(wrapped.getData()));
+        parent.insertBefore(parent.getOwnerDocument().createTextNode(character), node);
+      }
+      unwrapControls(node);
+    }
   }
 
   private static DocumentBuilder builder() {

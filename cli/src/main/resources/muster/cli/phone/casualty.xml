@@ -1,9 +1,11 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml"
-    xmlns:jr="http://openrosa.org/javarosa" xmlns:orx="http://openrosa.org/xforms">
+    xmlns:jr="http://openrosa.org/javarosa" xmlns:orx="http://openrosa.org/xforms"
+    xmlns:odk="http://www.opendatakit.org/xforms">
   <h:head>
     <h:title>Casualty</h:title>
     <model>
+      <submission odk:client-editable="true"/>
       <instance>
         <data id="casualty" version="1">
           <site/><tag/><triage/><age/>

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import muster.api.ApiJson;
 import muster.cli.CommandFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,19 +136,92 @@ class FormRulesTest {
     FormFolder first = forms.get();
 
     write(folder, FORM.substring(0, 200), WHOLE);
-    assertThat(List.of(forms.get(), forms.get())).containsOnly(first);
+    assertThat(List.of(forms.get().offered(), forms.get().offered())).containsOnly(first.offered());
     assertThat(log).singleElement().asString().contains("survey.xml");
 
     write(folder, FORM.replace("\"2\"", "\"10\""), WHOLE);
     assertThat(forms.get().find("survey", null).blank().version()).isEqualTo("10");
   }
 
+  @Test
+  void aWrongFormKeepsNoOtherFromBeingServed() throws IOException {
+    write(folder, FORM, WHOLE);
+    Files.writeString(folder.resolve("broken.xml"), "<html");
+    List<String> log = new ArrayList<>();
+    CurrentForms forms = new CurrentForms(folder, log::add);
+    assertThat(log).singleElement().asString().contains("broken.xml");
+
+    write(folder, FORM.replace("\"2\"", "\"10\""), WHOLE);
+    assertThat(forms.get().find("survey", null).blank().version()).isEqualTo("10");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFormIsServedThoughTheLocaleCannotSpellItsName() throws IOException {
+    write(folder, FORM, WHOLE);
+    for (String ending : List.of(".xml", ".json")) {
+      Files.move(
+          folder.resolve("survey" + ending),
+          Path.of(URI.create(folder.toUri() + "%E9valuation" + ending)));
+    }
+    assertThat(FormFolder.read(folder).offered()).hasSize(1);
+  }
+
+  @Test
+  void aControlCharacterIsKeptAsJavaRosaWroteIt() throws IOException {
+    String filled = FILLED.replace("$1 {beds}", "a&#11;b&#0;&amp;#11;<![CDATA[&#11;]]>");
+    assertThat(ApiJson.valueOf(facts(WHOLE, filled).getFirst().value()).at("/area/name").asText())
+        .isEqualTo("a\013b\0&#11;&#11;");
+  }
+
+  @Test
+  void aDefaultPictureIsNoFileOfThePhone() throws IOException {
+    String filled = FILLED.replace("1.jpg", "jr://images/body.png");
+    assertThat(facts(WHOLE, filled).getFirst().files()).isEmpty();
+  }
+
+  @Test
+  void aTypedAmountWithTwoReadingsIsRefused() throws IOException {
+    String rules = WHOLE + ",{'kind': 's', 'key': 'x', 'op': 'add', 'value': '{area/name}'}";
+    assertThat(facts(rules, FILLED.replace("$1 {beds}", "2000")).getLast().value())
+        .isEqualTo("2000");
+    assertThatThrownBy(() -> facts(rules, FILLED.replace("$1 {beds}", "2.000")))
+        .hasMessageContaining("thousands");
+  }
+
+  @Test
+  void whatTheBlankFormLacksIsNeverRead() throws IOException {
+    String rules = WHOLE + ",{'kind': 'm', 'key': 'x', 'op': 'log', 'value': '{meta}'}";
+    String wide =
+        IntStream.range(0, 100_000)
+            .mapToObj(i -> "<n" + i + ">1</n" + i + ">")
+            .collect(Collectors.joining("", "<meta><instanceID>i</instanceID>", "</meta></s>"));
+    assertThat(facts(rules, FILLED.replace("</s>", wide)).getLast().value())
+        .isEqualTo("{\"instanceID\":\"i\"}");
+  }
+
+  @Test
+  void aLongAnswerIsNotCopiedIntoTheKeyOfEachTurn() {
+    String rules = WHOLE + ",{'each': 'house', 'kind': 'k', 'key': '{area/name}', 'op': 'log'}";
+    assertThatThrownBy(() -> facts(rules, FILLED.replace("$1 {beds}", "x".repeat(900_000))))
+        .hasMessageContaining("too long for a key");
+  }
+
   private List<FormRules.Fact> facts(String records, long nowMillis) throws IOException {
+    return facts(records, FILLED, nowMillis);
+  }
+
+  private List<FormRules.Fact> facts(String records, String filled) throws IOException {
+    return facts(records, filled, 0);
+  }
+
+  private List<FormRules.Fact> facts(String records, String filled, long nowMillis)
+      throws IOException {
     write(folder, FORM, records);
     return FormFolder.read(folder)
         .find("survey", null)
         .rules()
-        .facts(Xml.parse(FILLED.getBytes(UTF_8)), nowMillis);
+        .facts(Xml.parse(filled.getBytes(UTF_8)), nowMillis);
   }
 
   private static void write(Path folder, String form, String records) throws IOException {

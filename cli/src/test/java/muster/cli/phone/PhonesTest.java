@@ -33,6 +33,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ import muster.cli.read.RunningCluster;
 import muster.client.read.HubClient;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,39 @@ class PhonesTest {
     assertThat(opened(entry)).containsExactly(Hash.of(photo(1, 3_000_000)));
     muster("device", "revoke", cluster.folder.unit(0), "--name", "team-4").exitedWith(0);
     phone.post(Phone.body(xml, Map.of())).is(401, "revoked");
+  }
+
+  @Test
+  void aPhoneHasFewConnectionsAndLosesThemWithItsOpenRequestsWhenRevoked() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    byte[] body = Phone.body(fill(phone, "road", "unlisted=R1", "state=open").xml(), Map.of());
+    List<Socket> links = new ArrayList<>();
+    AtomicInteger ended = new AtomicInteger();
+    for (int i = 0; i < PhoneConnections.MAX_OF_A_PHONE + 5; i++) {
+      Socket link = phone.begin(body, 100);
+      links.add(link);
+      Thread.startVirtualThread(() -> {
+        try {
+          link.getInputStream().readAllBytes();
+        } catch (IOException _) {
+          // A reset ends it too.
+        }
+        ended.incrementAndGet();
+      });
+    }
+    eventually(ended::get, count -> count >= 5);
+
+    muster("device", "revoke", cluster.folder.unit(0), "--name", "a").exitedWith(0);
+    try {
+      links.getLast().getOutputStream().write(body, 100, body.length - 100);
+    } catch (IOException _) {
+      // The unit has hung up already.
+    }
+
+    eventually(ended::get, count -> count == links.size());
+    assertThat(value("road", "R1").isMissingNode()).isTrue();
+    links.forEach(IOUtils::closeQuietly);
   }
 
   @Test
