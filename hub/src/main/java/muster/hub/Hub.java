@@ -49,6 +49,7 @@ import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
 import muster.protocol.save.RoomRule;
 import muster.protocol.view.HubView;
+import muster.protocol.wire.Message;
 import muster.transport.circuit.NativeTls;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,7 @@ public final class Hub implements AutoCloseable {
     sampler = own(new Sampler(parts.clock()));
     attachments = own(new AttachmentLoop(parts.clock(), () -> view));
     denials = own(new DenialWatch(folder.denials()));
+    OwnLogService ownLogs = own(new OwnLogService(() -> view, this::toUnit));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
     rosterCalls = new RosterCalls(node.key(), node.cluster(), parts.clock(), loop::ingest);
     network =
@@ -123,7 +125,7 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            attachments.before(sampler.before(denials.before(loop::accept))),
+            attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept)))),
             pull -> donor.join().answer(pull),
             key -> Introducer.introduce(key, view, store),
             peer -> rosterCalls.refusedBy(peer, view),
@@ -321,6 +323,10 @@ public final class Hub implements AutoCloseable {
         store.trouble(),
         attachments.isHandingOver(),
         denials.found());
+  }
+
+  private void toUnit(long session, Message message) {
+    network.toUnitFromAnyThread(session, message);
   }
 
   private static void closeAll(Deque<AutoCloseable> opened) {

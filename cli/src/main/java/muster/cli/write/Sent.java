@@ -9,7 +9,9 @@ import java.util.stream.Stream;
 import muster.api.Words;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.client.attach.FileState;
 import muster.client.unit.UnitStatus;
+import muster.client.unit.WriteState;
 import muster.io.json.CanonicalJson;
 import org.jspecify.annotations.Nullable;
 
@@ -30,20 +32,25 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
   }
 
   public int exitCode() {
-    if (status.grant() != null && status.grant().deniesAny(from, to)) {
-      return Exit.FAILED;
-    }
-    return saved() && unsavedAttachments == 0
-        ? Exit.DONE
-        : status.revoked() ? Exit.FAILED : Exit.NOT_YET;
+    return switch (outcome()) {
+      case SAVED -> Exit.DONE;
+      case UNSAVED, UNJUDGED, FILES_UNSAVED -> Exit.NOT_YET;
+      case REVOKED, DENIED, FILES_LOST -> Exit.FAILED;
+    };
   }
 
   /** As a unit's API answers. */
   int httpStatus() {
-    if (status.grant() != null && status.grant().deniesAny(from, to)) {
-      return HttpURLConnection.HTTP_FORBIDDEN;
-    }
-    return exitCode() == Exit.DONE ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_ACCEPTED;
+    return switch (outcome()) {
+      case SAVED -> HttpURLConnection.HTTP_OK;
+      case UNSAVED, UNJUDGED, FILES_UNSAVED, FILES_LOST -> HttpURLConnection.HTTP_ACCEPTED;
+      case REVOKED, DENIED -> HttpURLConnection.HTTP_FORBIDDEN;
+    };
+  }
+
+  private WriteState outcome() {
+    return WriteState.of(
+        status, from, to, unsavedAttachments == 0 ? FileState.SAVED : FileState.UNSAVED);
   }
 
   /** Denied if any record is, or else the state of the last, which no earlier one is behind. */
@@ -78,8 +85,13 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
     if (supersedesDeniedIn(from, to) > 0) {
       output.progress("PARTLY DENIED: " + NOT_SUPERSEDING);
     }
-    if (from < to && saved() && !isJudged(to - 1)) {
-      output.progress("warning: " + NOT_JUDGED);
+    if (saved() && status.isCutOff(from, to)) {
+      output.progress(
+          "REVOKED: The records of %s from seq %d on do not count."
+              .formatted(status.unit(), status.cutOff()));
+    }
+    if (outcome() == WriteState.UNJUDGED) {
+      output.progress("NOT DONE: " + NOT_JUDGED);
     }
     if (!saved() || unsavedAttachments > 0) {
       if (status.trouble() != null) {
@@ -151,7 +163,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
 
   private boolean isJudged(long position) {
     UnitStatus.Limits grant = status.grant();
-    return grant == null || (grant.denied().listedFrom() <= position && position < grant.judged());
+    return grant == null || grant.hasJudged(position, position + 1);
   }
 
   private String stateOf(long position) {

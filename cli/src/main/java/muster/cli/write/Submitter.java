@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import muster.api.Words;
 import muster.cli.CommandFailure;
 import muster.client.attach.AttachmentFolder;
+import muster.client.attach.FileState;
 import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
@@ -22,6 +23,7 @@ import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
+import muster.client.unit.WriteState;
 import muster.io.disk.NodeOwner;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -158,7 +160,10 @@ public final class Submitter implements Closeable {
         // The records are queued, and an error would invite the user to send them again.
         return new Sent(folder.path(), from, to, UnitStatus.failed(folder, to, e));
       }
-      if (status.saved() >= to || status.revoked() || last) {
+      if (WriteState.of(status, from, to, FileState.SAVED) == WriteState.UNJUDGED && !last) {
+        answerKnock();
+        sleep(POLL);
+      } else if (status.saved() >= to || status.revoked() || last) {
         return new Sent(folder.path(), from, to, status);
       }
       if (since(startNanos).compareTo(nextProgress) >= 0 && status.saved() > savedBefore) {

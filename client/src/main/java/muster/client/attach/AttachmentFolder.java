@@ -102,6 +102,15 @@ public final class AttachmentFolder {
     return folder.resolve(file.hash().hex());
   }
 
+  /** Whether the copy of an unsaved attachment is there, can be read, and has its hash. */
+  public boolean hasSound(Attachment file) {
+    try (InputStream in = Files.newInputStream(pathOf(file))) {
+      return describe("", in).hash().equals(file.hash());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Where a file is, whether or not a record has named it yet. */
   synchronized Path anyCopy(Attachment file) {
     Path added = folder.resolve(unclaimed(file, 0));

@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import muster.client.input.InputTooLargeException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
@@ -42,12 +44,20 @@ public final class Attachments {
   private final AttachmentFolder folder;
   private final long unit;
   private final StagedFiles staged;
+  private final SavedMarks marks;
   private final NavigableSet<Attached> unsaved = new ConcurrentSkipListSet<>(OLDEST_FIRST);
 
   /** A file that has been added, and that no record has named since, has an empty list. */
   private final Map<Hash, List<Attached>> byHash = new HashMap<>();
 
   private final Set<Attached> unmarked = new HashSet<>();
+
+  /** Those with no note and no mark, for which a hub is asked for receipts. */
+  private final Set<Attached> asked = ConcurrentHashMap.newKeySet();
+
+  /** Those of them whose bytes the hub wanted. It is asked again at the next opening. */
+  private final Set<Attached> wanted = new HashSet<>();
+
   private Runnable whenNoted = () -> {};
   private long addedFiles;
   private volatile Secrecy secrecy = _ -> false;
@@ -68,6 +78,7 @@ public final class Attachments {
     this.folder = new AttachmentFolder(unitFolder);
     this.unit = unit;
     this.staged = new StagedFiles(folder);
+    this.marks = new SavedMarks(unitFolder);
     for (Attached each : folder.unsaved()) {
       if (log != null && each.unit() == unit && !folder.wasQueued(each) && lacks(log, each)) {
         folder.deleteNote(each);
@@ -113,12 +124,65 @@ public final class Attachments {
     return staged;
   }
 
-  /** Whether a file that was attached at this unit is saved, for every record that names it. */
+  /**
+   * Whether a file that was attached at this unit is known to be saved, for every record that names
+   * it. Nothing on disk ties a protected file to its ciphertext, so once the unit has been opened
+   * again, only {@code Unit.awaitOutcome} can tell of one.
+   */
   public synchronized boolean isSaved(Attachment file) {
     // A file that was added in the clear is gone once a protected record has its ciphertext.
     List<Attached> notes = byHash.get(file.hash());
     return (notes == null || (notes.isEmpty() && !Files.exists(folder.anyCopy(file))))
-        && !staged.holds(file);
+        && !staged.holds(file)
+        && (staged.wasSaved(file) || marks.has(file.hash()));
+  }
+
+  /**
+   * Waits until none of these is unsaved, one is lost, the time is up or the unit closes. A hub is
+   * asked about any that the unit knows nothing of.
+   */
+  public Map<Attached, FileState> awaitStates(List<Attached> files, Duration timeout)
+      throws IOException {
+    Map<Attached, FileState> states = new HashMap<>();
+    for (Attached each : files) {
+      // Its copy also goes when it is saved.
+      if (unsaved.contains(each) && !folder.hasSound(each.file()) && unsaved.contains(each)) {
+        states.put(each, FileState.LOST);
+      }
+    }
+    boolean _ =
+        await(
+            () -> {
+              files.forEach(each ->
+                  states.compute(
+                      each,
+                      (_, last) ->
+                          last == null || last == FileState.UNSAVED ? stateOf(each) : last));
+              return !states.containsValue(FileState.UNSAVED)
+                  || (states.containsValue(FileState.LOST)
+                      && files.stream().noneMatch(asked::contains));
+            },
+            timeout);
+    return states;
+  }
+
+  /**
+   * Takes a new copy of one of these files, and sends it unless it is saved. It keeps nothing, and
+   * returns false, if the rest of the stream is none of them.
+   */
+  public boolean addAgain(List<Attached> listed, InputStream in) throws IOException {
+    Attachment file = folder.add(in, null);
+    List<Attached> same =
+        listed.stream().filter(each -> each.file().hash().equals(file.hash())).toList();
+    synchronized (this) {
+      if (same.isEmpty() || (!unsaved.contains(same.getFirst()) && marks.has(file.hash()))) {
+        folder.discard(file);
+        return !same.isEmpty();
+      }
+      asked.remove(same.getFirst());
+      wanted.remove(same.getFirst());
+      return note(same.getFirst());
+    }
   }
 
   /**
@@ -176,10 +240,10 @@ public final class Attachments {
     }
   }
 
-  /** Gives up those of records past the end of the saved log, which an older outbox has lost. */
-  public synchronized void forgetFrom(long savedEnd) throws IOException {
+  /** Gives up the notes, from that position on, of records that a settled log does not have. */
+  public synchronized void forgetLost(long from, UnitLog log) throws IOException {
     for (Attached each : unsaved) {
-      if (!isReady(each, savedEnd)) {
+      if (!isReady(each, from) && lacks(log, each)) {
         forget(each);
       }
     }
@@ -221,7 +285,46 @@ public final class Attachments {
 
   /** Only notes of the first {@code savedRecords} go, since a later append may yet be undone. */
   synchronized void saved(Attached attached, long savedRecords) throws IOException {
+    marks.add(attached.file().hash());
+    staged.saved(attached.file());
+    drop(attached, savedRecords);
+  }
+
+  /** A hub wants the bytes of this file, and the unit cannot read them. */
+  synchronized void unreadable(Attachment file) {
+    asked.stream().filter(each -> each.file().equals(file)).forEach(wanted::add);
+    asked.removeAll(wanted);
     notifyAll();
+  }
+
+  /** Whether this has a note. */
+  boolean isNoted(Attached attached) {
+    return unsaved.contains(attached);
+  }
+
+  /** Whether receipts for this are still wanted. */
+  boolean isDue(Attached attached) {
+    return unsaved.contains(attached) || asked.contains(attached);
+  }
+
+  private FileState stateOf(Attached attached) {
+    if (isDue(attached)) {
+      return FileState.UNSAVED;
+    }
+    if (marks.has(attached.file().hash())) {
+      return FileState.SAVED;
+    }
+    if (wanted.contains(attached)) {
+      return FileState.LOST;
+    }
+    asked.add(attached);
+    whenNoted.run();
+    return FileState.UNSAVED;
+  }
+
+  private void drop(Attached attached, long savedRecords) throws IOException {
+    notifyAll();
+    asked.removeIf(attached::sharesWith);
     List<Attached> notes = byHash.getOrDefault(attached.file().hash(), List.of());
     for (Attached each : List.copyOf(notes)) {
       if (each.sharesWith(attached) && isReady(each, savedRecords)) {
@@ -238,20 +341,18 @@ public final class Attachments {
   /** Deletes the files of erased records, which no hub would take. */
   public synchronized void erase(Erasures orders) throws IOException {
     List<Attached> erased =
-        orders.isEmpty()
-            ? List.of()
-            : unsaved.stream().filter(each -> each.isErasedBy(orders)).toList();
+        orders.isEmpty() ? List.of() : due().filter(each -> each.isErasedBy(orders)).toList();
     for (Attached each : erased) {
-      saved(each, Long.MAX_VALUE);
+      drop(each, Long.MAX_VALUE);
     }
   }
 
   Iterable<Attached> ready(long savedRecords) {
-    return () -> unsaved.stream().filter(each -> isReady(each, savedRecords)).iterator();
+    return () -> due().filter(each -> isReady(each, savedRecords)).iterator();
   }
 
   boolean isIdle() {
-    return unsaved.isEmpty();
+    return unsaved.isEmpty() && asked.isEmpty();
   }
 
   Path pathOf(Attachment file) {
@@ -269,6 +370,10 @@ public final class Attachments {
   synchronized void close() {
     closed = true;
     notifyAll();
+  }
+
+  private Stream<Attached> due() {
+    return Stream.concat(asked.stream(), unsaved.stream());
   }
 
   private boolean isReady(Attached attached, long savedRecords) {

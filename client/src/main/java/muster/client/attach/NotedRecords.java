@@ -50,7 +50,10 @@ public final class NotedRecords implements Iterator<FieldRecord> {
     for (Attachment file : record.details().attachments()) {
       Entry log = logBefore.get();
       Attached attached = Attached.of(log.unit(), log.size() + taken, record, file);
-      noted.add(attached);
+      // During a carry, the original may have the same position in the log that is given up.
+      if (!attachments.isNoted(attached)) {
+        noted.add(attached);
+      }
       try {
         attachments.staged().reveal(file);
         if (!attachments.note(attached) && !copies && record.details().origin() == null) {

@@ -7,8 +7,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.secret.FileKey;
@@ -32,6 +34,9 @@ public final class StagedFiles {
   private final Map<Hash, Deque<Staged>> unclaimed = new HashMap<>();
 
   private final Map<Hash, Deque<Staged>> claimed = new HashMap<>();
+
+  /** The plain files of which a ciphertext has been saved. */
+  private final Set<Hash> saved = new HashSet<>();
 
   StagedFiles(AttachmentFolder folder) {
     this.folder = folder;
@@ -90,6 +95,19 @@ public final class StagedFiles {
   /** Whether a ciphertext of that file is still here, and so is not saved. */
   synchronized boolean holds(Attachment plain) {
     return Stream.of(unclaimed, claimed).anyMatch(files -> find(files, plain) != null);
+  }
+
+  synchronized void saved(Attachment stored) {
+    claimed.forEach((plain, copies) -> {
+      if (copies.stream().anyMatch(each -> each.stored.equals(stored))) {
+        saved.add(plain);
+      }
+    });
+  }
+
+  /** Whether a ciphertext of that file has been saved since the unit was opened. */
+  synchronized boolean wasSaved(Attachment plain) {
+    return saved.contains(plain.hash());
   }
 
   /** Drops the keys of files that have been saved, erased or given up. */

@@ -90,7 +90,7 @@ public final class UploadRunner {
     } catch (IOException _) {
       // It is tried again in a moment.
     }
-    uploader.forget(attached -> attached.isErasedBy(orders));
+    uploader.forget(attached -> attached.isErasedBy(orders) || !attachments.isDue(attached));
   }
 
   private void wake() {
@@ -110,6 +110,7 @@ public final class UploadRunner {
         byte[] part = in.readNBytes(length);
         return part.length == length ? part : null;
       } catch (IOException _) {
+        attachments.unreadable(file);
         return null;
       }
     }

@@ -1,9 +1,6 @@
 package muster.client.carry;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -12,15 +9,13 @@ import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.OutboxFiles;
+import muster.client.sheet.Importer;
+import muster.client.unit.SecondOutbox;
 import muster.client.unit.Unit;
-import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.disk.Disk;
-import muster.io.disk.FolderDisk;
-import muster.io.disk.FolderLock;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.ReleaseLevel;
@@ -35,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * So a kill loses nothing, and the copies that another attempt writes count once.
  */
 public final class Rewriter {
-  private static final String SCRATCH = ".carry";
 
   /** The copies have the positions {@code [from, to)}. */
   public record Rewritten(long from, long to, UnitStatus status) {}
@@ -51,38 +45,9 @@ public final class Rewriter {
   public static Rewritten rewrite(
       UnitFolder folder, UnitOptions options, Duration wait, Consumer<String> notes)
       throws IOException {
-    try (FolderLock lock = FolderLock.tryTake(folder.path())) {
-      if (lock == null) {
-        throw new UnitBusyException(folder.path());
-      }
-      // Only a killed attempt can have left any.
-      try (DirectoryStream<Path> left = Files.newDirectoryStream(folder.path(), SCRATCH + "*")) {
-        for (Path scratch : left) {
-          delete(scratch);
-        }
-      }
-    }
-    Path scratch = Files.createTempDirectory(folder.path(), SCRATCH);
-    try {
-      return rewrite(folder, options, FolderDisk.at(scratch), wait, notes);
-    } finally {
-      delete(scratch);
-    }
-  }
 
-  private static void delete(Path scratch) throws IOException {
-    Disk disk = FolderDisk.at(scratch);
-    for (String name : disk.list()) {
-      disk.delete(name);
-    }
-    Files.delete(scratch);
-  }
-
-  private static Rewritten rewrite(
-      UnitFolder folder, UnitOptions options, Disk scratch, Duration wait, Consumer<String> notes)
-      throws IOException {
-    OutboxFiles.copyAllOthers(folder.disk(), scratch);
-    try (Unit unit = Unit.openOn(scratch, folder, options)) {
+    try (SecondOutbox second = SecondOutbox.create(folder);
+        Unit unit = Unit.openOn(second, folder, options)) {
       String obstacle = unit.settle(wait);
       if (unit.status().revoked()) {
         throw new RefusedException(
@@ -98,7 +63,10 @@ public final class Rewriter {
         unit.appendCarried(savedEnd, copies(folder.disk(), old, savedEnd, unit.roster(), notes));
       }
       require(unit.settle(wait), "the copies are not saved");
-      OutboxFiles.replaceLog(folder.disk(), scratch);
+      Importer.forgetImports(folder);
+      second.replaceLogOf(folder, unit.entry().size());
+      // Last, since until now these notes were all that kept the originals' files.
+      unit.forgetLostFiles(savedEnd.size());
       return new Rewritten(savedEnd.size(), unit.entry().size(), unit.status());
     }
   }

@@ -52,10 +52,17 @@ final class IdCheck implements Closeable {
     }
   }
 
-  /** The digest of the record that first had this id, if any has. */
-  synchronized @Nullable Long digestOf(String requestId) throws IOException {
-    OutboxInspector.FirstUse first = used == null ? null : used.find(requestId);
-    return first == null ? null : first.digest();
+  /** Takes earlier records of a log of that size, from which no opening could note them again. */
+  synchronized void noteDurably(List<FieldRecord> records, long position, long logSize)
+      throws IOException {
+    admit(records, position, logSize, false);
+    if (used != null) {
+      used.sync();
+    }
+  }
+
+  synchronized OutboxInspector.@Nullable FirstUse firstUse(String requestId) throws IOException {
+    return used == null ? null : used.find(requestId);
   }
 
   /** Frees the ids of an append that was undone. */

@@ -18,6 +18,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.roster.Erasures;
 import muster.proof.tree.Peaks;
+import muster.protocol.grant.LogPositions;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class Outbox implements UnitLog, Closeable {
   private long durablySaved;
 
   private boolean dirty = true;
+  private volatile MissedRecords missed;
   private volatile boolean closing;
   private volatile Erasures orders = Erasures.NONE;
   private volatile @Nullable OutboxWipe wipe;
@@ -70,7 +72,9 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  private Outbox(Disk disk, long unit, long keptBytes, Segments segments, long saved) {
+  private Outbox(Disk disk, long unit, long keptBytes, Segments segments, long saved)
+      throws IOException {
+    this.missed = MissedRecords.read(disk);
     this.disk = disk;
     this.unit = unit;
     this.keptBytes = keptBytes;
@@ -160,7 +164,42 @@ public final class Outbox implements UnitLog, Closeable {
 
   /** The {@link Retries#digest} of the record that first had this request id, if any has. */
   public @Nullable Long digestOf(String requestId) throws IOException {
-    return idCheck.digestOf(requestId);
+    OutboxInspector.FirstUse first = firstUse(requestId);
+    return first == null ? null : first.digest();
+  }
+
+  /** The record that first had this request id, if any is known to have. */
+  public OutboxInspector.@Nullable FirstUse firstUse(String requestId) throws IOException {
+    return idCheck.firstUse(requestId);
+  }
+
+  /** Whether the log moved up past this position, so that another copy wrote its record. */
+  public boolean hasMissed(long position) {
+    return missed.contains(position);
+  }
+
+  /** The next missed records that {@link #noteMissedIds} needs, or null if it has had all. */
+  public LogPositions.@Nullable Range missedIds() {
+    return missed.nextWithUnknownIds(saved);
+  }
+
+  /** Notes the request ids of missed records, from that position on. */
+  public void noteMissedIds(long from, List<FieldRecord> records) throws IOException {
+    appending.lock();
+    try {
+      // The table can free only the ids that it took last, so no record may be dropped after this.
+      syncUpTo(appended.size());
+      idCheck.noteDurably(records, from, appended.size());
+      noteMissed(new MissedRecords(missed.ranges(), from + records.size()));
+    } finally {
+      appending.unlock();
+    }
+  }
+
+  private synchronized void noteMissed(MissedRecords now) throws IOException {
+    requireUsable();
+    now.write(disk);
+    missed = now;
   }
 
   private Span append(
@@ -317,6 +356,7 @@ public final class Outbox implements UnitLog, Closeable {
       if (appended.size() != fromSize || tip.size() <= fromSize) {
         return false;
       }
+      noteMissed(missed.plus(fromSize, tip.size()));
       noteOtherCopy(tip.size());
       try {
         jumpTo(tip);
@@ -335,7 +375,11 @@ public final class Outbox implements UnitLog, Closeable {
   public synchronized void noteOtherCopy(long size) {
     try {
       requireUsable();
-      OtherCopies.raise(disk, size);
+      if (size > OtherCopies.end(disk)) {
+        // Without this file, all of the log up to that size would pass for missed.
+        noteMissed(missed);
+        OtherCopies.raise(disk, size);
+      }
     } catch (IOException diskFull) {
       // A hub shows a branch again at each welcome, and the outbox shows a hole while it keeps it.
     }

@@ -12,18 +12,22 @@ public final class OutboxFiles {
   public static void copyAllOthers(Disk from, Disk to) throws IOException {
     List<String> ofLog = Segment.starts(from).stream().map(Segment::name).toList();
     for (String name : from.list()) {
-      if (!ofLog.contains(name) && !name.equals(UsedIds.FILE_NAME)) {
+      if (!ofLog.contains(name)
+          && !name.equals(UsedIds.FILE_NAME)
+          && !name.equals(MissedRecords.FILE_NAME)) {
         to.replace(name, from.readAll(name));
       }
     }
   }
 
   /**
-   * Gives a disk the log of another, all of which must be saved. A kill leaves the start of one log
-   * or of the other, as a restore would.
+   * Gives a disk the log of another, which has that size and must all be saved. A kill leaves the
+   * start of one log or of the other, as a restore would.
    */
-  public static void replaceLog(Disk disk, Disk source) throws IOException {
+  public static void replaceLog(Disk disk, Disk source, long size) throws IOException {
     OtherCopies.raise(disk, OtherCopies.end(source));
+    // The ids are noted again from the whole of the new log, even if its records are trimmed first.
+    MissedRecords.allBefore(size).write(disk);
     disk.delete(UsedIds.FILE_NAME);
     for (long start : Segment.starts(disk).reversed()) {
       disk.delete(Segment.name(start));

@@ -91,7 +91,8 @@ final class UsedIds implements Closeable {
     long digest = Retries.digest(record);
     long offset = seek(id);
     OutboxInspector.FirstUse first = useAt(offset);
-    if (first != null) {
+    // A missed record is noted late, and may be an earlier use than the one in the table.
+    if (first != null && first.position() <= position) {
       return first.digest() == digest ? -1 : first.position();
     }
     markChanged();

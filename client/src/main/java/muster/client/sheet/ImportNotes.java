@@ -88,6 +88,13 @@ final class ImportNotes {
     return notes;
   }
 
+  /** Empty notes, unlike none, say that records which are no longer kept may include an import. */
+  static void forget(UnitFolder unit) throws IOException {
+    if (unit.disk().list().contains(FILE_NAME)) {
+      unit.disk().replace(FILE_NAME, new byte[0]);
+    }
+  }
+
   /** A copy, which a hub's answer may add to. */
   KnownImports known() {
     return new KnownImports(known.all());

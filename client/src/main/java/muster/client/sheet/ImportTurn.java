@@ -80,10 +80,15 @@ final class ImportTurn {
   Imported add(CheckedRows rows) throws IOException {
     return switch (new ImportPlanner(request, rows, known, own).plan()) {
       case Repeat(KnownImport same, KnownImport successor) -> {
+        // The unit's other copy may have replaced or undone it.
+        boolean mayBeEnded = notes.mayLackImports();
+        if (request.sheet == null || !request.newVersion) {
+          requireAllImportsKnown();
+        }
         if (successor == null
             && hasSheets
             && same.replacedBy() == null
-            && (own.lackRowsOf(same) || isWithdrawnInVain(same))) {
+            && (mayBeEnded || own.lackRowsOf(same) || isWithdrawnInVain(same))) {
           String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
           yield write(new Write(sheet, "", same.unnamed(), same, List.of()), rows);
         }

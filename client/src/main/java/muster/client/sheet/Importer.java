@@ -106,6 +106,11 @@ public final class Importer {
     }
   }
 
+  /** Has a unit whose log is being replaced make its notes of imports again. */
+  public static void forgetImports(UnitFolder unit) throws IOException {
+    ImportNotes.forget(unit);
+  }
+
   private interface Step {
     Imported take(ImportTurn turn) throws IOException;
   }

@@ -25,6 +25,7 @@ import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.OwnLogMessage;
 
 /**
  * Runs a {@link UnitNode}. Whichever thread has an event handles it under one lock and carries out
@@ -42,6 +43,7 @@ final class Driver implements UploadRunner.RecordSide {
   private final UnitNode node;
   private final UploadRunner uploads;
   private final KnownDenials denials;
+  private final OwnLogRequests ownLog;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Map<Long, LinkRunner> connections = new ConcurrentHashMap<>();
@@ -66,6 +68,7 @@ final class Driver implements UploadRunner.RecordSide {
     this.roster = node.roster();
     this.uploads = new UploadRunner(attachments, this, options.clock());
     this.denials = new KnownDenials(folder);
+    this.ownLog = new OwnLogRequests(folder.self().id(), this);
   }
 
   void start() {
@@ -137,6 +140,10 @@ final class Driver implements UploadRunner.RecordSide {
     }
   }
 
+  OwnLogRequests ownLog() {
+    return ownLog;
+  }
+
   KnownDenials denials() {
     return denials;
   }
@@ -186,6 +193,8 @@ final class Driver implements UploadRunner.RecordSide {
     try {
       if (!stopped && event instanceof UnitEvent.Received(long _, GrantMessage.TellDenials told)) {
         denials.receive(told);
+      } else if (event instanceof UnitEvent.Received(long _, OwnLogMessage.TellRecords told)) {
+        ownLog.receive(told);
       } else if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);
         if (!roster.equals(node.roster())) {

@@ -31,6 +31,10 @@ final class KnownDenials {
     }
   }
 
+  static void forget(UnitFolder folder) throws IOException {
+    Files.deleteIfExists(folder.path().resolve(FILE));
+  }
+
   /** Whether a hub has judged so many records in this run, by a roster of at least that size. */
   boolean covers(long size, long rosterSize) {
     TellDenials last = told;

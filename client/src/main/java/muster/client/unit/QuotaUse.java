@@ -5,12 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
+import muster.io.disk.FolderDisk;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.roster.Grants;
 import muster.proof.roster.Grants.Used;
 import muster.proof.roster.WriteGrant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a unit knows of the bytes in its log.
@@ -29,14 +31,29 @@ public record QuotaUse(Used atLeast, Used exact) {
 
   /** The unit's last note, or the authority's figure if that is exact for more of the log. */
   public static QuotaUse noted(UnitFolder folder, Grants grants) {
+
+    QuotaUse noted = stored(folder);
+    return noted != null && noted.exact.records() >= grants.used().records()
+        ? noted
+        : exactly(grants.used());
+  }
+
+  /** Drops a note that counts more records than the log has, since it is of another log. */
+  static void forgetBeyond(long size, UnitFolder folder) throws IOException {
+    QuotaUse noted = stored(folder);
+    if (noted != null && noted.atLeast.records() > size) {
+      Files.delete(folder.path().resolve(FILE));
+      FolderDisk.at(folder.path()).syncFolder();
+    }
+  }
+
+  private static @Nullable QuotaUse stored(UnitFolder folder) {
     try {
-      QuotaUse noted =
-          Decoder.whole(
-              Files.readAllBytes(folder.path().resolve(FILE)),
-              in -> new QuotaUse(Used.read(in), Used.read(in)));
-      return noted.exact.records() >= grants.used().records() ? noted : exactly(grants.used());
+      return Decoder.whole(
+          Files.readAllBytes(folder.path().resolve(FILE)),
+          in -> new QuotaUse(Used.read(in), Used.read(in)));
     } catch (IOException | MalformedException _) {
-      return exactly(grants.used());
+      return null;
     }
   }
 

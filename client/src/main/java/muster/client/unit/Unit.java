@@ -2,10 +2,12 @@ package muster.client.unit;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +27,6 @@ import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
-import muster.io.disk.Disk;
 import muster.io.disk.FolderLock;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
@@ -38,6 +39,7 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
+import muster.protocol.share.Attached;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
@@ -60,6 +62,12 @@ public final class Unit implements Closeable {
   private final Outbox outbox;
   private final Attachments attachments;
   private final Driver driver;
+  private final LogReader log;
+  private final Outcomes outcomes;
+
+  /** False on the second outbox of a carry, whose log is not the one that the notes are of. */
+  private final boolean ownOutbox;
+
   private final ReentrantLock writing = new ReentrantLock();
   private volatile boolean hasAwaitedHubs;
 
@@ -68,12 +76,16 @@ public final class Unit implements Closeable {
       FolderLock lock,
       Outbox outbox,
       Attachments attachments,
-      UnitOptions options) {
+      UnitOptions options,
+      boolean ownOutbox) {
     this.folder = folder;
+    this.ownOutbox = ownOutbox;
     this.lock = lock;
     this.outbox = outbox;
     this.attachments = attachments;
     this.driver = new Driver(folder, options, outbox, attachments);
+    this.log = new LogReader(id(), outbox, driver.ownLog());
+    this.outcomes = new Outcomes(this, log);
     attachments.setSecrecy(this::mayProtect);
   }
 
@@ -92,25 +104,30 @@ public final class Unit implements Closeable {
 
   /** The same, for a folder that has been read with these options. */
   public static Unit open(UnitFolder folder, UnitOptions options) throws IOException {
-    return open(folder, options, true);
+
+    return open(folder.path(), folder, options);
   }
 
-  /** The same with another outbox, which says nothing of the records in the unit's own. */
-  public static Unit openOn(Disk other, UnitFolder folder, UnitOptions options) throws IOException {
-    return open(folder.on(other), options, false);
-  }
-
-  private static Unit open(UnitFolder folder, UnitOptions options, boolean ownOutbox)
+  /** The same with a second outbox, which says nothing of the records in the unit's own. */
+  public static Unit openOn(SecondOutbox second, UnitFolder folder, UnitOptions options)
       throws IOException {
-    FolderLock lock = FolderLock.tryTake(folder.path());
+    return open(folder.path(), second.standingFor(folder), options);
+  }
+
+  /** The lock and the attachments are always those of the unit's {@code home}. */
+  private static Unit open(Path home, UnitFolder folder, UnitOptions options) throws IOException {
+    FolderLock lock = FolderLock.tryTake(home);
     if (lock == null) {
-      throw new UnitBusyException(folder.path());
+      throw new UnitBusyException(home);
     }
     try {
+      boolean ownOutbox = home.equals(folder.path());
+      SecondOutbox.deleteAllBut(folder.path(), home);
       Outbox outbox = Outbox.open(folder.disk(), folder.self().id(), options.keptBytes());
+      QuotaUse.forgetBeyond(outbox.queued().size(), folder);
       Attachments attachments =
-          new Attachments(folder.path(), folder.self().id(), ownOutbox ? outbox : null);
-      Unit unit = new Unit(folder, lock, outbox, attachments, options);
+          new Attachments(home, folder.self().id(), ownOutbox ? outbox : null);
+      Unit unit = new Unit(folder, lock, outbox, attachments, options, ownOutbox);
       unit.driver.start();
       return unit;
     } catch (IOException | RuntimeException e) {
@@ -145,8 +162,7 @@ public final class Unit implements Closeable {
 
   /** The log with all that has been appended or submitted. */
   public Entry entry() {
-    Peaks log = outbox.appended();
-    return new Entry(id(), log.size(), log.root());
+    return Entry.of(id(), outbox.appended());
   }
 
   /**
@@ -161,10 +177,49 @@ public final class Unit implements Closeable {
     return end;
   }
 
-  /** Compares an entry, from a proof or a note, with this unit's own log by its root. */
+  /**
+   * Compares an entry, from a proof or a note, with this unit's own log by its root. Where the
+   * outbox lacks that record, a hub is asked. So it is {@link Lineage#NOT_KEPT} only if no hub
+   * answers, and this folder wrote the record at that position.
+   *
+   * @throws LogUnreadException if no hub answers, and another copy of the unit wrote that record
+   */
   public Lineage place(Entry entry) throws IOException {
     awaitQueued(entry().size());
-    return outbox.place(entry);
+    return log.place(entry, Deadline.after(ASK_HUBS_WAIT));
+  }
+
+  /**
+   * Gives the records {@code [from, to)} of this unit's log, reading at a hub those that the outbox
+   * lacks. Whoever keeps notes of the log brings them up to its {@link #end} with this.
+   *
+   * @throws LogUnreadException if no hub has shown one in time; all before it have been given
+   */
+  public void readLog(long from, long to, Duration timeout, LogVisitor visitor) throws IOException {
+    awaitQueued(Math.min(to, entry().size()));
+    log.read(from, to, Deadline.after(timeout), visitor);
+  }
+
+  /**
+   * Waits until the records at these positions and their files are saved, or cannot be, or the time
+   * is up. Tell a writer that its work is saved only on {@link WriteState#SAVED}.
+   */
+  public WriteOutcome awaitOutcome(Collection<Long> positions, Duration timeout)
+      throws IOException {
+    awaitQueued(entry().size());
+    return outcomes.await(positions, Deadline.after(timeout));
+  }
+
+  /**
+   * Takes a new copy of a file that the record at this position lists, in place of one that is lost
+   * or damaged. It is false if the record lists no such file, as a protected one never does.
+   */
+  public boolean attachAgain(long position, InputStream file) throws IOException {
+    List<Attached> listed = outcomes.filesAt(position, Deadline.after(ASK_HUBS_WAIT));
+    // The file of a protected record must not touch the disk in the clear.
+    return !listed.isEmpty()
+        && listed.getFirst().erasable() == null
+        && attachments.addAgain(listed, file);
   }
 
   public RecordId append(FieldRecord record) throws IOException {
@@ -207,7 +262,12 @@ public final class Unit implements Closeable {
     awaitHubsOnce();
     requireNotRevoked();
     learnQuotaUse();
-    return queued(write(records, false, all -> outbox.append(after, all, ids)));
+    RetryCheck retries = new RetryCheck(outbox, log, outcomes, ASK_HUBS_WAIT);
+    return queued(
+        write(
+            mapped(records, record -> retries.admit(record, roster())),
+            false,
+            all -> outbox.append(after, all, ids)));
   }
 
   /** Throws if the unit has heard that it is revoked. */
@@ -281,11 +341,8 @@ public final class Unit implements Closeable {
       long leftNanos = timeoutNanos - (System.nanoTime() - startNanos);
       Duration turn = Duration.ofNanos(Math.min(leftNanos, SETTLE_TURN.toNanos()));
       if (driver.await(node -> node.unsettled() == null, turn)) {
-        writing.lock();
-        try {
-          attachments.forgetFrom(entry().size());
-        } finally {
-          writing.unlock();
+        if (ownOutbox) {
+          forgetLostFiles(Long.MAX_VALUE);
         }
         askDenials();
         learnQuotaUse();
@@ -299,6 +356,21 @@ public final class Unit implements Closeable {
             .<Optional<String>>ask(node -> Optional.ofNullable(node.unsettled()))
             .orElse(null);
       }
+    }
+  }
+
+  /**
+   * For a settled unit: gives up the files that were noted for records of another log, from this
+   * position on and past the end.
+   */
+  public void forgetLostFiles(long from) throws IOException {
+    writing.lock();
+    try {
+      long size = entry().size();
+      outbox.syncUpTo(size);
+      attachments.forgetLost(Math.min(from, size), outbox);
+    } finally {
+      writing.unlock();
     }
   }
 
@@ -349,6 +421,7 @@ public final class Unit implements Closeable {
           progress.saved() >= Math.min(size, progress.queued()) ? copies.need() : have,
           copies.need(),
           isRevoked(node),
+          cutOff(node.roster()),
           hub == null ? null : hub.name(),
           trouble.isEmpty() ? null : trouble,
           roster().grants(id()) == null ? null : UnitStatus.Limits.of(driver.denials().latest()));
@@ -513,6 +586,17 @@ public final class Unit implements Closeable {
     } catch (IOException interruptedOrClosed) {
       outbox.syncUpTo(size);
     }
+  }
+
+  /** Of a cut-off on another branch, the unit cannot tell how many of its own records it keeps. */
+  private @Nullable Long cutOff(Roster roster) {
+    UnitInfo self = roster.unit(id());
+    Entry cutOff = self == null ? Entry.empty(id()) : self.cutOff();
+    if (cutOff == null) {
+      return null;
+    }
+    Peaks own = outbox.peaksAt(cutOff.size());
+    return own == null || own.root().equals(cutOff.root()) ? cutOff.size() : 0;
   }
 
   private boolean isRevoked(UnitNode node) {

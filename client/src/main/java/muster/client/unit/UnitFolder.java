@@ -54,11 +54,6 @@ public record UnitFolder(
     return read(path, UnitOptions.defaults().withDisk(disk));
   }
 
-  /** The same unit, with its data on another disk. */
-  public UnitFolder on(Disk other) {
-    return new UnitFolder(path, key, self, roster, rosterSeal, other);
-  }
-
   /** The folder as if it had stored this roster, unless its own is as new or is the chosen one. */
   public UnitFolder following(Run offered) {
     RosterFollower follower = new RosterFollower(roster, new SharedChecks());

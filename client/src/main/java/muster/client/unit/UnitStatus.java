@@ -3,6 +3,7 @@ package muster.client.unit;
 import java.io.IOException;
 import muster.client.attach.AttachmentFolder;
 import muster.client.outbox.OutboxInspector;
+import muster.proof.log.Entry;
 import muster.protocol.grant.Denials;
 import muster.protocol.grant.LogPositions;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param copies receipts that count for the oldest unsaved record, or for those that were asked
  *     about; at least 1 once they are accepted
  * @param needed receipts that save a record
+ * @param cutOff how many first records of this log still count, if the unit is revoked
  * @param hub the hub in use, if any
  * @param trouble why the last link failed, if nothing has been saved since
  * @param grant null unless the authority has limited the unit
@@ -28,6 +30,7 @@ public record UnitStatus(
     int copies,
     int needed,
     boolean revoked,
+    @Nullable Long cutOff,
     @Nullable String hub,
     @Nullable String trouble,
     @Nullable Limits grant) {
@@ -43,9 +46,19 @@ public record UnitStatus(
       return denied.listedIn(from, to) + supersedesDenied.listedIn(from, to) > 0;
     }
 
+    /** Whether it would be known if any record of {@code [from, to)} were denied. */
+    public boolean hasJudged(long from, long to) {
+      return denied.listedFrom() <= from && to <= judged;
+    }
+
     static Limits of(Denials told) {
       return new Limits(told.log().size(), told.denied(), told.supersedesDenied());
     }
+  }
+
+  /** Whether a revocation keeps any record of {@code [from, to)} from counting. */
+  public boolean isCutOff(long from, long to) {
+    return cutOff != null && Math.max(from, cutOff) < to;
   }
 
   /** Of a unit that has queued that many records, and can say no more since it has failed. */
@@ -62,6 +75,7 @@ public record UnitStatus(
         needed,
         false,
         null,
+        null,
         cause.getMessage(),
         null);
   }
@@ -69,6 +83,7 @@ public record UnitStatus(
   /** What a folder alone can say. Only the program that has the unit open knows its receipts. */
   public static UnitStatus stored(UnitFolder folder) throws IOException {
     OutboxInspector.Sizes sizes = OutboxInspector.peek(folder.disk(), folder.self().id());
+    Entry cutOff = folder.self().cutOff();
     long unsaved = sizes.queued() - sizes.saved();
     int needed = folder.roster().quorum().receipts();
     return new UnitStatus(
@@ -81,6 +96,7 @@ public record UnitStatus(
         unsaved == 0 ? needed : 0,
         needed,
         folder.self().revoked(),
+        cutOff == null ? null : cutOff.size(),
         null,
         null,
         folder.roster().grants(folder.self().id()) == null

@@ -66,6 +66,28 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("water=140");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {" --hub --new-version", " --new-version"})
+  void aRestoredUnitDoesNotCallImportedWhatItsOtherCopyUndid(String advised) throws IOException {
+    u0.load("water,100", LEDGER);
+    SiteUnit.Backup backup = u0.backup();
+    u0.load((TableFile) null, LEDGER + " --undo");
+    u0.restore(backup);
+
+    assertThat(u0.refusal("water,100", LEDGER)).contains("was restored");
+    u0.load("water,100", LEDGER + advised);
+    assertThat(site.sureValues()).isEqualTo("water=100");
+  }
+
+  @Test
+  void notesOfALogThatWasReplacedDoNotSpeakForTrimmedRecords() throws IOException {
+    u0.load("water,100", LEDGER);
+    Importer.forgetImports(u0.folder());
+    u0.trim();
+
+    assertThat(u0.refusal("water,100", LEDGER)).contains("--hub");
+  }
+
   @Test
   void anEarlierVersionComesBackOnlyIfTheUserSaysSo() throws IOException {
     u0.load("water,100", LEDGER);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -23,7 +24,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.tree.HashTree;
 import muster.protocol.unit.UnitLog.Stretch;
+import muster.protocol.wire.OwnLogMessage;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,6 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class OutboxModelTest {
   private static final long UNIT = 7;
   private static final int STEPS = 60;
+  private static final Deadline SOON = Deadline.after(Duration.ZERO);
 
   private SplittableRandom random;
   private long keptBytes;
@@ -47,24 +51,46 @@ class OutboxModelTest {
 
   private BitSet skippedInBackup;
 
+  /** Each end of the log of which an app was told, whether or not a restore has lost it since. */
+  private final List<Entry> told = new ArrayList<>();
+
+  /** The positions whose request ids the outbox has not been given, now and as of the backup. */
+  private BitSet unknownIds = new BitSet();
+
+  private BitSet unknownIdsInBackup;
+
   /** The hubs have this many first records. */
   private int saved;
 
   /** Whether an app retries records that only another copy of the unit wrote. */
   private boolean retriesSkipped;
 
+  /** Whether restores lose queued records, and the unit reads its log at a hub. */
+  private boolean restoresLose;
+
   private int serial;
 
   @ParameterizedTest
   @MethodSource("seeds")
   void nothingConfirmedIsLostAndNothingCountsTwice(long seed) throws IOException {
+    live(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whatARestoreLosesNeverPassesForSaved(long seed) throws IOException {
+    restoresLose = true;
+    live(seed);
+  }
+
+  private void live(long seed) throws IOException {
     random = new SplittableRandom(seed);
     keptBytes = random.nextBoolean() ? Long.MAX_VALUE : 3_000_000;
     retriesSkipped = seed % 2 == 0;
     open(new MemoryDisk(seed));
     backUp();
     for (int step = 0; step < STEPS; step++) {
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(restoresLose ? 14 : 12)) {
         case 0, 1, 2 -> append(batch());
         case 3 -> retry();
         case 4 -> refuse();
@@ -74,6 +100,8 @@ class OutboxModelTest {
         case 8 -> save(random.nextInt(saved, log.size() + 1));
         case 9 -> backUp();
         case 10 -> restore();
+        case 13 -> placeWhatWasTold();
+        case 12 -> readTheWholeLog();
         default -> carry();
       }
       assertThat(outbox.queued()).as("step %d", step).isEqualTo(Records.peaks(log));
@@ -108,6 +136,7 @@ class OutboxModelTest {
     outbox.append(Entry.of(UNIT, Records.peaks(log)), records.iterator(), null);
     outbox.sync();
     log.addAll(records);
+    told.add(Entry.of(UNIT, outbox.queued()));
   }
 
   /** A record at none of those positions, or null. */
@@ -137,7 +166,7 @@ class OutboxModelTest {
     assertThatThrownBy(() -> outbox.append(elsewhere, batch().iterator(), null))
         .isInstanceOf(LogMovedException.class);
 
-    FieldRecord used = earlier(skipped);
+    FieldRecord used = earlier(unknownIds);
     if (used != null) {
       var clashing = Stream.concat(batch().stream(), Stream.of(record(used.requestId(), 30_000)));
       assertThatThrownBy(() -> outbox.append(clashing.iterator(), null))
@@ -204,17 +233,87 @@ class OutboxModelTest {
   private void backUp() throws IOException {
     backup = copy();
     skippedInBackup = (BitSet) skipped.clone();
+    unknownIdsInBackup = (BitSet) unknownIds.clone();
   }
 
+  /** It loses what was queued after the backup, unless the hubs have saved it. */
   private void restore() throws IOException {
-    saved = log.size();
     open(backup);
     backup = copy();
     skipped = (BitSet) skippedInBackup.clone();
     int from = (int) outbox.queued().size();
+    if (restoresLose) {
+      log.subList(random.nextInt(Math.max(from, saved), log.size() + 1), log.size()).clear();
+    }
+    saved = log.size();
     skipped.set(from, log.size());
+    unknownIds = (BitSet) unknownIdsInBackup.clone();
+    unknownIds.set(from, log.size());
     assertThat(outbox.moveUp(from, Records.peaks(log))).isEqualTo(from < log.size());
     outbox.sync();
+  }
+
+  /** With no hub, a record that another copy may have replaced never passes for saved. */
+  private void placeWhatWasTold() throws IOException {
+    for (Entry entry : told) {
+      int size = (int) entry.size();
+      boolean lost =
+          size > log.size() || !Records.peaks(log.subList(0, size)).root().equals(entry.root());
+      assertThat(reader(true).place(entry, SOON).isLost()).as("%s is lost", entry).isEqualTo(lost);
+      if (skipped.get(size - 1) && outbox.peaksAt(size) == null) {
+        assertThatThrownBy(() -> reader(false).place(entry, SOON))
+            .isInstanceOf(LogUnreadException.class);
+      } else if (!lost) {
+        assertThat(reader(false).place(entry, SOON).isLost()).isFalse();
+      }
+      assertThat(outbox.hasMissed(size - 1)).isEqualTo(skipped.get(size - 1));
+    }
+  }
+
+  private void readTheWholeLog() throws IOException {
+    List<FieldRecord> read = new ArrayList<>();
+    reader(true)
+        .read(
+            0,
+            log.size(),
+            SOON,
+            (record, id) -> {
+              read.add(record);
+              assertThat(id.root()).isEqualTo(Records.peaks(read).root());
+            });
+    assertThat(read).isEqualTo(log);
+    reader(true).learnMissedIds(SOON);
+    unknownIds.clear();
+  }
+
+  private LogReader reader(boolean linked) {
+    return new LogReader(
+        UNIT,
+        outbox,
+        new LogReader.Hubs() {
+          @Override
+          public Entry saved() {
+            return Entry.of(UNIT, Records.peaks(log.subList(0, (int) outbox.saved())));
+          }
+
+          @Override
+          public OwnLogMessage.TellRecords ask(
+              OwnLogMessage.AskRecords question, Deadline deadline) {
+            int from = (int) question.from();
+            var answer =
+                question.answerWith(
+                    log.subList(from, (int) Math.min(question.to(), from + 3L)),
+                    HashTree.of(FieldRecord.leafHashes(log)));
+            assertThat(answer.isProved()).isTrue();
+            assertThat(
+                    question
+                        .answerWith(
+                            List.of(record("forged", 0)), HashTree.of(FieldRecord.leafHashes(log)))
+                        .isProved())
+                .isFalse();
+            return linked ? answer : null;
+          }
+        });
   }
 
   /** Each id then counts once, or else its record was saved and is named as no longer kept. */

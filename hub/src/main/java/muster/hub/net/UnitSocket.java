@@ -13,6 +13,7 @@ import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.OwnLogMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Circuit;
@@ -112,7 +113,8 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       Message message = Wire.decode(frame);
       if (!(message instanceof UnitMessage
           || message instanceof AttachmentMessage.OfUnit
-          || message instanceof GrantMessage.AskDenials)) {
+          || message instanceof GrantMessage.AskDenials
+          || message instanceof OwnLogMessage.AskRecords)) {
         throw new MalformedException("that message is not one from a unit");
       }
       if (message instanceof UnitMessage.Append append) {

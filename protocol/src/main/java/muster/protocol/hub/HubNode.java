@@ -56,6 +56,7 @@ import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.OwnLogMessage;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
@@ -304,7 +305,11 @@ public final class HubNode implements Node {
       case ConfirmMessage.Confirm asked -> confirmer.receive(peer, asked);
       case ConfirmMessage.Confirmed reply -> confirmations.receive(peer, reply);
       case ConfirmMessage.Unconfirmed reply -> confirmations.receive(peer, reply);
-      case Message.Ping _, SampleMessage _, AttachmentMessage _, GrantMessage _ -> {}
+      case Message.Ping _,
+          SampleMessage _,
+          AttachmentMessage _,
+          GrantMessage _,
+          OwnLogMessage _ -> {}
       case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }
   }

@@ -13,6 +13,7 @@ public sealed interface Message
         ConfirmMessage,
         AttachmentMessage,
         GrantMessage,
+        OwnLogMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */

@@ -147,6 +147,8 @@ public final class Wire {
       case PeerMessage.ReportWanted _ -> 53;
       case GrantMessage.AskDenials _ -> 110;
       case GrantMessage.TellDenials _ -> 111;
+      case OwnLogMessage.AskRecords _ -> 112;
+      case OwnLogMessage.TellRecords _ -> 113;
       case AttachmentMessage attachment -> attachment.tag();
     };
   }
@@ -205,6 +207,8 @@ public final class Wire {
       case 53 -> new PeerMessage.ReportWanted(in.varint());
       case 110 -> new GrantMessage.AskDenials(in.varint(), Entry.read(in));
       case 111 -> new GrantMessage.TellDenials(in.varint(), Denials.read(in));
+      case 112 -> OwnLogMessage.AskRecords.read(in);
+      case 113 -> OwnLogMessage.TellRecords.read(in);
       default -> AttachmentMessage.read(tag, in);
     };
   }

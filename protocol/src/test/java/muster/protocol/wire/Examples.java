@@ -105,6 +105,12 @@ final class Examples {
         new UnitMessage.Reserve(200_000, 900_000),
         new HubMessage.Reserved(900_000),
         new GrantMessage.AskDenials(7, RUN.head().entry()),
+        new OwnLogMessage.AskRecords(RUN.head().entry(), 0, 1),
+        new OwnLogMessage.TellRecords(
+            new OwnLogMessage.AskRecords(RUN.head().entry(), 0, 1),
+            Peaks.EMPTY,
+            RUN.records(),
+            List.of(Hash.ZERO)),
         new GrantMessage.TellDenials(
             7,
             new Denials(

@@ -1,0 +1,190 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import muster.client.attach.AttachmentFolder;
+import muster.client.input.RecordJson;
+import muster.client.input.RefusedException;
+import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Lineage;
+import muster.client.unit.LogUnreadException;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitStatus;
+import muster.client.unit.WriteOutcome;
+import muster.client.unit.WriteState;
+import muster.proof.log.Attachment;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import org.junit.jupiter.api.Test;
+
+/** A restored unit answers from its saved log, and calls nothing saved without evidence. */
+class RestoredUnitTest extends OnAFreshCluster {
+  private static final Duration WAIT = Duration.ofSeconds(60);
+  private static final String DELIVERY =
+      "{'kind':'supply','key':'water','op':'add','value':%d,'id':'WB-1'}";
+  private static final String CASUALTY =
+      "{'kind':'casualty','key':'C-17','op':'set','value':3,'id':'form-1'}";
+
+  @Test
+  void anIdThatOnlyItsOtherCopyUsedIsTaken() throws IOException {
+    site.copy("u0", "restored");
+    site.start("h0", "h1");
+    site.append("u0", "60s", DELIVERY.formatted(500)).exitedWith(0);
+    muster("flush", site.dir("restored"), "--wait=60s").exitedWith(0);
+
+    try (Unit unit = settled("restored")) {
+      assertThatThrownBy(() -> unit.append(parse(DELIVERY.formatted(7))))
+          .isInstanceOf(IdInUseException.class);
+    }
+    site.append("restored", "60s", DELIVERY.formatted(500)).exitedWith(0);
+    assertThat(site.total("h0")).isEqualTo(500);
+  }
+
+  @Test
+  void aLostRecordIsMissedThoughAnotherIsSavedInItsPlace() throws IOException {
+    site.copy("u0", "first");
+    site.copy("u0", "second");
+    Entry lost;
+    try (Unit unit = offline("u0")) {
+      unit.append(parse(DELIVERY.formatted(500)));
+      lost = unit.entry();
+    }
+    site.start("h0", "h1");
+    site.add("first", "60s", 1, 2).exitedWith(0);
+
+    try (Unit unit = settled("second")) {
+      assertThat(unit.place(lost)).isEqualTo(Lineage.OFF_LOG);
+    }
+    try (Unit unit = offline("second")) {
+      assertThatThrownBy(() -> unit.place(lost)).isInstanceOf(LogUnreadException.class);
+    }
+  }
+
+  @Test
+  void aHubShowsAProtectedRecordWithoutItsKey() throws IOException {
+    protectCasualties();
+    site.copy("u0", "restored");
+    site.append("u0", "60s", CASUALTY).exitedWith(0);
+
+    List<FieldRecord> read = new ArrayList<>();
+    try (Unit unit = settled("restored")) {
+      unit.readLog(0, 1, WAIT, (record, _) -> read.add(record));
+    }
+    assertThat(read).singleElement().matches(one -> one.isProtected() && one.recordKey() == null);
+  }
+
+  @Test
+  void aFileOfItsOtherCopyIsSavedOnlyIfHubsSignForIt() throws IOException {
+    site.copy("u0", "restored");
+    site.copy("u0", "later");
+    site.start("h0", "h1");
+    saveWithoutItsPhoto();
+
+    try (Unit unit = settled("restored")) {
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT))
+          .isEqualTo(new WriteOutcome(WriteState.FILES_LOST, List.of(0L)));
+      assertThat(unit.attachAgain(0, new ByteArrayInputStream(new byte[1]))).isFalse();
+      assertThat(unit.attachAgain(0, photo())).isTrue();
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.SAVED);
+    }
+    try (Unit unit = settled("later")) {
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.SAVED);
+    }
+  }
+
+  @Test
+  void aRetryDoesNotStandInForAProtectedFileThatIsLost() throws IOException {
+    protectCasualties();
+    site.copy("u0", "restored");
+    saveWithoutItsPhoto();
+
+    try (Unit unit = settled("restored")) {
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.FILES_LOST);
+      assertThatThrownBy(() -> report(unit))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("was lost");
+    }
+  }
+
+  @Test
+  void aProtectedFileIsNotCalledSavedForBeingUnknown() throws IOException {
+    protectCasualties();
+    Attachment photo;
+    try (Unit unit = offline("u0")) {
+      photo = report(unit);
+    }
+    try (Unit unit = offline("u0")) {
+      assertThat(unit.attachments().isSaved(photo)).isFalse();
+    }
+    try (Unit unit = settled("u0")) {
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.SAVED);
+      assertThat(unit.attachments().awaitSaved(List.of(report(unit)), WAIT)).isTrue();
+    }
+  }
+
+  @Test
+  void aSavedRecordPastTheCutOffIsNotCalledSaved() throws Exception {
+    site.start("h0", "h1", "h2");
+    site.add("u0", "60s", 1, 2).exitedWith(0);
+    site.total("h0");
+    try (Unit unit = settled("u0")) {
+      site.sign("revoke", "u0", "--keep", 1, "--hub", site.dir("h0")).exitedWith(0);
+      site.submit("h0").exitedWith(0);
+      eventually(unit::status, UnitStatus::revoked);
+
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.SAVED);
+      assertThat(unit.awaitOutcome(List.of(0L, 1L), WAIT).state()).isEqualTo(WriteState.REVOKED);
+    }
+  }
+
+  private void protectCasualties() throws IOException {
+    site.start("h0", "h1");
+    site.sign("kind", "casualty", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+  }
+
+  private void saveWithoutItsPhoto() throws IOException {
+    try (Unit unit = offline("u0")) {
+      report(unit);
+    }
+    Files.move(site.dir("u0").resolve(AttachmentFolder.NAME), root.resolve("lost"));
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+  }
+
+  private static Attachment report(Unit unit) throws IOException {
+    Attachment photo = unit.attachments().add(photo(), null, "casualty");
+    unit.append(parse(CASUALTY).with(Details.NONE.withAttachments(List.of(photo))));
+    return photo;
+  }
+
+  private Unit settled(String name) throws IOException {
+    Unit unit = Unit.open(site.dir(name));
+    assertThat(unit.settle(WAIT)).isNull();
+    return unit;
+  }
+
+  private Unit offline(String name) throws IOException {
+    return Unit.open(site.dir(name), UnitOptions.defaults().withHubs(List.of()));
+  }
+
+  private static InputStream photo() {
+    return new ByteArrayInputStream(new byte[1_000]);
+  }
+
+  private static FieldRecord parse(String line) {
+    return RecordJson.parse(line.replace('\'', '"'));
+  }
+}

@@ -1,0 +1,27 @@
+package muster.client.unit;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/** The end of a wait that is made of several. */
+record Deadline(long startNanos, Duration timeout) {
+  static Deadline after(Duration timeout) {
+    return new Deadline(System.nanoTime(), timeout);
+  }
+
+  /** It is never negative. */
+  Duration left() {
+    Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
+    return left.isNegative() ? Duration.ZERO : left;
+  }
+
+  /** What is left, but no more than that. */
+  Duration leftUpTo(Duration most) {
+    return Collections.min(List.of(left(), most));
+  }
+
+  boolean isOver() {
+    return left().isZero();
+  }
+}

@@ -1,0 +1,106 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.util.Objects;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.Outbox;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.tree.Peaks;
+import muster.protocol.unit.UnitLog.Stretch;
+import muster.protocol.wire.OwnLogMessage.AskRecords;
+import muster.protocol.wire.OwnLogMessage.TellRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads any part of a unit's queued log: from the outbox where that keeps it, and else from a hub.
+ * What a hub shows must lead to the unit's own root, and is not stored. Thread-safe.
+ */
+final class LogReader {
+  private static final int STRETCH_BYTES = 1 << 20;
+
+  /** The hubs that have saved the log. */
+  interface Hubs {
+    /** The log as far as it is saved. */
+    Entry saved();
+
+    /**
+     * An answer that {@linkplain TellRecords#isProved is proved}, or null if none comes in time.
+     */
+    @Nullable TellRecords ask(AskRecords question, Deadline deadline) throws IOException;
+  }
+
+  private final long unit;
+  private final Outbox outbox;
+  private final Hubs hubs;
+
+  LogReader(long unit, Outbox outbox, Hubs hubs) {
+    this.unit = unit;
+    this.outbox = outbox;
+    this.hubs = hubs;
+  }
+
+  /** See {@link Unit#readLog}. */
+  void read(long from, long to, Deadline deadline, LogVisitor visitor) throws IOException {
+    Objects.checkFromToIndex(from, to, outbox.queued().size());
+    for (long next = from; next < to; ) {
+      Stretch stretch = firstOf(next, to, deadline);
+      if (stretch == null) {
+        throw new LogUnreadException(next);
+      }
+      Peaks log = stretch.before();
+      for (FieldRecord record : stretch.records()) {
+        log = log.append(record.leafHash());
+        visitor.record(record, new RecordId(unit, next++, log.root()));
+      }
+    }
+  }
+
+  /** See {@link Unit#place}. */
+  Lineage place(Entry entry, Deadline deadline) throws IOException {
+    Lineage kept = outbox.place(entry);
+    if (kept != Lineage.NOT_KEPT) {
+      return kept;
+    }
+    long last = entry.size() - 1;
+    Stretch shown = fetch(last, entry.size(), deadline);
+    if (shown != null) {
+      return shown.after().root().equals(entry.root()) ? Lineage.ON_LOG : Lineage.OFF_LOG;
+    }
+    if (outbox.hasMissed(last)) {
+      throw new LogUnreadException(last);
+    }
+    return kept;
+  }
+
+  /** Gives the outbox the request ids that it has missed, as far as a hub shows them in time. */
+  void learnMissedIds(Deadline deadline) throws IOException {
+    for (var due = outbox.missedIds(); due != null; due = outbox.missedIds()) {
+      Stretch stretch = firstOf(due.from(), due.to(), deadline);
+      if (stretch == null) {
+        return;
+      }
+      outbox.noteMissedIds(due.from(), stretch.records());
+    }
+  }
+
+  private @Nullable Stretch firstOf(long from, long to, Deadline deadline) throws IOException {
+    Stretch kept = outbox.read(from, to, STRETCH_BYTES);
+    return kept != null ? kept : fetch(from, Math.min(to, outbox.keptFrom(from + 1)), deadline);
+  }
+
+  private @Nullable Stretch fetch(long from, long to, Deadline deadline) throws IOException {
+    Entry saved = hubs.saved();
+    TellRecords told =
+        from < saved.size()
+            ? hubs.ask(new AskRecords(saved, from, Math.min(to, saved.size())), deadline)
+            : null;
+    return told == null
+        ? null
+        : new Stretch(
+            told.before(),
+            told.records(),
+            told.before().appendAll(FieldRecord.leafHashes(told.records())));
+  }
+}

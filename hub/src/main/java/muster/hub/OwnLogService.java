@@ -1,0 +1,74 @@
+package muster.hub;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import muster.proof.roster.UnitInfo;
+import muster.protocol.node.Event;
+import muster.protocol.replica.Branch;
+import muster.protocol.view.HubView;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.OwnLogMessage.AskRecords;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a unit records of its own log, from a thread that may wait for the disk. */
+final class OwnLogService implements AutoCloseable {
+  private final Supplier<@Nullable HubView> views;
+  private final BiConsumer<Long, Message> toSession;
+  private final ExecutorService reader =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("own-logs").daemon().factory());
+
+  /** A session's newest question takes the place of one that still waits. */
+  private final Map<Long, AskRecords> askedBySession = new ConcurrentHashMap<>();
+
+  OwnLogService(Supplier<@Nullable HubView> views, BiConsumer<Long, Message> toSession) {
+    this.views = views;
+    this.toSession = toSession;
+  }
+
+  /** Takes the messages that are for it, on the event loop, and passes other events on. */
+  Consumer<Event> before(Consumer<Event> next) {
+    Map<Long, Long> unitBySession = new HashMap<>();
+    return event -> {
+      switch (event) {
+        case Event.FromUnit(long session, AskRecords asked) -> {
+          if (Objects.equals(unitBySession.get(session), asked.log().unit())
+              && askedBySession.put(session, asked) == null) {
+            reader.execute(() -> answer(session));
+          }
+          return;
+        }
+        case Event.UnitUp(long session, long unit) -> unitBySession.put(session, unit);
+        case Event.UnitDown(long session) -> unitBySession.remove(session);
+        default -> {}
+      }
+      next.accept(event);
+    };
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private void answer(long session) {
+    AskRecords asked = Objects.requireNonNull(askedBySession.remove(session));
+    toSession.accept(session, asked.answerFrom(branchesShownTo(asked.log().unit())));
+  }
+
+  private List<Branch> branchesShownTo(long id) {
+    HubView view = views.get();
+    if (view == null) {
+      return List.of();
+    }
+    UnitInfo unit = view.holdings().roster().unit(id);
+    return unit == null || unit.revoked() ? List.of() : view.holdings().branches(id);
+  }
+}

@@ -1,0 +1,29 @@
+# A unit reads its own log
+
+A restored unit moves up to the end of its saved log without seeing the records between. Its notes, such as the used ids, come from the backup.
+So they are older than the log, and answered wrongly. The rule now is that a note is brought up to the log before it answers.
+
+## The choice
+
+A unit asks its hub for those records over its ordinary link (`OwnLogMessage`). Each answer has the hashes that lead from the records to the
+unit's own root, so a lying hub can only withhold. `LogReader` hides whether a record came from the outbox or from a hub. The file `missed` says
+which positions the folder did not write. A folder of 0.4.0 has no such file, so all that lies below `other-copies` counts as missed.
+
+Nothing is fetched until somebody needs it: a record with an id, a `place` that the outbox cannot answer, or a reader of the log.
+
+## What else was weighed
+
+- **Reading over HTTP, with `--hub` and a token.** It needs no new message. But `append` and the Java unit have neither, so they would have to
+  refuse every `expect` and every protected retry after a restore. It would also put a token for every kind on field devices.
+- **Storing the records in the outbox.** Every existing reader would then see them. But the gap can be larger than the disk, recovery assumes
+  that files are written in order, and records without their keys could not be sent to a hub that lacks them.
+- **A cursor for each kind of note, kept by the unit.** This was the first design. It was dropped, because notes that remember the entry which
+  they cover need only `place` and `readLog`.
+
+The importer still asks for `--hub`. It needs the other branches, and the earlier holders of the name, which no root of this log covers.
+
+## Costs
+
+- A unit's key now reads that unit's own saved records, until the unit is revoked. Before, it gave only what the outbox kept. Record keys are
+  never sent, so no erasable or sealed value can be read in this way.
+- A hub of 0.4.0 closes the link at the question, so hubs are upgraded first. Appends go on without an answer.

@@ -1,0 +1,106 @@
+package muster.protocol.wire;
+
+import java.util.List;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.tree.Peaks;
+import muster.proof.tree.Tiles;
+import muster.proof.tree.TreeNodes;
+import muster.protocol.replica.Branch;
+import muster.protocol.replica.DamagedException;
+
+/**
+ * Lets a unit read records of its own log that its outbox lacks, as after a restore. Neither node's
+ * state machine has a part in these.
+ */
+public sealed interface OwnLogMessage extends Message {
+  /** Asks for the first few of the records {@code [from, to)} of a saved log. */
+  record AskRecords(Entry log, long from, long to) implements OwnLogMessage {
+    /** Little enough that receipts do not wait long behind it on a thin link. */
+    private static final int ANSWER_BYTES = 64 << 10;
+
+    public AskRecords {
+      MalformedException.require(
+          0 <= from && from < to && to <= log.size(), "those records are not in that log");
+    }
+
+    static AskRecords read(Decoder in) {
+      return new AskRecords(Entry.read(in), in.varint(), in.varint());
+    }
+
+    @Override
+    public void write(Encoder out) {
+      log.write(out);
+      out.varint(from).varint(to);
+    }
+
+    /**
+     * Record keys are left out, so that a unit's key opens no protected record that its outbox
+     * lacks. It may wait for the disk.
+     */
+    public TellRecords answerFrom(List<Branch> branches) {
+      try {
+        for (Branch branch : branches) {
+          if (branch.holds(log.size(), log.root())) {
+            return answerWith(branch.read(from, to, ANSWER_BYTES), branch);
+          }
+        }
+      } catch (DamagedException _) {
+        // The unit asks again, here or at another hub.
+      }
+      return new TellRecords(this, Peaks.EMPTY, List.of(), List.of());
+    }
+
+    /** The same, given the first of those records and the tree of the log. */
+    public TellRecords answerWith(List<FieldRecord> records, TreeNodes tree) {
+      return new TellRecords(
+          this,
+          Peaks.of(tree, from),
+          records.stream()
+              .map(record -> record.isProtected() ? record.withRecordKey(null) : record)
+              .toList(),
+          Tiles.of(tree, from + records.size(), log.size()));
+    }
+  }
+
+  /**
+   * The answer, with no records if the hub cannot show them now.
+   *
+   * @param tail the tiles from the last of the records to the log's end
+   */
+  record TellRecords(AskRecords asked, Peaks before, List<FieldRecord> records, List<Hash> tail)
+      implements OwnLogMessage {
+    static TellRecords read(Decoder in) {
+      return new TellRecords(
+          AskRecords.read(in),
+          Peaks.read(in),
+          in.list(Wire.MAX_ITEMS, FieldRecord::readWithKey),
+          in.list(2 * Long.SIZE, Hash::read));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      asked.write(out);
+      before.write(out);
+      out.list(records, FieldRecord::writeWithKey).list(tail, (hash, to) -> to.hash(hash));
+    }
+
+    /** Whether it has some of the records that were asked for, and they lead to that log's root. */
+    public boolean isProved() {
+      long end = before.size() + records.size();
+      return !records.isEmpty()
+          && before.size() == asked.from
+          && end <= asked.to
+          && tail.size() == Tiles.count(end, asked.log.size())
+          && before
+              .appendAll(FieldRecord.leafHashes(records))
+              .extend(asked.log.size(), tail)
+              .root()
+              .equals(asked.log.root());
+    }
+  }
+}
