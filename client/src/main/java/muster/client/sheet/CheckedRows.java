@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -72,6 +73,7 @@ final class CheckedRows implements Closeable {
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
   private Hash rowHashes = Hash.ZERO;
+  private Hash outlineHashes = Hash.ZERO;
 
   CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
     if (request.op == null || request.op == Op.SHEET || request.key.isEmpty()) {
@@ -135,7 +137,7 @@ final class CheckedRows implements Closeable {
         }
       } else if (op == Op.SET || op == Op.COUNT || seed.isEmpty()) {
         action.accept(row);
-      } else if (hiding != null) {
+      } else if (hiding != null && hidesValues()) {
         if (last == null
             || !last.key().equals(row.key())
             || last.timeMillis() != row.timeMillis()) {
@@ -152,9 +154,9 @@ final class CheckedRows implements Closeable {
     });
   }
 
-  /** The same, with no names but those from a column. */
+  /** The same, with no names but those from a column, and with places that may be stored. */
   void forEach(Consumer<TableRow> action) {
-    forEach("", action);
+    forEach("", row -> action.accept(row.withOtherCells(cells -> (int) toStore(cells))));
   }
 
   void forEachKey(Consumer<String> action) {
@@ -165,19 +167,23 @@ final class CheckedRows implements Closeable {
     });
   }
 
-  Description description() {
+  private Fingerprint fingerprint() {
     Fingerprint print = new Fingerprint(Hash.ZERO, basis());
     for (Map.Entry<Label, Fingerprint> labelled : prints.entrySet()) {
       print = leftOut.contains(labelled.getKey()) ? print : print.with(labelled.getValue());
     }
+    return print;
+  }
+
+  Description description() {
+    Fingerprint print = fingerprint();
     return new Description(
         op,
         TableFile.nameOf(file.path()),
         Description.digestOf(file.path()),
         file.savedMillis(),
-        print.content(),
-        // Two versions' sums would differ by the hash of one row.
-        hiding == null ? print.cells().w0() : Hash.of(print.cells().toArray()).w0(),
+        toStore(print.content()),
+        toStore(print.cells().w0()),
         hiding == null ? someRows.hashes() : List.of(),
         request.time != null,
         !request.nameBy.isEmpty(),
@@ -188,9 +194,37 @@ final class CheckedRows implements Closeable {
         "");
   }
 
-  /** The same for the same records, whatever their order and the file's other columns. */
+  /** What an import of these rows has as its content, whether or not it was protected. */
+  List<String> contents() {
+    String plain = fingerprint().content();
+    return List.of(toStore(plain), plain);
+  }
+
+  /**
+   * The same for the same records, whatever their order and the file's other columns. With hidden
+   * values its first word differs at each unit, and the others cover only what is not hidden.
+   */
   Hash version() {
-    return Hash.of(new Encoder().u8(op.code()).hash(Fingerprint.sum(rowHashes, basis())));
+    if (!hidesValues()) {
+      return versionOf(rowHashes);
+    }
+    Hash outline = versionOf(outlineHashes);
+    return new Hash(toStore(versionOf(rowHashes).w0()), outline.w1(), outline.w2(), outline.w3());
+  }
+
+  /** What this unit's import of these rows has as its version, whether or not it was protected. */
+  List<Hash> versions() {
+    return List.of(version(), versionOf(rowHashes));
+  }
+
+  /** Whether that version, from any unit, differs from this in hidden values at most. */
+  boolean hasOutlineOf(Hash other) {
+    Hash own = version();
+    return own.equals(new Hash(own.w0(), other.w1(), other.w2(), other.w3()));
+  }
+
+  private Hash versionOf(Hash rows) {
+    return Hash.of(new Encoder().u8(op.code()).hash(Fingerprint.sum(rows, basis())));
   }
 
   /** The same amounts, counted after another proof, are other counts. */
@@ -205,16 +239,26 @@ final class CheckedRows implements Closeable {
     return sample.hashes().stream().map(Long::intValue).toList();
   }
 
-  /**
-   * Keeps hashes of single values out of what is written, since they would confirm a guess of a
-   * protected row.
-   */
-  void hideValues(SigningKey writer) {
-    hiding = request.hasAmounts() ? null : new Encrypter(writer);
+  /** For a protected kind: keys every hash of cells, since a plain one would confirm a guess. */
+  void hideCells(SigningKey writer) {
+    hiding = new Encrypter(writer);
   }
 
-  boolean hidesValues() {
+  boolean hidesCells() {
     return hiding != null;
+  }
+
+  /** Amounts are never hidden, though the cells beside them are. */
+  boolean hidesValues() {
+    return hiding != null && !request.hasAmounts();
+  }
+
+  private long toStore(long hashOfCells) {
+    return hiding == null ? hashOfCells : hiding.tag(new Encoder().text("").i64(hashOfCells));
+  }
+
+  private String toStore(String digits) {
+    return HexFormat.of().toHexDigits(toStore(HexFormat.fromHexDigitsToLong(digits)));
   }
 
   /** Has {@link #read} also take the fingerprints by which 0.3 knows a file. */
@@ -375,15 +419,10 @@ final class CheckedRows implements Closeable {
     if (op == Op.ADD && !row.value().equals("0")) {
       sample.add(fingerprintOf(row));
     }
-    rowHashes =
-        Fingerprint.sum(
-            rowHashes,
-            Hash.of(
-                new Encoder()
-                    .text(row.key())
-                    .text(row.value())
-                    .i64(row.timeMillis())
-                    .text(row.name())));
+    rowHashes = Fingerprint.sum(rowHashes, hashOf(row, row.value()));
+    if (!request.hasAmounts()) {
+      outlineHashes = Fingerprint.sum(outlineHashes, hashOf(row, ""));
+    }
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
     if (firstRows.size() < PREVIEW_ROWS || row.number() < firstRows.lastKey()) {
       firstRows.put(row.number(), row);
@@ -391,6 +430,11 @@ final class CheckedRows implements Closeable {
         firstRows.pollLastEntry();
       }
     }
+  }
+
+  private static Hash hashOf(TableRow row, String value) {
+    return Hash.of(
+        new Encoder().text(row.key()).text(value).i64(row.timeMillis()).text(row.name()));
   }
 
   /** Why two rows of one key cannot both be taken, or null. */

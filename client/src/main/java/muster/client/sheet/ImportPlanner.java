@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import muster.proof.log.RecordId;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -20,7 +21,9 @@ final class ImportPlanner {
 
   private final ImportRequest request;
   private final Description about;
-  private final Hash version;
+  private final CheckedRows rows;
+  private final List<Hash> versions;
+  private final List<String> contents;
   private final KnownImports known;
   private final OwnRecords own;
   private final List<KnownImport> standing;
@@ -28,7 +31,9 @@ final class ImportPlanner {
   ImportPlanner(ImportRequest request, CheckedRows rows, KnownImports known, OwnRecords own) {
     this.request = request;
     this.about = rows.description();
-    this.version = rows.version();
+    this.rows = rows;
+    this.versions = rows.versions();
+    this.contents = rows.contents();
     this.known = known;
     this.own = own;
     this.standing = known.standing();
@@ -99,18 +104,27 @@ final class ImportPlanner {
       // A stale copy that was imported with no hub is a head too, beside what replaced it.
       KnownImport newer =
           heads.reversed().stream()
-              .filter(head -> head.content().follows().contains(version))
+              .filter(this::hasReplacedTheseRows)
               .findFirst()
               .orElse(null);
       if (newer != null
           && !(about.reportsAsSaved() && about.savedMillis() > newer.about().savedMillis())) {
         throw new ImportRefusedException(
-            "These rows are an earlier version of the sheet %s, which import %s replaced."
-                .formatted(sheet, newer.id()),
+            "These rows %s an earlier version of the sheet %s, which import %s replaced."
+                .formatted(rows.hidesValues() ? "seem to be" : "are", sheet, newer.id()),
             "If they should count again, give --new-version.");
       }
     }
     return new Write(sheet, "", false, target == null ? current : target, List.of());
+  }
+
+  /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
+  private boolean hasReplacedTheseRows(KnownImport head) {
+    List<Hash> earlier = head.content().follows();
+    return earlier.stream().anyMatch(versions::contains)
+        || (earlier.stream().anyMatch(rows::hasOutlineOf)
+            && (!rows.hasOutlineOf(head.content().version())
+                || about.savedMillis() < head.about().savedMillis()));
   }
 
   /** The same file, imported before with no name, takes this name. */
@@ -166,11 +180,32 @@ final class ImportPlanner {
                       && (request.separate || about.reportsAsSaved()));
       return repeat(narrowed(found, standing::contains).getLast());
     }
+    requireNotCarriedOver();
     String occasion =
         about.reportsAsSaved() && (request.separate || !same.isEmpty())
             ? about.savedMillis() + " " + about.file()
             : request.separate ? about.file() : "";
     return new Write(madeName(occasion), occasion, isUnnamed(), null, rivalsOf(null));
+  }
+
+  /** Hidden cells that the unit imported under an earlier key cannot be compared with these. */
+  private void requireNotCarriedOver() {
+    for (KnownImport other : rows.hidesCells() ? standing : List.<KnownImport>of()) {
+      if (isOfThisFileByAnother(other) && rows.hasOutlineOf(other.content().version())) {
+        throw new ImportRefusedException(
+            "Import %s seems to be of this very file. Both would count.".formatted(other.text()),
+            "To import it again, give --replaces %s. If its rows are new, give the file another name."
+                .formatted(other.id()));
+      }
+    }
+  }
+
+  private boolean isOfThisFileByAnother(KnownImport other) {
+    return !other.old()
+        && other.kind().equals(request.kind)
+        && other.about().file().equals(about.file())
+        && (other.about().hasSavingOf(about) || !about.reportsAsSaved())
+        && RecordId.parse(other.identity()).unit() != own.unit().self().id();
   }
 
   /** Whether the file is a new import, though these have the same rows. */
@@ -281,11 +316,15 @@ final class ImportPlanner {
   }
 
   private boolean hasContent(KnownImport other) {
-    return other.about().content().equals(about.content());
+    return contents.contains(other.about().content())
+        || (rows.hidesCells()
+            && isOfThisFileByAnother(other)
+            && other.about().hasSavingOf(about)
+            && hasVersion(other));
   }
 
   private boolean hasVersion(KnownImport other) {
-    return other.version().equals(version.hex());
+    return versions.stream().anyMatch(version -> other.version().equals(version.hex()));
   }
 
   /** Those that pass the test, or all if none does. */

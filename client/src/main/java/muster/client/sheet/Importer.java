@@ -68,16 +68,7 @@ public final class Importer {
       }
       rows.read(listener::counted);
       rows.forEachKey(key -> listener.key(request.kind, key));
-      return inTurn(
-          request,
-          turn -> {
-            // By now the unit has asked a hub for the roster.
-            UnitFolder folder = unit.folder();
-            if (folder.roster().protection(request.kind) != null) {
-              rows.hideValues(folder.key());
-            }
-            return turn.add(rows);
-          });
+      return inTurn(request, rows, turn -> turn.add(rows));
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }
@@ -100,7 +91,7 @@ public final class Importer {
     }
     try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {
       UndoneFile undone = UndoneFile.read(rows, file, listener::counted);
-      return inTurn(request, turn -> turn.undo(undone));
+      return inTurn(request, rows, turn -> turn.undo(undone));
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }
@@ -113,6 +104,19 @@ public final class Importer {
 
   private interface Step {
     Imported take(ImportTurn turn) throws IOException;
+  }
+
+  private Imported inTurn(ImportRequest request, CheckedRows rows, Step step) throws IOException {
+    return inTurn(
+        request,
+        turn -> {
+          // By now the unit has asked a hub for the roster.
+          UnitFolder folder = unit.folder();
+          if (folder.roster().protection(request.kind) != null) {
+            rows.hideCells(folder.key());
+          }
+          return step.take(turn);
+        });
   }
 
   private Imported inTurn(ImportRequest request, Step step) throws IOException {

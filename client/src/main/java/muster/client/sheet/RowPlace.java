@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What tells an added row from an equal one, if it has no name and no time. It is the row's blob.
  *
  * @param order rises through the file. An inserted row gets a fraction, so that no other changes.
- * @param others a hash of its cells but the amount
+ * @param others a hash of its cells but the amount. In a protected kind it is stored keyed.
  * @param sinceMillis the time of the first file that had it, with whatever amount or key
  * @param keyMended whether its key was another. It is then dated {@code sinceMillis}, so that it
  *     does not pass for a delivery that came after a count.
@@ -49,6 +49,10 @@ record RowPlace(BigDecimal order, int others, long sinceMillis, boolean keyMende
     String text =
         order.toPlainString() + " " + HexFormat.of().toHexDigits(others) + " " + sinceMillis;
     return (keyMended ? text + " mended" : text).getBytes(UTF_8);
+  }
+
+  RowPlace withOthers(int hash) {
+    return new RowPlace(order, hash, sinceMillis, keyMended);
   }
 
   RowPlace at(BigDecimal other) {

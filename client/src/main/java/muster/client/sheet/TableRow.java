@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.util.function.IntUnaryOperator;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
@@ -106,6 +107,10 @@ record TableRow(
         .placed(
             Objects.requireNonNull(place)
                 .succeeding(Objects.requireNonNull(old.place), !key.equals(old.key)));
+  }
+
+  TableRow withOtherCells(IntUnaryOperator change) {
+    return place == null ? this : placed(place.withOthers(change.applyAsInt(place.others())));
   }
 
   TableRow dated(long millis) {

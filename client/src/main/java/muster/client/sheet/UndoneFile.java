@@ -25,9 +25,9 @@ record UndoneFile(
   /** The last import of this file, or the only one of its rows. It must stand. */
   KnownImport findIn(KnownImports known, ImportRequest request) {
     String path = Description.digestOf(file.path());
-    String content = rows == null ? null : rows.description().content();
+    List<String> contents = rows == null ? List.of() : rows.contents();
     List<KnownImport> found =
-        known.all().stream().filter(one -> one.about().content().equals(content)).toList();
+        known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
     if (found.isEmpty()) {
       // The file is untouched, but was read under other rules.
       found =

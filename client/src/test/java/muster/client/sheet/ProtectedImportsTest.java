@@ -1,0 +1,100 @@
+package muster.client.sheet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.SheetVersion;
+import muster.proof.roster.RosterChange.ProtectKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProtectedImportsTest extends OnAnImportSite {
+  private static final String ONE_PERSON = "k,v,name~C-1,100,Asha";
+
+  private void protect() {
+    site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
+  }
+
+  /** Whoever tests a guess does as the second unit does here: it has the file, and another key. */
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "set", "log"})
+  void noHashOfCellsCanBeMadeWithoutTheWritersKey(String op) throws IOException {
+    protect();
+    TableFile file = site.table(ONE_PERSON);
+    u0.load(file, op + " --sheet s");
+    u1.load(file, op + " --sheet s");
+    assertThat(hashesOfCells(u0)).isNotEmpty().doesNotContainAnyElementsOf(hashesOfCells(u1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "log", "add --sheet s", "log --sheet s"})
+  void anImportWithPlainHashesIsStillKnown(String options) throws IOException {
+    TableFile file = site.table(ONE_PERSON);
+    String id = u0.load(file, options).id();
+    protect();
+    assertThat(u0.load(file, options).changed()).isFalse();
+    assertThat(u0.load(file, options + " --undo").replaced()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "log"})
+  void aProtectedImportIsKnownByItsFile(String op) throws IOException {
+    protect();
+    TableFile file = site.table(ONE_PERSON);
+    String id = u0.load(file, op).id();
+    assertThat(u0.load(file, op).changed()).isFalse();
+    assertThat(u0.load(file, op + " --undo").replaced()).isEqualTo(id);
+  }
+
+  @Test
+  void aSuccessorDoesNotImportAFileASecondTime() throws IOException {
+    protect();
+    TableFile amounts = site.table(ONE_PERSON);
+    TableFile notes = site.sheet("C-2,seen");
+    u0.load(amounts, "add --separate");
+    String id = u0.load(notes, "log --separate").id();
+    SiteUnit heir = site.carry(u0, 0);
+    assertThat(heir.load(amounts, "add --separate --hub").changed()).isFalse();
+    assertThat(heir.refusal(notes, "log --separate --hub")).contains("--replaces " + id);
+    assertThat(site.sureValues()).isEqualTo("C-1=100 C-2=1");
+  }
+
+  @Test
+  void anotherUnitsStaleCopyIsRefused() throws IOException {
+    protect();
+    u0.load("C-1,ill", "log --sheet s");
+    TableFile beforeMend = site.sheet("C-1,ill~C-2,wel");
+    u0.load(beforeMend, "log --sheet s");
+    u0.load("C-1,ill~C-2,well", "log --sheet s");
+    assertThat(u1.refusal("C-1,ill", "log --sheet s --hub")).contains("--new-version");
+    assertThat(u1.refusal(beforeMend, "log --sheet s --hub")).contains("--new-version");
+    assertThat(u1.load("C-1,well~C-2,well", "log --sheet s --hub").changed()).isTrue();
+  }
+
+  private static List<Object> hashesOfCells(SiteUnit unit) {
+    List<Object> hashes = new ArrayList<>();
+    for (FieldRecord record : unit.log) {
+      SheetVersion sheet = record.details().sheet();
+      RowPlace place = RowPlace.decode(record.blob());
+      if (sheet != null) {
+        Description about = Description.of(record);
+        hashes.add(about.content());
+        hashes.add(about.cells());
+        hashes.addAll(about.someRows());
+        if (about.op() != Op.ADD) {
+          hashes.add(sheet.version());
+        }
+      } else if (place != null) {
+        hashes.add(place.others());
+      } else if (record.op() == Op.LOG) {
+        hashes.add(record.details().name());
+      }
+    }
+    return hashes;
+  }
+}
