@@ -118,7 +118,8 @@
                         <exclude>META-INF/*.RSA</exclude>
                         <exclude>META-INF/*.DSA</exclude>
                         <exclude>META-INF/MANIFEST.MF</exclude>
-                        <exclude>META-INF/versions/**</exclude>
+                        <!-- The JDK's TLS can use Bouncy Castle's keys only in their newer forms. -->
+                        <exclude>%regex[META-INF/versions/(?![0-9]+/org/bouncycastle/jcajce/).*]</exclude>
                         <exclude>module-info.class</exclude>
                         <!-- Some libraries bring native code for many platforms. -->
                         <exclude>%regex[(?!${native.kept}).*[.](so|dylib)]</exclude>
@@ -127,6 +128,11 @@
                   </filters>
                   <transformers>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+                    <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                      <manifestEntries>
+                        <Multi-Release>true</Multi-Release>
+                      </manifestEntries>
+                    </transformer>
                   </transformers>
                 </configuration>
               </execution>

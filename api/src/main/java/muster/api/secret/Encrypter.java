@@ -120,7 +120,7 @@ public final class Encrypter {
   public long tag(Encoder secret) {
     try {
       if (mac == null) {
-        mac = Mac.getInstance(HMAC);
+        mac = Mac.getInstance(HMAC, "SunJCE");
         mac.init(new SecretKeySpec(writer.seed(), HMAC));
       }
     } catch (GeneralSecurityException e) {

@@ -105,9 +105,10 @@ public record FileKey(long high, long low) {
     };
   }
 
+  /** The JDK's own: a provider that an app has put first may hold bytes back until the end. */
   static Cipher cipherNamed(String name) {
     try {
-      return Cipher.getInstance(name);
+      return Cipher.getInstance(name, "SunJCE");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

@@ -257,9 +257,9 @@ final class HubConnection implements ReadConnection {
     try {
       var trust =
           new OneCertificate(
-              CertificateFactory.getInstance("X.509")
+              CertificateFactory.getInstance("X.509", "SUN")
                   .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8))));
-      SSLContext context = SSLContext.getInstance("TLS");
+      SSLContext context = SSLContext.getInstance("TLS", "SunJSSE");
       context.init(null, new TrustManager[] {trust}, null);
       client.sslSocketFactory(context.getSocketFactory(), trust);
 

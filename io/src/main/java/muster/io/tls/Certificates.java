@@ -1,11 +1,14 @@
 package muster.io.tls;
 
-import java.io.ByteArrayInputStream;
+import java.security.spec.X509EncodedKeySpec;
+import java.security.KeyFactory;
+import java.security.PublicKey;
+
 import java.io.IOException;
 import java.security.Principal;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.GeneralSecurityException;
+
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -38,8 +41,9 @@ final class Certificates {
   private Certificates() {}
 
   /** The signed bytes start with a DER tag, so they cannot be taken for any Muster statement. */
+  @SuppressWarnings("deprecation")
   static X509Certificate selfSigned(SigningKey key, String version)
-      throws IOException, CertificateException {
+      throws IOException, GeneralSecurityException {
     ASN1Encodable ed25519 = sequence(new ASN1ObjectIdentifier("1.3.101.112"));
     ASN1Encodable name =
         ASN1Primitive.fromByteArray(new X500Principal("CN=muster " + version).getEncoded());
@@ -48,10 +52,19 @@ final class Certificates {
     ASN1Encodable publicKey = sequence(ed25519, new DERBitString(key.verifyingKey().toArray()));
     DERSequence body = sequence(new ASN1Integer(1), ed25519, name, always, name, publicKey);
     DERBitString signature = new DERBitString(key.sign(body.getEncoded()).toArray());
-    byte[] encoded = sequence(body, ed25519, signature).getEncoded();
-    return (X509Certificate)
-        CertificateFactory.getInstance("X.509")
-            .generateCertificate(new ByteArrayInputStream(encoded));
+    PublicKey jdkKey =
+        KeyFactory.getInstance("Ed25519", "SunEC")
+            .generatePublic(new X509EncodedKeySpec(publicKey.toASN1Primitive().getEncoded()));
+    // The JDK's parser takes the key from the app's first provider, which its TLS may not know.
+    return new org.bouncycastle.jce.provider.X509CertificateObject(
+        org.bouncycastle.asn1.x509.Certificate.getInstance(sequence(body, ed25519, signature))) {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      public PublicKey getPublicKey() {
+        return jdkKey;
+      }
+    };
   }
 
   /** Null if the certificate holds anything but an Ed25519 key. */

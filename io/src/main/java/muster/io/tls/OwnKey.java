@@ -24,7 +24,7 @@ final class OwnKey extends X509ExtendedKeyManager {
   OwnKey(SigningKey key) {
     try {
       privateKey =
-          KeyFactory.getInstance("Ed25519")
+          KeyFactory.getInstance("Ed25519", "SunEC")
               .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, key.seed()));
       certificate = Certificates.selfSigned(key, Release.VERSION);
     } catch (GeneralSecurityException | IOException e) {

@@ -121,6 +121,11 @@ public final class Tls {
 
   /** Why a connection failed, in an operator's words where TLS has none. */
   public static String cause(Throwable problem) {
+    if (problem.getCause() instanceof ClassCastException cast) {
+      return "Java's TLS cannot use the keys of a security provider that this program has installed; add that provider last ("
+          + cast.getMessage()
+          + ")";
+    }
     String text =
         Objects.requireNonNullElse(problem.getMessage(), problem.getClass().getSimpleName());
     return text.contains("no_application_protocol")
@@ -131,7 +136,7 @@ public final class Tls {
   /** A context for each connection, so that no session is resumed without proving its key. */
   private SSLContext context(@Nullable VerifyingKey expected) {
     try {
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      SSLContext context = SSLContext.getInstance("TLSv1.3", "SunJSSE");
       context.init(ownKey, new TrustManager[] {new PinnedKey(expected)}, null);
       return context;
     } catch (GeneralSecurityException e) {

@@ -70,7 +70,7 @@ public final class GcmProtection implements Protection {
       nonce.putInt(0, material.getInt());
       ivLow = material.getLong();
       try {
-        cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        cipher = Cipher.getInstance("AES/GCM/NoPadding", "SunJCE");
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException(e);
       }
@@ -100,7 +100,7 @@ public final class GcmProtection implements Protection {
 
     private SecretKey derive(long phase) throws GeneralSecurityException {
       byte[] info = ByteBuffer.allocate(Long.BYTES).putLong(phase).array();
-      return KDF.getInstance("HKDF-SHA256")
+      return KDF.getInstance("HKDF-SHA256", "SunJCE")
           .deriveKey("AES", HKDFParameterSpec.expandOnly(secret, info, KEY_BYTES));
     }
   }
