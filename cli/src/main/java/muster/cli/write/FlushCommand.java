@@ -43,6 +43,12 @@ public final class FlushCommand implements Callable<Integer> {
       }
       int code = sent.print(output);
       UnitStatusReport.denials(settled.status()).forEach(output::progress);
+      if (settled.unerased() != null) {
+        output.progress(
+            "NOT ERASED: this unit may still hold erased records (%s). Free or mend its disk, and run `muster flush` again."
+                .formatted(settled.unerased()));
+        code = code == Exit.DONE ? Exit.NOT_YET : code;
+      }
       return settled.obstacle() == null ? code : warn(settled);
     }
   }

@@ -40,8 +40,13 @@ interface UnitHandle extends Closeable {
    * How a unit stood when an attempt to settle it ended.
    *
    * @param obstacle why it is not settled, or null if it is
+   * @param unerased why its disk may still have something that is erased, or null
    */
-  record Settled(@Nullable String obstacle, UnitStatus status) {}
+  record Settled(@Nullable String obstacle, UnitStatus status, @Nullable String unerased) {
+    Settled(@Nullable String obstacle, UnitStatus status) {
+      this(obstacle, status, null);
+    }
+  }
 
   /** The unit, opened by this process. */
   record Local(Unit unit) implements UnitHandle {
@@ -78,7 +83,13 @@ interface UnitHandle extends Closeable {
 
     @Override
     public Settled settle(Duration wait, BooleanSupplier wanted) throws IOException {
-      return new Settled(unit.settle(wait, wanted), unit.status());
+      String obstacle = unit.settle(wait, wanted);
+      try {
+        unit.finishErasing();
+        return new Settled(obstacle, unit.status());
+      } catch (IOException e) {
+        return new Settled(obstacle, unit.status(), String.valueOf(e.getMessage()));
+      }
     }
 
     @Override

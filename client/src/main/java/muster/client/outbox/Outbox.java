@@ -94,7 +94,7 @@ public final class Outbox implements UnitLog, Closeable {
    * @param keptBytes how many bytes of saved records to keep; with 0, none is ever sent again
    */
   public static Outbox open(Disk disk, long unit, long keptBytes) throws IOException {
-    SlotWiper.finish(disk);
+    new SlotWiper(disk).finish();
     OutboxRecovery found = OutboxRecovery.of(disk, unit);
     found.rewriteUnsure(disk);
     Segments segments = new Segments(disk);

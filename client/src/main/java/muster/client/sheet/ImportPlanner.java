@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import muster.proof.log.RecordId;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -12,6 +11,7 @@ import muster.client.sheet.ImportPlan.Write;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
@@ -103,10 +103,7 @@ final class ImportPlanner {
       }
       // A stale copy that was imported with no hub is a head too, beside what replaced it.
       KnownImport newer =
-          heads.reversed().stream()
-              .filter(this::hasReplacedTheseRows)
-              .findFirst()
-              .orElse(null);
+          heads.reversed().stream().filter(this::hasReplacedTheseRows).findFirst().orElse(null);
       if (newer != null
           && !(about.reportsAsSaved() && about.savedMillis() > newer.about().savedMillis())) {
         throw new ImportRefusedException(

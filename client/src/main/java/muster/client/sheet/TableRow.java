@@ -1,11 +1,11 @@
 package muster.client.sheet;
 
-import java.util.function.IntUnaryOperator;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;

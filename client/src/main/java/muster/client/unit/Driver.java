@@ -3,7 +3,9 @@ package muster.client.unit;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,7 @@ import muster.protocol.wire.OwnLogMessage;
 final class Driver implements UploadRunner.RecordSide {
   private static final UnitEvent TICK = new UnitEvent.Tick();
   private static final long ASK_DENIALS_EVERY_MILLIS = 10_000;
+  private static final long WIPE_AGAIN_MILLIS = 10_000;
 
   private final UnitFolder folder;
   private final UnitOptions options;
@@ -53,7 +56,9 @@ final class Driver implements UploadRunner.RecordSide {
       Thread.ofVirtual().name("unit-timer").unstarted(() -> runUntilStopped(this::keepTime));
   private volatile Progress progress;
   private volatile Roster roster;
+  private volatile List<Roster> otherBranches = List.of();
   private volatile boolean stopped;
+  private volatile boolean wipeIsPaused;
   private long wakeAtMillis = Long.MIN_VALUE;
   private long askDenialsAtMillis = Long.MIN_VALUE;
 
@@ -144,6 +149,17 @@ final class Driver implements UploadRunner.RecordSide {
     return ownLog;
   }
 
+  /** Waits while {@link UnitNode#awaitsRoster}, which may end with no event. */
+  void awaitRoster() throws IOException {
+    for (boolean known = false; !known; ) {
+      known = await(_ -> !node.awaitsRoster(options.clock().get()), Duration.ofMillis(250));
+    }
+  }
+
+  List<Roster> otherBranches() {
+    return otherBranches;
+  }
+
   KnownDenials denials() {
     return denials;
   }
@@ -197,6 +213,7 @@ final class Driver implements UploadRunner.RecordSide {
         ownLog.receive(told);
       } else if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);
+        otherBranches = node.otherBranches();
         if (!roster.equals(node.roster())) {
           roster = node.roster();
           wantWipe();
@@ -326,11 +343,17 @@ final class Driver implements UploadRunner.RecordSide {
 
   private void wipeMore() {
     try {
-      if (!stopped && outbox.wipeMore(roster.erasures())) {
+      if (!stopped && !wipeIsPaused && outbox.wipeMore(roster.erasures())) {
         requestSync(true);
       }
-    } catch (IOException diskFull) {
-      // It is tried again after the next sync, and when the unit closes.
+    } catch (IOException _) {
+      // Unit.finishErasing reports it. A bad sector is slow, and must not delay every sync.
+      wipeIsPaused = true;
+      CompletableFuture.delayedExecutor(WIPE_AGAIN_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(() -> {
+            wipeIsPaused = false;
+            wantWipe();
+          });
     }
   }
 }

@@ -27,10 +27,13 @@ final class Protector {
   private final long unit;
   private final Outbox outbox;
   private final StagedFiles staged;
+  private final List<Roster> otherBranches;
   private final List<StagedFiles.Staged> claimed = new ArrayList<>();
   private @Nullable Encrypter encrypter;
 
-  Protector(SigningKey key, long unit, Outbox outbox, StagedFiles staged) {
+  Protector(
+      SigningKey key, long unit, Outbox outbox, StagedFiles staged, List<Roster> otherBranches) {
+    this.otherBranches = otherBranches;
     this.key = key;
     this.unit = unit;
     this.outbox = outbox;
@@ -39,8 +42,30 @@ final class Protector {
 
   /** A new record that an order to erase covers is refused. A {@code carried} one loses its key. */
   FieldRecord protect(FieldRecord record, Roster roster, boolean carried) {
+    requireNoStricterBranch(record.kind(), roster);
     FieldRecord ready = encryptIfAsked(record, roster);
     return ready.isProtected() ? unlessErased(ready, roster.erasures(), carried) : ready;
+  }
+
+  private void requireNoStricterBranch(String kind, Roster roster) {
+    for (Roster branch : otherBranches) {
+      ProtectKind theirs = branch.protection(kind);
+      ProtectKind ours = roster.protection(kind);
+      if (theirs != null
+          && !roster.protectionChanges().contains(theirs)
+          && (ours == null || hidesMore(theirs, ours))) {
+        throw new RefusedException(
+            "The roster is forked, and a branch that this unit does not follow protects %s more."
+                .formatted(kind),
+            "Nothing was written. Write it again once the authority has run `muster roster resolve-fork`.");
+      }
+    }
+  }
+
+  private static boolean hidesMore(ProtectKind one, ProtectKind other) {
+    return !one.clear().containsAll(other.clear())
+        || (one.key() != null
+            && (other.key() == null || !one.readers().containsAll(other.readers())));
   }
 
   private FieldRecord encryptIfAsked(FieldRecord record, Roster roster) {

@@ -27,6 +27,7 @@ import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
+import muster.io.disk.Attempts;
 import muster.io.disk.FolderLock;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
@@ -314,6 +315,7 @@ public final class Unit implements Closeable {
    */
   public void awaitHubs() throws IOException {
     driver.await(UnitNode::hasAskedHubs, ASK_HUBS_WAIT);
+    driver.awaitRoster();
     driver.await(node -> !node.isBehind(), MOVE_UP_WAIT);
   }
 
@@ -450,7 +452,12 @@ public final class Unit implements Closeable {
   public void close() throws IOException {
     driver.stop();
     try (lock) {
-      finishErasing();
+      try {
+        erase();
+      } catch (IOException _) {
+        // It is tried again when the unit is next open, and must not keep records from being
+        // queued.
+      }
       outbox.close();
       attachments.markQueued(outbox.queued().size());
     }
@@ -464,12 +471,28 @@ public final class Unit implements Closeable {
     }
   }
 
-  private void finishErasing() {
+  /**
+   * Returns once the unit's disk has nothing that the orders it knows of erase. An open unit works
+   * at that by itself.
+   *
+   * @throws IOException if something may be left, after it has erased all that it could
+   */
+  public void finishErasing() throws IOException {
+    if (roster().orders().isEmpty()) {
+      return;
+    }
+    writing.lock();
     try {
-      outbox.wipe(roster().erasures());
-      attachments.erase(roster().erasures());
-    } catch (IOException _) {
-      // It is tried again when the unit is next open, and must not keep records from being queued.
+      erase();
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  private void erase() throws IOException {
+    try (Attempts attempts = new Attempts()) {
+      attempts.run(() -> attachments.erase(roster().erasures()));
+      attempts.run(() -> outbox.wipe(roster().erasures()));
     }
   }
 
@@ -484,7 +507,8 @@ public final class Unit implements Closeable {
 
   private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
       throws IOException {
-    Protector protector = new Protector(folder.key(), id(), outbox, attachments.staged());
+    Protector protector =
+        new Protector(folder.key(), id(), outbox, attachments.staged(), driver.otherBranches());
     GrantCheck grants = new GrantCheck(folder, outbox);
     NotedRecords noted =
         new NotedRecords(
@@ -536,6 +560,7 @@ public final class Unit implements Closeable {
       hasAwaitedHubs = true;
       resendUnproven();
     }
+    driver.awaitRoster();
   }
 
   /** Returns whether the unit is limited, and a hub has judged all that it has saved. */

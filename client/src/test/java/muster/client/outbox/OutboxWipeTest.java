@@ -1,6 +1,7 @@
 package muster.client.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.Erasures;
@@ -96,6 +98,50 @@ class OutboxWipeTest {
         assertThat(KeyedRecords.withKeysOn(disk.afterPowerCut(), records))
             .noneMatch(ORDERS::covers);
       }
+    }
+  }
+
+  @Test
+  void aBadSectorStopsNoOtherKeyFromGoingAndIsReportedByEachPass() throws IOException {
+    fill(60, 100_000);
+    try (Outbox outbox = open(disk)) {
+      disk.spoil(Segment.name(0), 350_000);
+      for (int pass = 0; pass < 2; pass++) {
+        assertThatIOException()
+            .isThrownBy(() -> outbox.wipe(ORDERS))
+            .withMessageContaining(Segment.name(0));
+      }
+      try (DiskFile file = disk.open(Segment.name(0))) {
+        file.write(350_000 / 4096 * 4096, new byte[4096]);
+        file.sync();
+      }
+      assertOnlyTheRightKeysAreOn(disk);
+    }
+  }
+
+  @Test
+  void aFullDiskIsWiped() throws IOException {
+    fill(600, 8_000);
+    try (Outbox outbox = open(disk)) {
+      disk.setFull(true);
+      outbox.wipe(ORDERS);
+      assertOnlyTheRightKeysAreOn(disk);
+    }
+  }
+
+  @Test
+  void aFailedCallIsMadeGoodByTheNextPassAndCostsNoOtherKey() throws IOException {
+    fill(90, 100);
+    for (int call = 0; call < 90; call++) {
+      MemoryDisk failing = disk.afterPowerCut();
+      Outbox outbox = open(failing);
+      failing.failCall(failing.calls() + call);
+      try {
+        outbox.wipe(ORDERS);
+      } catch (IOException _) {
+        outbox.wipe(ORDERS);
+      }
+      assertOnlyTheRightKeysAreOn(failing);
     }
   }
 

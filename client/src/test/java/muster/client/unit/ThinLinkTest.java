@@ -254,4 +254,33 @@ class ThinLinkTest {
         new Run(ROSTER.size() + 1, null, List.of(), seal),
         new Run(ROSTER.size(), null, List.of(record), seal));
   }
+
+  @Test
+  void newRecordsWaitUntilARosterThatIsOnItsWayHasCome() throws IOException {
+    rig = new UnitRig();
+    rig.oneWayMillis = 1_500;
+    rig.scripts.forEach(script -> script.roster = longerRoster(ClusterPlan.AUTHORITY));
+    rig.runFor(5_000);
+
+    rig.runUntil(() -> !awaitsRoster());
+
+    assertThat(rig.node.roster().size()).isEqualTo(ROSTER.size() + 1);
+  }
+
+  @Test
+  void theyDoNotWaitForEverForHubsThatFallSilent() throws IOException {
+    for (long silentFromMillis : new long[] {0, 5_000}) {
+      rig = new UnitRig();
+      rig.scripts.forEach(script -> script.roster = longerRoster(ClusterPlan.AUTHORITY));
+      rig.runFor(silentFromMillis);
+      rig.scripts.forEach(script -> script.paused = true);
+      rig.runFor(45_000);
+
+      assertThat(awaitsRoster()).isFalse();
+    }
+  }
+
+  private boolean awaitsRoster() {
+    return rig.node.awaitsRoster(new Moment(rig.nowMillis * 1_000_000, rig.nowMillis));
+  }
 }

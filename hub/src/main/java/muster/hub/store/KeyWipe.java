@@ -1,10 +1,12 @@
 package muster.hub.store;
 
 import java.io.IOException;
+import muster.io.disk.Attempts;
 import muster.io.disk.SlotWiper;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.SlotsToWipe;
+import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,8 @@ final class KeyWipe {
 
   private final Parts parts;
   private final Durable durable;
+  private final SlotWiper wiper;
+  private final Attempts pass = new Attempts();
   private volatile Task wanted = new Task(Erasures.NONE, 0);
   private volatile Task done = wanted;
   private @Nullable Task running;
@@ -27,6 +31,7 @@ final class KeyWipe {
   KeyWipe(Parts parts, Durable durable) {
     this.parts = parts;
     this.durable = durable;
+    this.wiper = new SlotWiper(parts.disk, parts.badSectors::write);
   }
 
   void want(Erasures orders, long mark) {
@@ -37,7 +42,10 @@ final class KeyWipe {
     return done.orders;
   }
 
-  /** Says whether to take the next step at once. One that throws is taken again. */
+  /**
+   * Says whether to take the next step at once. If any segment failed, a pass throws at its end,
+   * and is made again.
+   */
   synchronized boolean step() throws IOException {
     Durable.Point synced = durable.point();
     Task task = running == null ? wanted : running;
@@ -54,16 +62,29 @@ final class KeyWipe {
     tried = task;
     running = task;
     long end = Math.min(synced.address(), parts.segments.nextStart(address, synced.address()));
-    if (parts.segments.bytesWithin(address, end) > 0) {
-      wipeSegment(task.orders, address, end);
+    pass.run(() -> {
+      try {
+        if (parts.segments.bytesWithin(address, end) > 0) {
+          wipeSegment(task.orders, address, end);
+        }
+      } catch (DamagedException unreadable) {
+        throw new IOException(unreadable.getMessage(), unreadable);
+      }
+    });
+    if (end < synced.address()) {
+      address = end;
+      return true;
     }
-    if (end == synced.address()) {
-
-      done = awaitsRepair ? done : task;
-      running = null;
+    running = null;
+    address = 0;
+    try {
+      pass.close();
+    } catch (IOException failure) {
+      awaitsRepair = false;
+      throw failure;
     }
-    address = running == null ? 0 : end;
-    return running != null || !awaitsRepair;
+    done = awaitsRepair ? done : task;
+    return !awaitsRepair;
   }
 
   private void wipeSegment(Erasures orders, long start, long end) throws IOException {
@@ -72,13 +93,13 @@ final class KeyWipe {
     if (known != null && !known.mayHaveAnyOf(orders)) {
       return;
     }
-    SlotWiper.finish(parts.disk);
+    pass.run(wiper::finish);
     parts.segments.cutOverlap(start);
     KeySummary left = KeySummary.empty();
     SlotsToWipe slots = new SlotsToWipe(orders, left::add);
     boolean sound = new KeyFinder(parts, slots).search(start, end);
     awaitsRepair |= !sound;
-    SlotWiper.wipe(parts.disk, name, slots.offsetsFrom(start));
+    wiper.wipe(name, slots.offsetsFrom(start));
     Hash stamp = parts.disk.stampOf(name);
     // Good copies of damaged records, or a batch since, would bring keys that the summary lacks.
     if (sound && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {

@@ -79,7 +79,7 @@ public final class Store implements Replica, Closeable {
   /** Opens the store in a folder, or begins an empty one. Other files there are left alone. */
   public static Store open(Disk disk, StoreLimits limits) throws IOException {
     try {
-      SlotWiper.finish(disk);
+      new SlotWiper(disk, new BadSectors(disk)::write).finish();
     } catch (IOException _) {
       // A disk that takes no writes can still be read, and half a key shows as damage.
     }
@@ -188,7 +188,9 @@ public final class Store implements Replica, Closeable {
   public boolean wipe() {
     try {
       boolean stepped = wipe.step();
-      parts.health.clear(Health.Trouble.WIPE);
+      if (!stepped) {
+        parts.health.clear(Health.Trouble.WIPE);
+      }
       return stepped;
     } catch (IOException | DamagedException failure) {
       parts.health.set(

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -131,6 +132,30 @@ class KeyWipeTest {
     assertThat(keysLeft(disk)).isEqualTo(kept());
     assertThat(withKeys(Decoder.whole(store.extent(extent), Run::read).records()))
         .isEqualTo(kept());
+  }
+
+  @Test
+  void noBadSectorAmongRecordsThatWereGivenUpStopsTheWipe() throws IOException {
+    Erasures all = new Erasures(Set.of(), Map.of("casualty", Long.MAX_VALUE));
+    // Each shift moves the slots, so that some begin just after a sector, and some lie across two.
+    for (int shift = 0; shift < 320; shift += 7) {
+      records.clear();
+      MemoryDisk spoilt = new MemoryDisk(shift);
+      Store store = Stores.open(spoilt);
+      append(store, List.of(KeyedRecords.entry("casualty", "p0", 0, 200 + shift, random)));
+      append(store, 40);
+      store.forget(new Damage(UNIT, 0, 1, 41));
+      Stores.commitAll(store);
+      String segment = Stores.segments(spoilt).getFirst();
+      spoilt.spoil(segment, BadSectors.SECTOR_BYTES);
+
+      assertThat(wipe(store, all)).as("shifted by %d", shift).isTrue();
+      try (DiskFile file = spoilt.open(segment)) {
+        file.write(BadSectors.SECTOR_BYTES, new byte[BadSectors.SECTOR_BYTES]);
+        file.sync();
+      }
+      assertThat(keysLeft(spoilt)).isEmpty();
+    }
   }
 
   @Test

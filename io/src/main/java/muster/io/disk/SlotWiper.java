@@ -3,8 +3,8 @@ package muster.io.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -12,14 +12,37 @@ import muster.proof.log.KeySlot;
 
 /**
  * Overwrites {@link KeySlot}s with zeros, in place. Half a slot would fail the checksums around it,
- * so the work is noted first, and {@link #finish} ends it after a power cut.
+ * and after a failed sync a slot may only seem wiped. So the work is noted first, and {@link
+ * #finish} ends it.
  */
 public final class SlotWiper {
   private static final String NOTE = "wiping";
   private static final int VERSION = 1;
   private static final int MAX_NAME_BYTES = 255;
+  private static final long UNREAD = -1;
 
-  private SlotWiper() {}
+  /** So that a note fits the room that a full outbox keeps spare. */
+  private static final int SLOTS_IN_A_NOTE = 1_000;
+
+  /** The least that any disk writes whole or not at all. */
+  private static final int SECTOR_BYTES = 512;
+
+  private final Disk disk;
+  private final Overwrite overwrite;
+
+  /** How to write into a file. */
+  public interface Overwrite {
+    void write(DiskFile file, long offset, ByteBuffer bytes) throws IOException;
+  }
+
+  public SlotWiper(Disk disk) {
+    this(disk, DiskFile::write);
+  }
+
+  public SlotWiper(Disk disk, Overwrite overwrite) {
+    this.disk = disk;
+    this.overwrite = overwrite;
+  }
 
   /** A slot, with the end of its record, which shows that the file is still the same. */
   private record Target(long offset, long before) {
@@ -40,51 +63,89 @@ public final class SlotWiper {
   }
 
   /**
-   * Durably wipes the slots at these offsets of a file, which must be synced up to them. Any
-   * earlier wipe must have been {@linkplain #finish finished}.
+   * Durably wipes the slots at these offsets of a file, which must be synced up to them. It tries
+   * all of them before it throws.
    */
-  public static void wipe(Disk disk, String name, List<Long> offsets) throws IOException {
-    if (offsets.isEmpty()) {
-      return;
+  public void wipe(String name, List<Long> offsets) throws IOException {
+    try (Attempts attempts = new Attempts()) {
+      for (int from = 0; from < offsets.size(); from += SLOTS_IN_A_NOTE) {
+        List<Long> some = offsets.subList(from, Math.min(offsets.size(), from + SLOTS_IN_A_NOTE));
+        attempts.run(() -> wipeUnderNote(name, some));
+      }
     }
-    List<Target> targets = new ArrayList<>();
+  }
+
+  private void wipeUnderNote(String name, List<Long> offsets) throws IOException {
+    String note = NOTE + "-" + name + "-" + offsets.getFirst();
     try (DiskFile file = disk.openExisting(name)) {
-      for (long offset : offsets) {
-        targets.add(new Target(offset, before(file, offset)));
-      }
-    }
-    Encoder note = new Encoder().u8(VERSION).text(name).list(targets, Target::write);
-    disk.replace(NOTE, note.toByteArray());
-    carryOut(disk, new Work(name, targets));
-    disk.delete(NOTE);
-  }
-
-  /** Ends a wipe that was cut short, if there is one. Call it before the files are trusted. */
-  public static void finish(Disk disk) throws IOException {
-    if (disk.list().contains(NOTE)) {
+      List<Target> targets =
+          offsets.stream().map(at -> new Target(at, before(file, at).orElse(UNREAD))).toList();
       try {
-        carryOut(disk, Decoder.whole(disk.readAll(NOTE), Work::read));
-      } catch (MalformedException | NoSuchFileException _) {
-        // Whatever key is left is found again.
+        disk.replace(
+            note, new Encoder().u8(VERSION).text(name).list(targets, Target::write).toByteArray());
+      } catch (IOException diskFull) {
+        zero(file, offsets.stream().filter(SlotWiper::cannotTear).toList());
+        throw diskFull;
       }
-      disk.delete(NOTE);
+      zero(file, offsets);
     }
+    disk.delete(note);
   }
 
-  private static void carryOut(Disk disk, Work work) throws IOException {
-    try (DiskFile file = disk.openExisting(work.fileName)) {
-      for (Target target : work.targets) {
-        if (target.offset >= Long.BYTES
-            && target.offset <= file.size() - KeySlot.BYTES
-            && before(file, target.offset) == target.before) {
-          file.write(target.offset, KeySlot.of(null));
+  private static boolean cannotTear(long offset) {
+    return offset % SECTOR_BYTES + KeySlot.BYTES <= SECTOR_BYTES;
+  }
+
+  /** Ends the wipes that were cut short, if any. Call it before the files are trusted. */
+  public void finish() throws IOException {
+    try (Attempts attempts = new Attempts()) {
+      for (String name : disk.list()) {
+        if (name.startsWith(NOTE) && name.matches(NOTE + "(-.*-[0-9]+)?")) {
+          attempts.run(() -> finish(name));
         }
       }
-      file.sync();
     }
   }
 
-  private static long before(DiskFile file, long offset) throws IOException {
-    return ByteBuffer.wrap(file.read(offset - Long.BYTES, Long.BYTES)).getLong();
+  private void finish(String note) throws IOException {
+    try {
+      carryOut(Decoder.whole(disk.readAll(note), Work::read));
+    } catch (MalformedException | NoSuchFileException _) {
+      // Whatever key is left is found again.
+    }
+    disk.delete(note);
+  }
+
+  private void carryOut(Work work) throws IOException {
+    try (DiskFile file = disk.openExisting(work.fileName)) {
+      long last = file.size() - KeySlot.BYTES;
+      zero(
+          file,
+          work.targets.stream()
+              .filter(target -> target.offset >= Long.BYTES && target.offset <= last)
+              .filter(target ->
+                  target.before == UNREAD
+                      || before(file, target.offset).orElse(target.before) == target.before)
+              .map(Target::offset)
+              .toList());
+    }
+  }
+
+  private void zero(DiskFile file, List<Long> offsets) throws IOException {
+    try (Attempts attempts = new Attempts()) {
+      for (long offset : offsets) {
+        attempts.run(() -> overwrite.write(file, offset, ByteBuffer.wrap(KeySlot.of(null))));
+      }
+      attempts.run(file::sync);
+    }
+  }
+
+  /** Empty if it cannot be read, which is no reason to spare the slot. */
+  private static OptionalLong before(DiskFile file, long offset) {
+    try {
+      return OptionalLong.of(ByteBuffer.wrap(file.read(offset - Long.BYTES, Long.BYTES)).getLong());
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
   }
 }

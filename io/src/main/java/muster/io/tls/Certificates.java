@@ -1,15 +1,13 @@
 package muster.io.tls;
 
-import java.security.spec.X509EncodedKeySpec;
-import java.security.KeyFactory;
-import java.security.PublicKey;
-
 import java.io.IOException;
-import java.security.Principal;
-import java.security.cert.Certificate;
 import java.security.GeneralSecurityException;
-
+import java.security.KeyFactory;
+import java.security.Principal;
+import java.security.PublicKey;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Matcher;

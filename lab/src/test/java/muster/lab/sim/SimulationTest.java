@@ -70,6 +70,7 @@ class SimulationTest {
   @Test
   void everySeedThatOnceFailedPasses() {
     run(LongStream.of(ONCE_FAILED));
+    run(LongStream.of(5014492, 5015099, 5015313, 5015519, 5015620), true, true);
   }
 
   @Test

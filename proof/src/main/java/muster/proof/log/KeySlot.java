@@ -27,7 +27,7 @@ public final class KeySlot {
     void found(FieldRecord record, long offset);
 
     /** Its record is damaged, and will not be mended there. */
-    void ownerless(long offset);
+    default void ownerless(long offset) {}
   }
 
   public static byte[] of(@Nullable RecordKey key) {

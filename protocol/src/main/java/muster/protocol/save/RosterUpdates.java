@@ -5,15 +5,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage.RosterUpdate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts the roster into messages that all of a hub's units share. They come from memory, so that
@@ -26,25 +27,80 @@ final class RosterUpdates {
   /** Less than this crosses any link before a unit loses patience. */
   private static final int UNANNOUNCED_BYTES = 2 << 10;
 
-  private final Map<Long, RosterUpdate> byStart = new HashMap<>();
-  private @Nullable Entry cutFor;
+  private record Cut(Entry roster, long start) {}
 
-  /** What a unit that holds {@code known} lacks. */
-  List<RosterUpdate> after(Entry known, Holdings held) {
-    Roster current = held.roster();
-    if (held.rosterForked() || known.equals(current.entry()) || mayBeAhead(known, held)) {
-      return List.of();
+  /** What to send, and the rosters that the unit has then been shown, its own first. */
+  record News(List<RosterUpdate> updates, List<Entry> shown) {}
+
+  private final Map<Cut, RosterUpdate> cuts = new HashMap<>();
+  private List<Roster> branches = List.of();
+  private List<Roster> toShow = List.of();
+
+  /** What a unit lacks that has been shown these rosters, its own first. */
+  News after(List<Entry> shown, Holdings held) {
+    if (!held.rosterBranches().equals(branches)) {
+      branches = held.rosterBranches();
+      toShow = held.rosterForked() ? protectingPrefixes(branches) : List.of(held.roster());
+      cuts.clear();
     }
-    if (!current.entry().equals(cutFor)) {
-      cutFor = current.entry();
-      byStart.clear();
+    List<RosterUpdate> updates = new ArrayList<>();
+    List<Entry> now = new ArrayList<>(shown);
+    for (Roster roster : toShow) {
+      Entry own = now.getFirst();
+      if (now.contains(roster.entry())
+          || mayBeAhead(own, held)
+          || (held.rosterForked() && goesOnFrom(own, roster))) {
+        continue;
+      }
+      updates.addAll(runs(roster, roster.hasPrefix(own) ? own.size() : 0, held));
+      if (roster.hasPrefix(own) || !held.rosterForked()) {
+        now.set(0, roster.entry());
+      } else {
+        now.add(roster.entry());
+      }
     }
-    long from = current.hasPrefix(known) ? known.size() : 0;
+    return new News(updates, now);
+  }
+
+  /**
+   * Of a forked roster, a unit gets what all branches share, and each branch as far as it protects
+   * kinds. A protection outlasts the fork, whichever branch is kept.
+   */
+  private static List<Roster> protectingPrefixes(List<Roster> branches) {
+    List<Roster> open = branches.stream().filter(one -> !one.isAbandonedByAny(branches)).toList();
+    List<Roster> prefixes = new ArrayList<>();
+    for (Roster branch : open) {
+      long shared = open.stream().mapToLong(branch::sharedSize).min().orElseThrow();
+      long size = branch.size();
+      while (size > shared && !protects(branch.records().get((int) size - 1))) {
+        size--;
+      }
+      prefixes.add(branch.at(size));
+    }
+    return prefixes;
+  }
+
+  private static boolean protects(FieldRecord record) {
+    try {
+      return RosterChange.from(record) instanceof RosterChange.ProtectKind;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  private boolean goesOnFrom(Entry own, Roster prefix) {
+    return own.size() >= prefix.size()
+        && branches.stream().anyMatch(one -> one.hasPrefix(own) && one.hasPrefix(prefix.entry()));
+  }
+
+  private List<RosterUpdate> runs(Roster current, long from, Holdings held) {
     Branch branch = Objects.requireNonNull(held.branchWith(current.entry()));
     List<RosterUpdate> updates = new ArrayList<>();
     long bytes = 0;
     for (long next = from; next < current.size(); next = updates.getLast().run().end()) {
-      updates.add(byStart.computeIfAbsent(next, start -> cut(current, branch, start.intValue())));
+      updates.add(
+          cuts.computeIfAbsent(
+              new Cut(current.entry(), next), at -> cut(current, branch, (int) at.start)));
       bytes += updates.getLast().run().byteSize();
     }
     if (bytes > UNANNOUNCED_BYTES) {

@@ -171,7 +171,7 @@ public final class UnitService {
 
   private void answer(UnitSession session, Message message) {
     if (message instanceof UnitMessage.Hello hello) {
-      session.roster = hello.roster();
+      session.rosters = List.of(hello.roster());
       session.roaming = hello.roaming();
     }
     // Before any refusal, so that a unit learns of its revocation from the authority's signature.
@@ -181,11 +181,12 @@ public final class UnitService {
     }
     switch (message) {
       case UnitMessage.Hello hello -> welcome(session, hello);
-      case UnitMessage.Append append when session.roster != null -> append(session, append);
-      case UnitMessage.Reserve reserve when session.roster != null -> memory.ask(session, reserve);
+      case UnitMessage.Append append when !session.rosters.isEmpty() -> append(session, append);
+      case UnitMessage.Reserve reserve when !session.rosters.isEmpty() ->
+          memory.ask(session, reserve);
       case UnitMessage.ShowRoster(Run run) when run.unit() == UnitId.ROSTER -> intake.pushOld(run);
-      case UnitMessage.Doubt doubt when session.roster != null -> gatherer.doubt(doubt.hub());
-      case UnitMessage.Inquiry inquiry when session.roster != null ->
+      case UnitMessage.Doubt doubt when !session.rosters.isEmpty() -> gatherer.doubt(doubt.hub());
+      case UnitMessage.Inquiry inquiry when !session.rosters.isEmpty() ->
           inquiries.putLast(session, new Asked(inquiry, turn.now()));
       default -> session.refuse(Cause.MALFORMED, "expected a hello, and then appends");
     }

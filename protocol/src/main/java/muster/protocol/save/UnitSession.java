@@ -43,8 +43,10 @@ final class UnitSession {
   private long heldBytes;
   private final Set<Hash> standingsSent = new HashSet<>();
 
-  /** The roster that the unit holds, as far as we know; null until it has said hello. */
-  @Nullable Entry roster;
+  /**
+   * The unit's roster, as far as we know, and other branches shown to it. Empty until its hello.
+   */
+  List<Entry> rosters = List.of();
 
   /** Whether its unit may add this hub's receipt to those of hubs that this one cannot reach. */
   boolean roaming;
@@ -175,13 +177,12 @@ final class UnitSession {
 
   /** Sends what the unit lacks of the roster, and returns how many bytes that is. */
   long updateRoster(Holdings held) {
-    List<HubMessage.RosterUpdate> updates =
-        roster == null ? List.of() : rosterUpdates.after(roster, held);
-    if (updates.isEmpty()) {
+    if (rosters.isEmpty()) {
       return 0;
     }
-    updates.forEach(this::send);
-    roster = held.roster().entry();
-    return updates.stream().mapToLong(update -> update.run().byteSize()).sum();
+    RosterUpdates.News news = rosterUpdates.after(rosters, held);
+    news.updates().forEach(this::send);
+    rosters = news.shown();
+    return news.updates().stream().mapToLong(update -> update.run().byteSize()).sum();
   }
 }

@@ -114,6 +114,10 @@ final class Failover {
     return failedLinks >= hubs.size();
   }
 
+  boolean isGettingRoster(long nowMillis) {
+    return open().stream().anyMatch(session -> session.download.isUnderWay(nowMillis));
+  }
+
   boolean isStandby(HubSession session) {
     return session == standby.session();
   }
@@ -380,7 +384,7 @@ final class Failover {
   }
 
   /** Once the hub's machine has answered, the rest may take as many round trips as it needs. */
-  private static long dialTimeoutMillis(HubSession session) {
+  static long dialTimeoutMillis(HubSession session) {
     long firstTripMillis =
         session.isReached() ? Math.max(0, session.reachedAtMillis - session.greetedAtMillis) : 0;
     return session.greetedAtMillis

@@ -2,6 +2,7 @@ package muster.protocol.unit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
@@ -21,6 +22,8 @@ public final class RosterFollower {
 
   /** Another branch, which may yet turn out to abandon this one. */
   private @Nullable Roster rival;
+
+  private List<Roster> otherBranches = List.of();
 
   public RosterFollower(Roster roster, SharedChecks checks) {
     this.roster = roster;
@@ -46,12 +49,28 @@ public final class RosterFollower {
         offered.hasPrefix(roster.entry()) ? offered : Roster.choose(List.of(roster, offered));
     if (chosen == null || !chosen.entry().equals(offered.entry())) {
       rival = offered;
+      noteBranch(offered);
       return null;
     }
     roster = offered;
     seal = run.seal();
     rival = null;
+    noteBranch(offered);
     return new Run(0, Peaks.EMPTY, offered.records(), run.seal());
+  }
+
+  /** The branches that it has been shown beside its own, and that the authority may yet keep. */
+  List<Roster> otherBranches() {
+    return otherBranches;
+  }
+
+  private void noteBranch(Roster shown) {
+    otherBranches =
+        Stream.concat(
+                otherBranches.stream().filter(other -> !shown.hasPrefix(other.entry())),
+                Stream.of(shown))
+            .filter(other -> !roster.hasPrefix(other.entry()) && !roster.abandons(other.entry()))
+            .toList();
   }
 
   /** Takes the authority's signature over the roster that it began with. */

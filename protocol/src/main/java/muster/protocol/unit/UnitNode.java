@@ -57,6 +57,11 @@ public final class UnitNode {
   private boolean everWelcomed;
 
   /**
+   * Until when the first hub that was reached, or one with a newer roster, may still welcome it.
+   */
+  private long welcomeDueMillis = -SendWindow.NEVER;
+
+  /**
    * For hubs that lack an order by which this unit has wiped keys, how much of its roster they
    * have.
    */
@@ -112,6 +117,9 @@ public final class UnitNode {
         HubSession session = failover.session(link);
         if (session != null && !session.isReached()) {
           session.reachedAtMillis = now.millis();
+          if (welcomeDueMillis == -SendWindow.NEVER) {
+            welcomeDueMillis = Failover.dialTimeoutMillis(session);
+          }
         }
       }
       case UnitEvent.Moved totals -> {
@@ -201,6 +209,20 @@ public final class UnitNode {
   /** Whether a hub has said where the unit's log ends, or every hub has failed to. */
   public boolean hasAskedHubs() {
     return everWelcomed || (!hubsStale && failover.exhausted());
+  }
+
+  /**
+   * Whether a hub in reach is sending a newer roster, or has yet to say if it has one. New records
+   * must wait meanwhile, since that roster may protect their kind.
+   */
+  public boolean awaitsRoster(Moment now) {
+    return failover.isGettingRoster(now.millis())
+        || (!hasAskedHubs() && now.millis() < welcomeDueMillis);
+  }
+
+  /** The other branches of a forked roster, as far as hubs have shown them. */
+  public List<Roster> otherBranches() {
+    return rosters.otherBranches();
   }
 
   private void advance(Moment now) {
@@ -321,6 +343,7 @@ public final class UnitNode {
   private void follow(HubSession session, Run run, Moment now) {
     if (run.records().isEmpty() && rosters.isBehind(run.head())) {
       failover.bringsRoster(session, run.head().size(), now.millis());
+      welcomeDueMillis = SendWindow.NEVER;
     }
     if (roster().hasPrefix(run.head().entry())) {
       session.sharedRosterSize = Math.max(1, run.end());
