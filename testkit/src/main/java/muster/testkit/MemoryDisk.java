@@ -28,7 +28,7 @@ public final class MemoryDisk implements Disk {
   private final Map<String, MemoryFile> durableNames = new TreeMap<>();
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedNames = new ArrayList<>();
   private long calls;
-  private long failingCall = -1;
+  private List<Long> failingCalls = List.of();
   private long firstDeadCall = Long.MAX_VALUE;
   private boolean syncsFail;
   private double readFailures;
@@ -69,7 +69,12 @@ public final class MemoryDisk implements Disk {
 
   /** Makes the call with this number fail. A write is then half done, and a sync loses pages. */
   public synchronized void failCall(long number) {
-    failingCall = number;
+    failCalls(number);
+  }
+
+  /** The same for several calls, in place of any named before. */
+  public synchronized void failCalls(Long... numbers) {
+    failingCalls = List.of(numbers);
   }
 
   /** Makes every call from this number on fail, as if the power had gone just before it. */
@@ -226,7 +231,7 @@ public final class MemoryDisk implements Disk {
 
   private void call() throws IOException {
     long number = calls++;
-    if (number == failingCall || number >= firstDeadCall) {
+    if (failingCalls.contains(number) || number >= firstDeadCall) {
       throw new IOException("Input/output error");
     }
   }
@@ -267,7 +272,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public void write(long offset, ByteBuffer from) throws IOException {
       synchronized (MemoryDisk.this) {
-        byte[] bytes = new byte[calls == failingCall ? from.remaining() / 2 : from.remaining()];
+        byte[] bytes = new byte[failingCalls.contains(calls) ? from.remaining() / 2 : from.remaining()];
         from.get(bytes);
         if (!closed && calls < firstDeadCall && bytes.length > 0) {
           if (!file.prepareWrite(offset, bytes.length)) {
@@ -284,7 +289,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public void sync() throws IOException {
       synchronized (MemoryDisk.this) {
-        if (syncsFail || calls == failingCall) {
+        if (syncsFail || failingCalls.contains(calls)) {
           calls++;
           file.failSync(random);
           throw new IOException("Input/output error");

@@ -25,6 +25,9 @@ final class SyncedEnd implements Closeable {
   private long recorded = -1;
   private int nextSlot;
 
+  /** Whether {@link #file} has failed. A replacement that fails halfway may have taken its name. */
+  private boolean failed;
+
   SyncedEnd(Disk disk) throws IOException {
     this.disk = disk;
     this.file = disk.open(NAME);
@@ -70,16 +73,22 @@ final class SyncedEnd implements Closeable {
 
   private void write(long address) throws IOException {
     byte[] content = ByteBuffer.allocate(1 + Long.BYTES).put(VERSION).putLong(address).array();
-    try {
-      file.write((long) nextSlot * SLOT_BYTES, Checksum.block(content, nextSlot));
-      file.sync();
-    } catch (IOException badSector) {
+    if (!failed) {
+      try {
+        file.write((long) nextSlot * SLOT_BYTES, Checksum.block(content, nextSlot));
+        file.sync();
+      } catch (IOException _) {
+        failed = true;
+      }
+    }
+    if (failed) {
       // A write into a sector that cannot be read fails for good, and a new file lies elsewhere.
       ByteBuffer both = ByteBuffer.allocate(SLOT_BYTES + BLOCK_BYTES);
       both.put(0, Checksum.block(content, 0)).put(SLOT_BYTES, Checksum.block(content, 1));
       disk.replace(NAME, both.array());
       DiskFile replaced = file;
       file = disk.open(NAME);
+      failed = false;
       replaced.close();
     }
     nextSlot = 1 - nextSlot;

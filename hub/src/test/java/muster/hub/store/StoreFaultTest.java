@@ -1,5 +1,6 @@
 package muster.hub.store;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -90,6 +91,26 @@ class StoreFaultTest {
     assertThat(events).endsWith(new Event.Synced(2), new Event.DiskState(true));
     for (int cut = 0; cut < 10; cut++) {
       workload.resume(Stores.open(disk.afterPowerCut()), 2);
+    }
+  }
+
+  @Test
+  void theSyncedEndStillAdvancesAfterAnyTwoFailedCalls() throws IOException {
+    for (int first = 0; first < 2; first++) {
+      for (int second = first + 1; second < 12; second++) {
+        MemoryDisk failing = new MemoryDisk(second);
+        try (SyncedEnd end = new SyncedEnd(failing)) {
+          end.create();
+          failing.failCalls(failing.calls() + first, failing.calls() + second);
+          var _ = catchThrowable(() -> end.advanceTo(100));
+          failing.failCalls();
+          end.advanceTo(200);
+        }
+        MemoryDisk after = failing.afterPowerCut();
+        try (SyncedEnd end = new SyncedEnd(after)) {
+          assertThat(end.load(new BadSectors(after)).address()).as("calls %d and %d", first, second).isEqualTo(200);
+        }
+      }
     }
   }
 

@@ -41,7 +41,13 @@ public final class FolderDisk implements Disk {
       }
       createDurably(parent);
       NodeOwner.createFolders(folder);
-      sync(parent);
+      try {
+        sync(parent);
+      } catch (IOException failure) {
+        // Or the next attempt would take it for durable.
+        Files.delete(folder);
+        throw failure;
+      }
     }
   }
 
