@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +44,9 @@ public final class IngestCommand implements Callable<Integer> {
 
   private boolean namesAttachments;
 
+  /** Where the first change lies, in the file's roster, that `roster submit` would refuse. */
+  private long refusedFrom = Long.MAX_VALUE;
+
   /** Both counts include the roster's records. {@code flaw} says why the file could not be read. */
   private record Outcome(
       long records,
@@ -71,6 +75,13 @@ public final class IngestCommand implements Callable<Integer> {
           "Choose a branch with `muster roster resolve-fork AUTHDIR --hub HUB --seen "
               + file
               + "`, submit that, and ingest again.");
+    }
+    if (refusedFrom < Long.MAX_VALUE) {
+      throw CommandFailure.failed(
+          "The roster in "
+              + file
+              + " has a change that would stop saving or proving, so that was left out, with all later changes and the records of any units that they enrol.",
+          "`muster roster submit` with the authority's newest change says why. Once that is saved, ingest again.");
     }
     if (!outcome.refused().isEmpty()) {
       throw refusal(outcome.refused());
@@ -103,7 +114,7 @@ public final class IngestCommand implements Callable<Integer> {
       for (Run run = reader.next(); run != null; run = reader.next()) {
         intactBytes = reader.bytesRead();
         namesAttachments |= ExportedAttachments.areIn(run);
-        if (run.unit() != UnitId.ROSTER || takesRoster) {
+        if (run.unit() != UnitId.ROSTER || (takesRoster && run.end() <= refusedFrom)) {
           feeder.add(run);
           pace.reached(feeder.records(), intactBytes);
         }
@@ -125,8 +136,8 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   /**
-   * A file with nothing but the roster is a change, which no hub may have seen yet. An export's
-   * changes are already published, and a site with no link must be able to take them, unless they
+   * A file with nothing but the roster is a change, which no hub may have seen yet. Nor need any
+   * have seen the roster that a unit joined with. A hub's changes are already published, and a site with no link must be able to take them, unless they
    * would leave it with no branch to go by.
    */
   private boolean mayTakeRoster(HubClient client, TransferReader reader) throws IOException {
@@ -139,22 +150,33 @@ public final class IngestCommand implements Callable<Integer> {
       return true;
     }
     List<Roster> all = new ArrayList<>(held);
-    readableRosters().forEach(branch -> all.add(branch.roster()));
+    List<Roster> brought = new ArrayList<>();
+    boolean published = readRosters(brought::add);
+    all.addAll(brought);
+    for (Roster branch : published ? List.<Roster>of() : brought) {
+      long safeSize = SubmissionCheck.safeSize(client, held, branch);
+      refusedFrom = safeSize < branch.size() ? Math.min(refusedFrom, safeSize) : refusedFrom;
+    }
     return Roster.choose(held) == null || Roster.choose(Sources.tips(held.getFirst(), all)) != null;
   }
 
-  /** As far as they come before any damage, which is reported with the rest. */
-  private List<SignedRoster> readableRosters() throws IOException {
+  /**
+   * Passes on the branches that come before any damage, which is reported with the rest. It says
+   * whether the file is a hub's: a unit's has one log, and gives no peaks before its first run.
+   */
+  private boolean readRosters(Consumer<Roster> action) throws IOException {
     try (TransferReader reader = TransferFiles.open(file)) {
       List<Run> runs = new ArrayList<>();
+      Run first = null;
       try {
-        SignedRoster.readRuns(reader, runs::add);
+        first = SignedRoster.readRuns(reader, runs::add);
       } catch (TransferReader.BadFrameException _) {
         if (runs.isEmpty()) {
-          return List.of();
+          return false;
         }
       }
-      return SignedRoster.of(reader.cluster(), runs);
+      SignedRoster.of(reader.cluster(), runs).forEach(branch -> action.accept(branch.roster()));
+      return reader.frontier().entries().size() > 2 || (first != null && first.before() != null);
     }
   }
 

@@ -65,6 +65,16 @@ final class SubmissionCheck {
     }
   }
 
+  /** How many records of that roster the hub has already, or could take with no harm just now. */
+  static long safeSize(HubClient client, List<Roster> held, Roster roster) throws IOException {
+    long shared = held.stream().mapToLong(roster::sharedSize).max().orElseThrow();
+    long size = roster.size();
+    while (size > shared && lack(client, held, roster.at(size)).isPresent()) {
+      size--;
+    }
+    return size;
+  }
+
   /** Lost hubs cannot tell a new forced change from an old one, unless another hub waits for it. */
   static void requireOneNotLost(HubStatus status, List<String> left, String outcome) {
     if (status.lostHubs().containsAll(left)) {
@@ -167,9 +177,44 @@ final class SubmissionCheck {
     if (handOver.isPresent()) {
       return handOver.map(text -> new Lack(text, HAND_OVER_ADVICE));
     }
-    if (!raisesRelease(held, change)) {
-      return reopenedFence(client, held, change);
+    Optional<Lack> ofRelease =
+        raisesRelease(held, change)
+            ? tooFewUpgraded(client, held, change)
+            : reopenedFence(client, held, change);
+    return ofRelease.isPresent() ? ofRelease : tooFewLeft(client, held, change);
+  }
+
+  /** The hubs after a change must be able to save and to prove. New ones can be started later. */
+  private static Optional<Lack> tooFewLeft(HubClient client, List<Roster> held, Roster change)
+      throws IOException {
+    Quorum before = presentQuorum(held, change);
+    Quorum after = change.quorum();
+    if (before.equals(after)) {
+      return Optional.empty();
     }
+    HubStatus status = client.status();
+    List<String> missing = staying(held, change);
+    missing.removeAll(
+        raisesRelease(held, change) ? upgradedHubs(status, change.release()) : status.writableHubs());
+    int left = after.hubs().size() - missing.size();
+    return left >= Math.max(after.receipts(), after.witnesses())
+        ? Optional.empty()
+        : Optional.of(
+            new Lack(
+                "After this change, saving needs %s and proving needs %d. Only %d would be at work."
+                    .formatted(Words.count(after.receipts(), "hub"), after.witnesses(), left),
+                "Bring back or replace %s first, or leave more hubs or a smaller fault budget. If the change is signed already and they are gone for good, retire them with --force."
+                    .formatted(Words.some(missing))));
+  }
+
+  private static List<String> staying(List<Roster> held, Roster change) {
+    Quorum before = presentQuorum(held, change);
+    return new ArrayList<>(
+        namesAt(held, change, change.quorum().hubs().stream().filter(before::contains).toList()));
+  }
+
+  private static Optional<Lack> tooFewUpgraded(HubClient client, List<Roster> held, Roster change)
+      throws IOException {
     Quorum quorum = presentQuorum(held, change);
     int needed = Math.max(quorum.receipts(), quorum.witnesses());
     int upgraded = upgradedHubs(client.status(), change.release()).size();
@@ -190,9 +235,7 @@ final class SubmissionCheck {
     if (before.equals(after) || OldHubFence.reliedOnMillis(List.of(change)) == 0) {
       return Optional.empty();
     }
-    List<String> others =
-        new ArrayList<>(
-            namesAt(held, change, after.hubs().stream().filter(before::contains).toList()));
+    List<String> others = staying(held, change);
     others.removeAll(upgradedHubs(client.status(), ReleaseLevel.V0_4));
     return after.hubs().size() - others.size() >= after.receipts()
         ? Optional.empty()

@@ -199,11 +199,52 @@ class OperatorTrustTest extends OnAFreshCluster {
     site.start("h0").add("u0", "60s", 1).exitedWith(0);
   }
 
-  /** Leaves only h1 running. A hand-over needs h0 and h2 as well, and saving does not. */
-  private void signAReplacementThatMustWait() throws IOException {
+  @Test
+  void norDoesIngestingTheExportOfAUnitThatJoinedWithIt() throws Exception {
+    signAReplacementThatMustWait();
+    muster("join", site.dir("u1"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.add("u1", "0s", 1).exitedWith(3);
+    muster("export", site.dir("u1"), "-o", root.resolve("stick")).exitedWith(0);
+
+    Ran ran = muster("ingest", site.dir("h1"), root.resolve("stick"));
+
+    assertThat(ran.exitedWith(1).err()).contains("would stop saving");
+    assertThat(site.view("h1").roster().quorum().epoch()).isOne();
+  }
+
+  @Test
+  void butASiteWithNoLinkTakesAChangeFromAHubsExport() throws Exception {
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.sign("add", site.csv(List.of("h3"))).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    muster("export", site.dir("h0"), "-o", root.resolve("stick"));
+    site.stop("h0", "h1");
+
+    muster("ingest", site.start("h2").dir("h2"), root.resolve("stick")).exitedWith(0);
+
+    eventually(() -> site.view("h2").roster().quorum().epoch(), epoch -> epoch == 1);
+  }
+
+  @Test
+  void aChangeThatLeavesTooFewWorkingHubsIsNotSubmitted() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    eventually(() -> status("h0"), now -> now.writableHubs().size() == 2);
+    site.sign("retire-hub", "h1", "--crashes=0").exitedWith(0);
+
+    Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
+
+    assertThat(ran.exitedWith(1).err()).contains("Only 1 would be at work", "h2");
+    assertThat(site.view("h0").roster().quorum().epoch()).isZero();
+  }
+
+  /** Leaves only h1 running. A hand-over needs h0 and h2 as well, and saving does not. */
+  private void signAReplacementThatMustWait() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
     site.sign("set", "--crashes=0").exitedWith(0);
     site.submit("h0").exitedWith(0);
+    site.stop("h2");
+    eventually(() -> status("h0"), now -> !now.writableHubs().contains("h2"));
+    eventually(() -> status("h1"), now -> !now.writableHubs().contains("h2"));
     site.sign("replace-hub", "h2", "--request", site.keygen("new")).exitedWith(0);
     muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(1);
     site.stop("h0");

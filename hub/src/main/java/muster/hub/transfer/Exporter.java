@@ -60,8 +60,9 @@ public final class Exporter {
       if (orders.isAnyWithheld(run.records())) {
         throw new IOException("Records have been erased during the export. Run it again.");
       }
-      // With the peaks, the file can be checked without the one that it follows.
-      file.add(from == start && start > 0 ? run.withBefore(Peaks.of(branch, start)) : run);
+      // With the peaks, the file can be checked without the one that it follows. They also tell
+      // it from a unit's export.
+      file.add(from == start ? run.withBefore(Peaks.of(branch, start)) : run);
       from = run.end();
     }
   }
