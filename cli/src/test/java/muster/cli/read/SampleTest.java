@@ -89,6 +89,13 @@ class SampleTest {
       file = files.filter(Files::isRegularFile).findAny().orElseThrow();
     }
     byte[] good = Files.readAllBytes(file);
+    // A link to a folder opens, gives no bytes, and could be deleted.
+    Files.delete(file);
+    Files.createSymbolicLink(file, copy);
+    assertThat(shelf.read(stripe)).isNull();
+    assertThat(shelf(copy).stripes(unit)).isEmpty();
+    assertThat(file).as("a file that only cannot be read").isSymbolicLink();
+    Files.delete(file);
     for (int at : List.of(0, 40, good.length / 2, good.length - 1)) {
       byte[] flipped = good.clone();
       flipped[at] ^= 1;

@@ -82,9 +82,10 @@ public final class ColumnFiles implements ColumnStore {
       MalformedException.require(custody.stripe().equals(stripe), "it is of another stripe");
       certificates.put(file, custody.certificate());
       return custody;
-    } catch (NoSuchFileException _) {
+    } catch (IOException _) {
+      // It may read well later, and be all that is left of its records. A new one can replace it.
       return null;
-    } catch (IOException | MalformedException e) {
+    } catch (MalformedException e) {
       discard(file, e);
       return null;
     }
@@ -151,7 +152,9 @@ public final class ColumnFiles implements ColumnStore {
         Stripe stripe = Custody.stripeOf(in.readNBytes(Custody.STRIPE_NAME_BYTES));
         MalformedException.require(stripe.unit() == unit, "it is of another log");
         known.put(stripe, name);
-      } catch (IOException | MalformedException e) {
+      } catch (IOException _) {
+        // The next listing tries it again.
+      } catch (MalformedException e) {
         discard(file, e);
       }
     }

@@ -1,5 +1,8 @@
 package muster.lab.drill;
 
+import muster.proof.codec.Encoder;
+import muster.testkit.KeyedRecords;
+import java.util.SplittableRandom;
 import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +82,28 @@ class VerdictsTest {
     assertThat(findings).anyMatch(found -> covers(found, 2) && found.verdict() == UNAVAILABLE);
     assertThat(findings).noneMatch(found -> covers(found, 7) && found.verdict() == UNAVAILABLE);
     assertThat(asker.store.damage()).singleElement().matches(range -> range.from() == 2);
+  }
+
+  @Test
+  void columnsDoNotMakeARecordAvailableWhoseKeyIsLost() {
+    FieldRecord plain = FieldRecord.of("casualty", "C-17", Op.LOG, 1, "", List.of(), new byte[] {'1'}, new byte[300]);
+    MadeLog log = MadeLog.of(rig.plan, 0, List.of(KeyedRecords.protect(plain, new SplittableRandom(1))));
+    rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.change(asker, RosterChange.ProtectKind.erasable("casualty", List.of()));
+    rig.hubs.forEach(hub -> hub.ingest(log.run()));
+    rig.runUntil(() -> rig.hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(Finding.Verdict.AVAILABLE);
+
+    for (RigHub hub : rig.hubs) {
+      hub.stop();
+      hub.disk.rot(new Encoder().i64(log.run().records().getFirst().recordKey().high()).toByteArray());
+      hub.store.scrub(Long.MAX_VALUE / 2);
+    }
+    rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.run(20_000);
+
+    assertThat(asker.store.damage()).isNotEmpty();
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(Finding.Verdict.AT_RISK);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package muster.protocol.sample;
 
+import muster.protocol.replica.Damage;
+import muster.proof.roster.Erasures;
+import java.util.stream.LongStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -191,7 +194,9 @@ final class Inquiry {
 
   private void sampled(Certificate certificate, Sampling.Outcome outcome) {
     tally = outcome.tally();
-    if (outcome.met() && aim == Aim.VERDICT) {
+    // Columns have no keys, so with no full copy in sight only a rebuild shows what they can give.
+    boolean mayLackKeys = needsRebuild && !sampleContext.roster().protections().isEmpty();
+    if (outcome.met() && aim == Aim.VERDICT && !mayLackKeys) {
       conclude(Verdict.AVAILABLE, false);
       return;
     }
@@ -229,18 +234,23 @@ final class Inquiry {
       return;
     }
     tools.host().ingest(run);
-    boolean whole = !lacksKeys(run);
-    conclude(whole ? verdict : Verdict.AT_RISK, whole);
+    if (lacksKeys(run)) {
+      // Any hub with damage in that log, this one too, may still have the keys.
+      boolean lost = isShownLost() && tools.host().damage().stream().noneMatch(range -> range.unit() == run.unit()) && sampleContext.mayHold(run.unit(), target.position()).isEmpty();
+      conclude(lost ? Verdict.UNAVAILABLE : Verdict.AT_RISK, false);
+    } else {
+      conclude(verdict, true);
+    }
   }
 
   /** Stripes have no keys, so of the protected records they can bring only erased ones. */
   private boolean lacksKeys(Run run) {
     long heldSize = Branch.longest(sampleContext.held().branches(run.unit()));
-    int held = Math.clamp(heldSize - run.start(), 0, run.records().size());
-    return sampleContext
-        .roster()
-        .erasures()
-        .isAnyWithheld(run.records().subList(held, run.records().size()));
+    List<Damage> damage = tools.host().damage().stream().filter(range -> range.unit() == run.unit()).toList();
+    Erasures orders = sampleContext.roster().erasures();
+    return LongStream.range(run.start(), run.end())
+        .filter(at -> orders.isWithheld(run.records().get((int) (at - run.start()))))
+        .anyMatch(at -> at >= heldSize || damage.stream().anyMatch(range -> range.from() <= at && at < range.to()));
   }
 
   private void conclude(Verdict reached, boolean rebuilt) {
