@@ -185,7 +185,7 @@ public final class Hub implements AutoCloseable {
     denials.start(network::toUnitFromAnyThread, failure::complete);
     List<Route> more =
         new ArrayList<>(
-            new TransferRoutes(() -> view, loop::ingest, attachments::neededRetiredHubs).routes());
+            new TransferRoutes(() -> view, loop::ingest, attachments::awaitedHubs).routes());
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new ErasureRoutes(attachments).routes());
@@ -291,6 +291,7 @@ public final class Hub implements AutoCloseable {
 
   private void publish(HubView next) {
     lastWrite.follow(next);
+    attachments.follow(next);
     view = next;
     long nowMillis = parts.clock().get().millis();
     boolean rushed = catchUpPriority.isOn(next.sync(), nowMillis);

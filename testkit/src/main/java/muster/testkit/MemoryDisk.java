@@ -272,7 +272,8 @@ public final class MemoryDisk implements Disk {
     @Override
     public void write(long offset, ByteBuffer from) throws IOException {
       synchronized (MemoryDisk.this) {
-        byte[] bytes = new byte[failingCalls.contains(calls) ? from.remaining() / 2 : from.remaining()];
+        byte[] bytes =
+            new byte[failingCalls.contains(calls) ? from.remaining() / 2 : from.remaining()];
         from.get(bytes);
         if (!closed && calls < firstDeadCall && bytes.length > 0) {
           if (!file.prepareWrite(offset, bytes.length)) {

@@ -1,12 +1,12 @@
 package muster.cli.admin;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.api.Words;
 import muster.cli.CommandFailure;
@@ -137,8 +137,8 @@ public final class IngestCommand implements Callable<Integer> {
 
   /**
    * A file with nothing but the roster is a change, which no hub may have seen yet. Nor need any
-   * have seen the roster that a unit joined with. A hub's changes are already published, and a site with no link must be able to take them, unless they
-   * would leave it with no branch to go by.
+   * have seen the roster that a unit joined with. A hub's changes are already published, and a site
+   * with no link must be able to take them, unless they would leave it with no branch to go by.
    */
   private boolean mayTakeRoster(HubClient client, TransferReader reader) throws IOException {
     List<Roster> held = client.roster().stream().map(SignedRoster::roster).toList();

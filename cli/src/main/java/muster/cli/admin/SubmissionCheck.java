@@ -195,7 +195,9 @@ final class SubmissionCheck {
     HubStatus status = client.status();
     List<String> missing = staying(held, change);
     missing.removeAll(
-        raisesRelease(held, change) ? upgradedHubs(status, change.release()) : status.writableHubs());
+        raisesRelease(held, change)
+            ? upgradedHubs(status, change.release())
+            : status.writableHubs());
     int left = after.hubs().size() - missing.size();
     return left >= Math.max(after.receipts(), after.witnesses())
         ? Optional.empty()

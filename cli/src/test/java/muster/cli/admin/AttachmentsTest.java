@@ -148,7 +148,7 @@ class AttachmentsTest extends OnAFreshCluster {
             "add", site.csv(List.of("h3", "h4", "h5")), "--retire=h0", "--retire=h1", "--retire=h2")
         .exitedWith(0);
     // Room for records, and not for shares.
-    AtomicLong freeBytes = new AtomicLong((64 << 20) + 500_000);
+    AtomicLong freeBytes = new AtomicLong((40 << 20) + 500_000);
     for (String hub : List.of("h3", "h4", "h5")) {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
       site.startOnDiskWhose("freeBytes", freeBytes::get, hub, HubOptions.DEFAULT);

@@ -20,10 +20,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.io.disk.Disk;
 import muster.proof.codec.Bytes;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.ReleaseLevel;
@@ -34,6 +36,7 @@ import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.ShareDisk;
 import muster.protocol.node.Event;
 import muster.protocol.share.Attached;
+import muster.protocol.share.ShareName;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.AttachmentMessage.Response;
@@ -71,13 +74,17 @@ public final class AttachmentLoop implements AutoCloseable {
 
   private record Input(int bytes, BiConsumer<AttachmentNode, Wiring> action) {}
 
+  /** What the node last said of the hand-over, and under which roster. */
+  private record Progress(Roster roster, List<Integer> awaitedHubs, boolean handedOver) {}
+
   private final Supplier<Moment> clock;
   private final Supplier<@Nullable HubView> views;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
   private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
   private final Semaphore inputBytes = new Semaphore(MAX_INPUT_BYTES);
   private volatile @Nullable Thread thread;
-  private volatile boolean handedOver;
+  private volatile @Nullable Progress progress;
+  private volatile int epochAtStart = -1;
   private volatile boolean closed;
 
   public AttachmentLoop(Supplier<Moment> clock, Supplier<@Nullable HubView> views) {
@@ -87,6 +94,13 @@ public final class AttachmentLoop implements AutoCloseable {
 
   public void start(SigningKey key, ShareDisk disk, Wiring wiring) {
     thread = Thread.ofPlatform().name("attachments").daemon().start(() -> run(key, disk, wiring));
+  }
+
+  /** Must be given the hub's first view, and may be given all. */
+  public void follow(HubView view) {
+    if (epochAtStart < 0) {
+      epochAtStart = view.standing().settledEpoch();
+    }
   }
 
   /** Takes the messages that are for it, on the event loop, and passes other events on. */
@@ -122,23 +136,38 @@ public final class AttachmentLoop implements AutoCloseable {
     };
   }
 
-  /** Whether the hub is retired, and has shares of files that are not yet saved without it. */
+  /** Whether the hub is retired, and its files are not yet known to be saved without it. */
   public boolean isHandingOver() {
     HubView view = views.get();
     return view != null
         && view.enrolled()
         && !view.roster().quorum().contains(view.hub())
-        && !handedOver;
+        && !progressIn(view.roster()).handedOver;
   }
 
-  /** The retired hubs that have yet to hand over their shares. It waits for their answers. */
-  public List<Integer> neededRetiredHubs() throws IOException {
-    Roster roster = view().roster();
-    boolean mayBeAny =
-        view().enrolled() && roster.quorum().epoch() > 0 && roster.allows(ReleaseLevel.V0_4);
-    return mayBeAny
-        ? Objects.requireNonNull(this.<List<Integer>>ask(AttachmentNode::neededRetiredHubs))
-        : List.of();
+  /** The hubs that the hand-over of shares waits for. */
+  public List<Integer> awaitedHubs(Roster roster) {
+    return progressIn(roster).awaitedHubs;
+  }
+
+  /** What was said of other hubs than the roster's says nothing. */
+  private Progress progressIn(Roster roster) {
+    if (roster.quorum().epoch() == 0 || !roster.allows(ReleaseLevel.V0_4)) {
+      return new Progress(roster, List.of(), true);
+    }
+    Progress last = progress;
+    return last != null
+            && last.roster.quorum().epoch() == roster.quorum().epoch()
+            && roster.hasPrefix(last.roster.entry())
+        ? last
+        : new Progress(roster, roster.quorum().hubs(), false);
+  }
+
+  AttachmentNode.Search find(Hash file, Predicate<ShareName> wanted, long lingerMillis)
+      throws IOException {
+    return Objects.requireNonNull(
+        this.<AttachmentNode.Search>ask(
+            (node, answer) -> node.find(file, wanted, lingerMillis, answer)));
   }
 
   /** Waits for the node's answer, on any other thread. */
@@ -225,7 +254,6 @@ public final class AttachmentLoop implements AutoCloseable {
       inputBytes.release(input == null ? 0 : input.bytes);
       Roster roster = view().roster();
       if (!roster.equals(last) && !roster.hasPrefix(last.entry())) {
-        handedOver = false;
         return;
       }
       last = roster;
@@ -233,9 +261,7 @@ public final class AttachmentLoop implements AutoCloseable {
       if (input != null) {
         input.action.accept(node, wiring);
       }
-      if (node.hasHandedOver() && !roster.quorum().contains(view().hub())) {
-        handedOver = true;
-      }
+      progress = new Progress(roster, node.awaitedHubs(), node.hasHandedOver());
     }
   }
 
@@ -260,6 +286,11 @@ public final class AttachmentLoop implements AutoCloseable {
     @Override
     public boolean holds(Attached attached) {
       return attached.isIn(view().holdings());
+    }
+
+    @Override
+    public int epochAtStart() {
+      return epochAtStart;
     }
 
     @Override

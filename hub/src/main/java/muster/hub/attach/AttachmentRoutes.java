@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The API behind {@code fetch}, and behind {@code export} and {@code ingest} of attachments. */
 public record AttachmentRoutes(AttachmentLoop loop) {
+  /** How long a status goes on counting shares beyond those that save the file. */
+  private static final long COUNT_MILLIS = 250;
+
   public List<Route> routes() {
     return List.of(
         Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind", "open"), this::fetch)
@@ -56,7 +59,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
   }
 
   private Reply status(Request request) throws IOException {
-    AttachmentNode.Found found = find(request);
+    AttachmentNode.Found found = find(request, COUNT_MILLIS).found();
     Roster roster = loop.view().roster();
     Keepers keepers =
         found == null ? Keepers.of(roster, roster.quorum().epoch()) : found.signers().keepers();
@@ -72,7 +75,13 @@ public record AttachmentRoutes(AttachmentLoop loop) {
 
   /** Always as plain bytes: a type that its writer chose could make a browser run it. */
   private Reply fetch(Request request) throws IOException {
-    AttachmentNode.Found found = find(request);
+    AttachmentNode.Search search = find(request, 0);
+    AttachmentNode.Found found = search.found();
+    if (!search.certain()) {
+      throw new ApiException(
+          503,
+          "No share of that attachment was found, but a hub did not answer or cannot read its disk. Try again.");
+    }
     if (found == null) {
       throw new ApiException(
           404,
@@ -138,7 +147,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
     return grid;
   }
 
-  private AttachmentNode.@Nullable Found find(Request request) throws IOException {
+  private AttachmentNode.Search find(Request request, long lingerMillis) throws IOException {
     Hash hash = request.lastSegmentAsHash();
     String named = request.text("kind");
     List<String> kinds =
@@ -148,13 +157,13 @@ public record AttachmentRoutes(AttachmentLoop loop) {
     Predicate<ShareName> wanted =
         name ->
             kinds == null || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
-    AttachmentNode.Found found =
-        loop.<AttachmentNode.Found>ask((node, answer) -> node.find(hash, wanted, answer));
+    AttachmentNode.Search search = loop.find(hash, wanted, lingerMillis);
+    AttachmentNode.Found found = search.found();
     if (found == null || kinds == null || kinds.contains(found.coding().attached().kind())) {
-      return found;
+      return search;
     }
     if (named != null) {
-      return null;
+      return new AttachmentNode.Search(null, true);
     }
     throw new ApiException(
         403,

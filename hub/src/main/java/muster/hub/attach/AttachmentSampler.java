@@ -39,9 +39,7 @@ public record AttachmentSampler(AttachmentLoop loop) {
   }
 
   private Availability.OfAttachment sample(Attached attached, String unit) throws IOException {
-    AttachmentNode.Found found =
-        loop.<AttachmentNode.Found>ask(
-            (node, answer) -> node.find(attached.file().hash(), attached::isCodedAs, answer));
+    AttachmentNode.Found found = loop.find(attached.file().hash(), attached::isCodedAs, 0).found();
     ShareSample.Result result =
         found == null
             ? null

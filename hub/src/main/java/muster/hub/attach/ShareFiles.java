@@ -3,6 +3,7 @@ package muster.hub.attach;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,10 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,73 +36,111 @@ public final class ShareFiles implements ShareDisk {
       Pattern.compile("[0-9a-f]{64}-[0-9a-f]{16}-[0-7][0-9a-f]{7}-[0-9a-f]{16}");
   private static final int MAX_CACHED_NAMES = 100_000;
   private static final int FOLDERS = 256;
+  private static final String NOTE = "hand-over";
 
   private interface Job<T> {
     T run() throws IOException;
   }
 
+  /** Opens a folder, after making it if it is absent. */
+  interface Folders {
+    Disk at(Path folder) throws IOException;
+  }
+
+  private final Folders folders;
   private final Path root;
   private final Path drafts;
   private final BoundedCache<Integer, NavigableSet<ShareName>> listings =
       new BoundedCache<>(MAX_CACHED_NAMES, names -> names.size() + 1);
+
+  /** Shares whose names may not survive a power cut, and so must not be signed for. */
+  private final Set<ShareName> unsynced = new HashSet<>();
+
   private boolean failing;
 
   public ShareFiles(Path root) {
+    this(root, FolderDisk::at);
+  }
+
+  ShareFiles(Path root, Folders folders) {
+    this.folders = folders;
     this.root = root;
     this.drafts = root.resolve("drafts");
   }
 
   @Override
-  public List<ShareName> shares(ShareName after, int limit) {
+  public Listing shares(ShareName after, int limit) {
     List<ShareName> names = new ArrayList<>();
+    boolean whole = true;
     for (int folder = folderOf(after); folder < FOLDERS && names.size() < limit; folder++) {
-      listing(folder).tailSet(after, false).stream()
-          .limit(limit - names.size())
-          .forEach(names::add);
+      NavigableSet<ShareName> listing = listing(folder);
+      if (listing == null) {
+        whole = false;
+      } else {
+        listing.tailSet(after, false).stream().limit(limit - names.size()).forEach(names::add);
+      }
     }
-    return names;
+    return new Listing(names, whole);
   }
 
   @Override
-  public byte @Nullable [] read(ShareName share, long offset, int length) {
-    byte[] bytes = read(pathOf(share), offset, length);
-    if (bytes != null || Files.notExists(pathOf(share))) {
-      list(share, bytes != null);
+  public byte @Nullable [] read(ShareName share, long offset, int length) throws IOException {
+    try {
+      if (unsynced.contains(share)) {
+        throw new IOException("its folder could not be synced");
+      }
+      byte[] bytes = read(pathOf(share), offset, length);
+      list(share, true);
+      return bytes;
+    } catch (NoSuchFileException _) {
+      list(share, false);
+      return null;
+    } catch (EOFException _) {
+      return null;
+    } catch (IOException e) {
+      warn(pathOf(share) + ": " + e);
+      throw e;
     }
-    return bytes;
   }
 
   @Override
   public byte @Nullable [] read(String draft, long offset, int length) {
-    return read(drafts.resolve(draft), offset, length);
+    return attempt(() -> read(drafts.resolve(draft), offset, length));
   }
 
-  private byte @Nullable [] read(Path file, long offset, int length) {
-    return attempt(() -> {
-      try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
-        byte[] bytes = new byte[length];
-        in.skipNBytes(offset);
-        in.readFully(bytes);
-        return bytes;
-      }
-    });
-  }
-
-  @Override
-  public void delete(ShareName share) {
-    if (attempt(() -> Files.deleteIfExists(pathOf(share))) != null) {
-      list(share, false);
+  private static byte[] read(Path file, long offset, int length) throws IOException {
+    try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
+      byte[] bytes = new byte[length];
+      in.skipNBytes(offset);
+      in.readFully(bytes);
+      return bytes;
     }
   }
 
   @Override
-  public void delete(String draft) {
-    var _ = attempt(() -> Files.deleteIfExists(drafts.resolve(draft)));
+  public boolean delete(ShareName share) {
+    boolean gone =
+        attempt(() -> {
+          boolean deleted = Files.deleteIfExists(pathOf(share));
+          folders.at(pathOf(folderOf(share))).syncFolder();
+          return deleted;
+        })
+            != null;
+    if (gone) {
+      unsynced.remove(share);
+      list(share, false);
+    }
+    return gone;
   }
 
   @Override
-  public List<String> drafts() {
-    return namesIn(drafts).toList();
+  public boolean delete(String draft) {
+    return attempt(() -> Files.deleteIfExists(drafts.resolve(draft))) != null;
+  }
+
+  @Override
+  public @Nullable List<String> drafts() {
+    return namesIn(drafts);
   }
 
   @Override
@@ -113,7 +153,7 @@ public final class ShareFiles implements ShareDisk {
     return attempt(() -> {
       Path file = drafts.resolve(draft);
       if (!Files.exists(file)) {
-        FolderDisk.at(drafts).open(draft).close();
+        folders.at(drafts).open(draft).close();
       }
       return Files.write(file, bytes, StandardOpenOption.APPEND);
     })
@@ -122,37 +162,59 @@ public final class ShareFiles implements ShareDisk {
 
   @Override
   public boolean commit(String draft, ShareName share) {
-    Path file = pathOf(share);
-    failing =
+    boolean synced =
         attempt(() -> {
           try (FileChannel content =
               FileChannel.open(drafts.resolve(draft), StandardOpenOption.WRITE)) {
             content.force(true);
           }
-          Disk folder = FolderDisk.at(pathOf(folderOf(share)));
-          Files.move(drafts.resolve(draft), file, StandardCopyOption.ATOMIC_MOVE);
+          Disk folder = folders.at(pathOf(folderOf(share)));
+          Files.move(drafts.resolve(draft), pathOf(share), StandardCopyOption.ATOMIC_MOVE);
+          list(share, true);
+          unsynced.add(share);
           folder.syncFolder();
-          return file;
+          return unsynced.remove(share);
         })
-            == null;
-    if (failing) {
+            != null;
+    failing = !synced;
+    if (!synced) {
       // After a failed sync, what is read back says nothing of what is on the disk.
-      delete(draft);
-      delete(share);
-      return false;
+      boolean _ = delete(draft);
     }
-    list(share, true);
-    return true;
+    return synced;
   }
 
-  private NavigableSet<ShareName> listing(int folder) {
-    return listings.get(
-        folder,
-        () ->
-            namesIn(pathOf(folder))
-                .filter(NAME.asMatchPredicate())
-                .map(ShareName::parse)
-                .collect(Collectors.toCollection(TreeSet::new)));
+  @Override
+  public byte @Nullable [] readNote() throws IOException {
+    try {
+      return Files.readAllBytes(root.resolve(NOTE));
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public boolean writeNote(byte[] note) {
+    return attempt(() -> {
+      folders.at(root).replace(NOTE, note);
+      return note;
+    })
+        != null;
+  }
+
+  /** Null if it cannot be listed just now. */
+  private @Nullable NavigableSet<ShareName> listing(int folder) {
+    NavigableSet<ShareName> known = listings.get(folder);
+    List<String> names = known == null ? namesIn(pathOf(folder)) : null;
+    if (names != null) {
+      known =
+          names.stream()
+              .filter(NAME.asMatchPredicate())
+              .map(ShareName::parse)
+              .collect(Collectors.toCollection(TreeSet::new));
+      listings.put(folder, known);
+    }
+    return known;
   }
 
   private void list(ShareName share, boolean present) {
@@ -164,8 +226,16 @@ public final class ShareFiles implements ShareDisk {
     }
   }
 
-  private static Stream<String> namesIn(Path folder) {
-    return Stream.ofNullable(folder.toFile().list()).flatMap(Arrays::stream);
+  private @Nullable List<String> namesIn(Path folder) {
+    return attempt(() -> {
+      try (Stream<Path> paths = Files.list(folder)) {
+        return paths.map(path -> path.getFileName().toString()).toList();
+      } catch (NoSuchFileException _) {
+        return List.of();
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    });
   }
 
   private static int folderOf(ShareName share) {
@@ -186,11 +256,15 @@ public final class ShareFiles implements ShareDisk {
     } catch (NoSuchFileException | EOFException _) {
       return null;
     } catch (IOException e) {
-      if (!failing) {
-        LOG.log(System.Logger.Level.WARNING, "Cannot use the files of attachments: " + e);
-      }
-      failing = true;
+      warn(e.toString());
       return null;
     }
+  }
+
+  private void warn(String problem) {
+    if (!failing) {
+      LOG.log(System.Logger.Level.WARNING, "Cannot use the files of attachments: " + problem);
+    }
+    failing = true;
   }
 }

@@ -24,15 +24,16 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /** The API behind {@code export}, {@code ingest} and {@code roster}. */
 public final class TransferRoutes {
-  /** Names the retired hubs that still have something to hand over, besides records. */
+  /** Names the hubs that may still have something to hand over, besides records. */
   public interface NeededHubs {
-    List<Integer> get() throws IOException;
+    List<Integer> under(Roster roster);
   }
 
   private final NeededHubs neededHubs;
@@ -78,9 +79,10 @@ public final class TransferRoutes {
       throw ApiException.badRequest("Give the root of the roster with the change in it.");
     }
     Entry change = new Entry(UnitId.ROSTER, request.requiredNumber("size", Long.MAX_VALUE), root);
-    RosterCopies copies = new RosterTally(view(), change).copies();
-    List<Integer> needed = copies.handedOver() ? neededHubs.get() : List.of();
-    Names names = new Names(view().roster());
+    HubView view = view();
+    RosterCopies copies = new RosterTally(view, change).copies();
+    List<Integer> needed = copies.handedOver() ? neededHubs.under(view.roster()) : List.of();
+    Names names = new Names(view.roster());
     return Reply.json(
         needed.isEmpty()
             ? copies

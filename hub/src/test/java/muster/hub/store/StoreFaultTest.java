@@ -1,7 +1,7 @@
 package muster.hub.store;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -108,7 +108,9 @@ class StoreFaultTest {
         }
         MemoryDisk after = failing.afterPowerCut();
         try (SyncedEnd end = new SyncedEnd(after)) {
-          assertThat(end.load(new BadSectors(after)).address()).as("calls %d and %d", first, second).isEqualTo(200);
+          assertThat(end.load(new BadSectors(after)).address())
+              .as("calls %d and %d", first, second)
+              .isEqualTo(200);
         }
       }
     }

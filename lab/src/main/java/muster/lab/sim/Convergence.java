@@ -39,6 +39,8 @@ final class Convergence {
     }
     world.promises.suspendClaimTwo(false);
     writeAndSettle();
+    await("the hand-over of shares does not end", world.attachments::areHandedOver);
+    world.attachments.checkKept();
     if (!retired.isEmpty()) {
       world.rarePaths.reach("retired hubs were switched off");
       retired.forEach(world::switchOff);

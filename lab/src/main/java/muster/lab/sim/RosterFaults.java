@@ -135,10 +135,12 @@ final class RosterFaults {
             .map(SimHub::view)
             .filter(view -> view != null && view.standing().countsIn(roster, quorum.epoch()))
             .count();
-    if (settled < Math.max(quorum.receipts(), quorum.witnesses())) {
+    if (settled < Math.max(quorum.receipts(), quorum.witnesses())
+        || !world.attachments.areHandedOver()) {
       world.scheduler.after(100, () -> stopRetiredHubsEarly(quorum));
     } else {
       world.retired().forEach(world::switchOff);
+      world.attachments.checkKept();
     }
   }
 

@@ -2,15 +2,18 @@ package muster.lab.sim;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.lab.scenario.SeedRange;
+import muster.lab.sim.Simulation.Extra;
 import muster.lab.timed.PlayOptions;
 import muster.lab.timed.SweepCommand;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--granting", description = "Limits units, which write on regardless.")
   private boolean granting;
 
+  @Option(names = "--attaching", description = "Sends files, and fails the disks of their shares.")
+  private boolean attaching;
+
   @Mixin private Output output;
 
   @Override
@@ -84,8 +90,7 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private Optional<Failure> run(long seed, RarePaths rarePaths) {
-    Simulation.Outcome outcome =
-        Simulation.run(seed, erasing, granting, trace ? output::progress : _ -> {});
+    Simulation.Outcome outcome = Simulation.run(seed, extras(), trace ? output::progress : _ -> {});
     rarePaths.addAll(outcome.rarePaths());
     String cause = outcome.failure();
     if (cause == null) {
@@ -93,6 +98,17 @@ public final class SimCommand implements Callable<Integer> {
     }
     output.progress("seed " + seed + " failed at " + outcome.endMillis() + " ms: " + cause);
     return Optional.of(new Failure(seed, cause));
+  }
+
+  private Set<Extra> extras() {
+    Set<Extra> extras = EnumSet.allOf(Extra.class);
+    extras.removeIf(extra ->
+        !switch (extra) {
+          case ERASING -> erasing;
+          case GRANTING -> granting;
+          case ATTACHING -> attaching;
+        });
+    return extras;
   }
 
   private String describe(Summary summary) {
@@ -110,6 +126,7 @@ public final class SimCommand implements Callable<Integer> {
               + seed
               + (erasing ? " --erasing" : "")
               + (granting ? " --granting" : "")
+              + (attaching ? " --attaching" : "")
               + " --trace");
     }
     return text.toString();

@@ -63,6 +63,7 @@ final class SimHub extends Machine {
   final int id;
   final Liar liar;
   final SimLinks links;
+  final SimShares shares = new SimShares(this);
   private final SigningKey key;
   private final Map<Long, Gathered> gathered = new HashMap<>();
   private final Run enrolment;
@@ -175,6 +176,7 @@ final class SimHub extends Machine {
     cutPower();
     disk = copy.disk().afterPowerCut();
     disk.setFull(false);
+    shares.emptyDisk();
     firstStart = copy.firstStart();
     restored = operatorKnows;
   }
@@ -213,6 +215,7 @@ final class SimHub extends Machine {
     }
     handle(new Event.Tick());
     later(300_000, this::upkeep);
+    shares.poweredOn();
     if (world.erasures.isOn()) {
       wipeKeys();
     }

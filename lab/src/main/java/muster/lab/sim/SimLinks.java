@@ -10,6 +10,7 @@ import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.view.HubView;
+import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
@@ -76,7 +77,13 @@ final class SimLinks {
       other.links.peers.put(hub.id, connection);
       hub.handle(new Event.PeerUp(other.id));
       other.handle(new Event.PeerUp(hub.id));
+      hub.shares.run(node -> node.linkChanged(other.id));
+      other.shares.run(node -> node.linkChanged(hub.id));
     }
+  }
+
+  boolean reaches(int peer) {
+    return peers.containsKey(peer);
   }
 
   private void dialInVain(SimHub refuser) {
@@ -178,6 +185,10 @@ final class SimLinks {
   }
 
   void fromPeer(int peer, Message message) {
+    if (message instanceof AttachmentMessage ofShares && world.attachments.isOn()) {
+      hub.shares.run(node -> node.fromHub(peer, ofShares));
+      return;
+    }
     listingCheck.fromPeer(message);
     hub.handle(new Event.FromPeer(peer, message));
   }

@@ -31,6 +31,7 @@ final class SimWorld {
   final RarePaths rarePaths = new RarePaths();
   final Truth truth = new Truth();
   final SimErasures erasures = new SimErasures(this);
+  final SimAttachments attachments = new SimAttachments(this);
   final List<SimHub> hubs = new ArrayList<>();
   final List<SimUnit> units = new ArrayList<>();
   final Hash cluster;
@@ -187,7 +188,14 @@ final class SimWorld {
 
   /** Gives the budget back for hubs that have recovered, so that others can take their turn. */
   void forgive(SimHub hub) {
-    harmed.remove(hub);
+    // A hub has its records back long before its shares.
+    if (!attachments.isOn()) {
+      harmed.remove(hub);
+    }
+  }
+
+  boolean lossesAreWithinTheBudget() {
+    return everHarmed.size() <= authority.crashes();
   }
 
   void destroy(SimHub hub) {

@@ -3,6 +3,7 @@ package muster.lab.sim;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -27,9 +28,20 @@ public final class Simulation {
   /** How a run ended: {@code failure} is null if every promise held. */
   public record Outcome(long seed, @Nullable String failure, RarePaths rarePaths, long endMillis) {}
 
+  /** What a run may have besides plain records. */
+  public enum Extra {
+    /** Half of the records are protected, and the authority erases some. */
+    ERASING,
+    /** The authority limits what units may write. */
+    GRANTING,
+    /** Files are sent to the hubs, and the disks of shares fail. */
+    ATTACHING
+  }
+
   private final SimWorld world;
   private final RandomGenerator random;
   private final boolean granting;
+  private boolean chained;
 
   private Simulation(long seed, boolean granting, Consumer<String> trace) {
     SplittableRandom seeded = new SplittableRandom(seed);
@@ -40,22 +52,20 @@ public final class Simulation {
 
   /** Runs a seed. Seeds that end in 999 have 60 hubs, and others that end in 99 have 20. */
   public static Outcome run(long seed, Consumer<String> trace) {
-    return run(seed, false, false, trace);
+    return run(seed, Set.of(), trace);
   }
 
-  /**
-   * With {@code erasing}, half of the records are protected, and the authority erases some. With
-   * {@code granting}, it limits what units may write.
-   */
-  public static Outcome run(long seed, boolean erasing, boolean granting, Consumer<String> trace) {
-    return SignatureMemo.during(() -> outcome(seed, erasing, granting, trace));
+  public static Outcome run(long seed, Set<Extra> extras, Consumer<String> trace) {
+    return SignatureMemo.during(() -> outcome(seed, extras, trace));
   }
 
-  private static Outcome outcome(
-      long seed, boolean erasing, boolean granting, Consumer<String> trace) {
-    Simulation simulation = new Simulation(seed, granting, trace);
-    if (erasing) {
+  private static Outcome outcome(long seed, Set<Extra> extras, Consumer<String> trace) {
+    Simulation simulation = new Simulation(seed, extras.contains(Extra.GRANTING), trace);
+    if (extras.contains(Extra.ERASING)) {
       simulation.world.erasures.turnOn();
+    }
+    if (extras.contains(Extra.ATTACHING)) {
+      simulation.world.attachments.turnOn();
     }
     String failure = null;
     try {
@@ -83,6 +93,7 @@ public final class Simulation {
     world.log(null, world.authority.roster().quorum().toString());
     if (random.nextInt(6) == 0 && world.hubs.size() < 20) {
       world.keepOnlyAChain();
+      chained = true;
     }
     RosterFaults roster = new RosterFaults(world);
     Faults faults = new Faults(world, roster);
@@ -117,6 +128,11 @@ public final class Simulation {
     }
     if (world.erasures.isOn()) {
       repeat(2_500, endMillis, world.erasures::orderAny);
+    }
+    // Shares need direct links. With no files, a chain of hubs must still finish its hand-overs.
+    if (world.attachments.isOn() && !chained) {
+      repeat(500, endMillis, world.attachments::attachAny);
+      repeat(2_000, endMillis, world.attachments::failAnyDisk);
     }
     world.scheduler.runFor(millis + 1_100);
     world.log(null, "the faults end");

@@ -1,5 +1,6 @@
 package muster.lab.timed;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -11,12 +12,27 @@ import muster.protocol.share.ShareName;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's shares and drafts, in memory. */
-final class MemoryShareDisk implements ShareDisk {
+public final class MemoryShareDisk implements ShareDisk {
   final TreeMap<ShareName, byte[]> shares = new TreeMap<>();
   final TreeMap<String, byte[]> drafts = new TreeMap<>();
+  byte @Nullable [] note;
+  boolean readsFail;
+  boolean listingsFail;
+  boolean writesFail;
+
+  public void setFailing(boolean reads, boolean listings, boolean writes) {
+    readsFail = reads;
+    listingsFail = listings;
+    writesFail = writes;
+  }
+
+  /** Whatever errors the disk gives. */
+  public boolean has(ShareName share) {
+    return shares.containsKey(share);
+  }
 
   /** Drafts lose their ends, or have zeros there. */
-  void cutPower(RandomGenerator random) {
+  public void cutPower(RandomGenerator random) {
     drafts.replaceAll((_, bytes) -> {
       byte[] start = Arrays.copyOf(bytes, random.nextInt(bytes.length + 1));
       return random.nextBoolean() ? start : Arrays.copyOf(start, bytes.length);
@@ -24,33 +40,39 @@ final class MemoryShareDisk implements ShareDisk {
   }
 
   @Override
-  public List<ShareName> shares(ShareName after, int limit) {
-    return shares.tailMap(after, false).keySet().stream().limit(limit).toList();
+  public Listing shares(ShareName after, int limit) {
+    return new Listing(
+        shares.tailMap(after, false).keySet().stream().limit(listingsFail ? 0 : limit).toList(),
+        !listingsFail);
   }
 
   @Override
-  public byte @Nullable [] read(ShareName share, long offset, int length) {
+  public byte @Nullable [] read(ShareName share, long offset, int length) throws IOException {
+    // A file opens although its sectors cannot be read.
+    if (readsFail && length > 0 && shares.containsKey(share)) {
+      throw new IOException("Input/output error");
+    }
     return part(shares.get(share), offset, length);
   }
 
   @Override
   public byte @Nullable [] read(String draft, long offset, int length) {
-    return part(drafts.get(draft), offset, length);
+    return readsFail ? null : part(drafts.get(draft), offset, length);
   }
 
   @Override
-  public void delete(ShareName share) {
-    shares.remove(share);
+  public boolean delete(ShareName share) {
+    return write(() -> shares.remove(share));
   }
 
   @Override
-  public void delete(String draft) {
-    drafts.remove(draft);
+  public boolean delete(String draft) {
+    return write(() -> drafts.remove(draft));
   }
 
   @Override
-  public List<String> drafts() {
-    return List.copyOf(drafts.keySet());
+  public @Nullable List<String> drafts() {
+    return listingsFail ? null : List.copyOf(drafts.keySet());
   }
 
   @Override
@@ -60,17 +82,37 @@ final class MemoryShareDisk implements ShareDisk {
 
   @Override
   public boolean append(String draft, byte[] bytes) {
-    drafts.merge(
-        draft,
-        bytes.clone(),
-        (old, more) -> ByteBuffer.allocate(old.length + more.length).put(old).put(more).array());
-    return true;
+    return write(() ->
+        drafts.merge(
+            draft,
+            bytes.clone(),
+            (old, more) ->
+                ByteBuffer.allocate(old.length + more.length).put(old).put(more).array()));
   }
 
   @Override
   public boolean commit(String draft, ShareName share) {
-    shares.put(share, Objects.requireNonNull(drafts.remove(draft)));
-    return true;
+    return write(() -> shares.put(share, Objects.requireNonNull(drafts.remove(draft))));
+  }
+
+  @Override
+  public byte @Nullable [] readNote() throws IOException {
+    if (readsFail && note != null) {
+      throw new IOException("Input/output error");
+    }
+    return note;
+  }
+
+  @Override
+  public boolean writeNote(byte[] next) {
+    return write(() -> note = next.clone());
+  }
+
+  private boolean write(Runnable change) {
+    if (!writesFail) {
+      change.run();
+    }
+    return !writesFail;
   }
 
   private static byte @Nullable [] part(byte @Nullable [] bytes, long offset, int length) {

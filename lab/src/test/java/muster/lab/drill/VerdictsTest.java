@@ -1,16 +1,15 @@
 package muster.lab.drill;
 
-import muster.proof.codec.Encoder;
-import muster.testkit.KeyedRecords;
-import java.util.SplittableRandom;
 import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import muster.lab.drill.SamplingRig.RigHub;
+import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.roster.RosterChange;
@@ -18,6 +17,7 @@ import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
 import muster.protocol.wire.PeerMessage.Pull;
+import muster.testkit.KeyedRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,8 +86,11 @@ class VerdictsTest {
 
   @Test
   void columnsDoNotMakeARecordAvailableWhoseKeyIsLost() {
-    FieldRecord plain = FieldRecord.of("casualty", "C-17", Op.LOG, 1, "", List.of(), new byte[] {'1'}, new byte[300]);
-    MadeLog log = MadeLog.of(rig.plan, 0, List.of(KeyedRecords.protect(plain, new SplittableRandom(1))));
+    FieldRecord plain =
+        FieldRecord.of(
+            "casualty", "C-17", Op.LOG, 1, "", List.of(), new byte[] {'1'}, new byte[300]);
+    MadeLog log =
+        MadeLog.of(rig.plan, 0, List.of(KeyedRecords.protect(plain, new SplittableRandom(1))));
     rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
     rig.change(asker, RosterChange.ProtectKind.erasable("casualty", List.of()));
     rig.hubs.forEach(hub -> hub.ingest(log.run()));
@@ -96,7 +99,8 @@ class VerdictsTest {
 
     for (RigHub hub : rig.hubs) {
       hub.stop();
-      hub.disk.rot(new Encoder().i64(log.run().records().getFirst().recordKey().high()).toByteArray());
+      hub.disk.rot(
+          new Encoder().i64(log.run().records().getFirst().recordKey().high()).toByteArray());
       hub.store.scrub(Long.MAX_VALUE / 2);
     }
     rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import muster.lab.LabMain;
+import muster.lab.sim.Simulation.Extra;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -57,20 +59,31 @@ class SimulationTest {
 
   @Test
   void theyHoldWhileRecordsAreErased() {
-    assertThat(String.join("\n", run(LongStream.rangeClosed(1, 60), true, false).counts().keySet()))
+    assertThat(
+            String.join("\n", run(LongStream.rangeClosed(1, 60), Extra.ERASING).counts().keySet()))
         .contains("a hub took an erased record", "ResolveFork", "since its disk is empty");
   }
 
   @Test
   void theyHoldWhileGrantsChange() {
-    assertThat(String.join("\n", run(LongStream.rangeClosed(1, 40), false, true).counts().keySet()))
+    assertThat(
+            String.join("\n", run(LongStream.rangeClosed(1, 40), Extra.GRANTING).counts().keySet()))
         .contains("a record was shown as denied", "ResolveFork", "has forked");
+  }
+
+  @Test
+  void savedAttachmentsOutliveTheHubsThatMayBeStopped() {
+    assertThat(
+            String.join(
+                "\n", run(LongStream.rangeClosed(1, 30), Extra.ATTACHING).counts().keySet()))
+        .contains(
+            "a saved attachment was looked for", "nearly all hubs were replaced", "RelayHandOver");
   }
 
   @Test
   void everySeedThatOnceFailedPasses() {
     run(LongStream.of(ONCE_FAILED));
-    run(LongStream.of(5014492, 5015099, 5015313, 5015519, 5015620), true, true);
+    run(LongStream.of(5014492, 5015099, 5015313, 5015519, 5015620), Extra.ERASING, Extra.GRANTING);
   }
 
   @Test
@@ -107,16 +120,9 @@ class SimulationTest {
     return lines;
   }
 
-  private static RarePaths run(LongStream seeds) {
-    return run(seeds, false, false);
-  }
-
-  private static RarePaths run(LongStream seeds, boolean erasing, boolean granting) {
+  private static RarePaths run(LongStream seeds, Extra... extras) {
     List<Simulation.Outcome> outcomes =
-        seeds
-            .parallel()
-            .mapToObj(seed -> Simulation.run(seed, erasing, granting, _ -> {}))
-            .toList();
+        seeds.parallel().mapToObj(seed -> Simulation.run(seed, Set.of(extras), _ -> {})).toList();
     assertThat(outcomes)
         .filteredOn(outcome -> outcome.failure() != null)
         .extracting(outcome -> "seed " + outcome.seed() + ": " + outcome.failure())

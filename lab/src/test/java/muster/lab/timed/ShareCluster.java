@@ -16,13 +16,17 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Erasures;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.attach.AttachmentHost;
@@ -50,6 +54,10 @@ final class ShareCluster {
   long millis;
   long uploadedBytes;
   int home;
+
+  /** Hubs whose ids differ by more have no link. */
+  int reach = Integer.MAX_VALUE;
+
   Consumer<Attached> onSaved = _ -> {};
 
   private final TreeMap<Long, List<Runnable>> due = new TreeMap<>();
@@ -62,7 +70,15 @@ final class ShareCluster {
     final List<AttachmentMessage> heard = new ArrayList<>();
     @Nullable AttachmentNode node;
     long receivedBytes;
-    int callsToRetiredHubs;
+    long recordBytes;
+    int epochAtStart;
+
+    /** Until then its attachments' thread waits for the disk, while its links stay up. */
+    long stalledUntilMillis;
+
+    /** A present hub links with retired ones only while it wants them, and forgets at a restart. */
+    long wantsRetiredUntilMillis;
+
     long capacityBytes = 1L << 40;
 
     /** What it sends in place of each message; null for nothing. */
@@ -74,11 +90,21 @@ final class ShareCluster {
     }
 
     void start() {
+      wantsRetiredUntilMillis = 0;
       node =
           new AttachmentNode(new AttachmentNode.Setup(id, key, disk, this, random.split()), roster);
       hubs.stream()
           .filter(other -> other.node != null)
           .forEach(other -> other.node().linkChanged(id));
+    }
+
+    /** It drops or garbles a random part of all that it sends. */
+    void lieAtRandom(RandomGenerator lies, double honesty) {
+      lie =
+          message ->
+              lies.nextDouble() < honesty
+                  ? message
+                  : lies.nextBoolean() ? null : garbled(message, lies);
     }
 
     void crash() {
@@ -91,12 +117,13 @@ final class ShareCluster {
       crash();
       disk.shares.clear();
       disk.drafts.clear();
+      disk.note = null;
     }
 
     @Override
     public void send(int hub, AttachmentMessage message) {
       Member to = hubs.get(hub);
-      AttachmentNode addressed = to.node;
+      AttachmentNode addressed = reaches(hub) ? to.node : null;
       carry(
           lie.apply(message),
           arrived -> {
@@ -112,7 +139,16 @@ final class ShareCluster {
 
     @Override
     public boolean reaches(int hub) {
-      return hubs.get(hub).node != null;
+      return hubs.get(hub).node != null
+          && Math.abs(hub - id) <= reach
+          && wants(hub)
+          && hubs.get(hub).wants(id);
+    }
+
+    private boolean wants(int hub) {
+      return roster.quorum().contains(hub)
+          || !roster.quorum().contains(id)
+          || millis < wantsRetiredUntilMillis;
     }
 
     @Override
@@ -123,6 +159,7 @@ final class ShareCluster {
     @Override
     public long freeBytes() {
       return capacityBytes
+          - recordBytes
           - Stream.concat(disk.shares.values().stream(), disk.drafts.values().stream())
               .mapToLong(bytes -> bytes.length)
               .sum();
@@ -130,12 +167,22 @@ final class ShareCluster {
 
     @Override
     public long recordBytes() {
-      return 0;
+      return recordBytes;
     }
 
     @Override
     public void callRetiredHubs() {
-      callsToRetiredHubs++;
+      wantsRetiredUntilMillis = millis + 60_000;
+    }
+
+    @Override
+    public int epochAtStart() {
+      return epochAtStart;
+    }
+
+    @Override
+    public Erasures wipedKeys() {
+      return roster.erasures();
     }
   }
 
@@ -153,17 +200,27 @@ final class ShareCluster {
     RosterChange enrolment =
         new RosterChange.EnrolUnits(List.of(new RosterChange.NewUnit("u", "", unitKey, List.of())));
     roster = Roster.of(List.of(genesis.toRecord(0), enrolment.toRecord(1)));
+    change(new RosterChange.SetRelease(ReleaseLevel.V0_4));
     unit = UnitId.of(1, unitKey);
     uploader = new Uploader(new Folder(), random.split());
     hubs.forEach(Member::start);
   }
 
+  void change(RosterChange change) {
+    roster = roster.apply(change.toRecord(millis));
+  }
+
   void changeHubs(int added, List<Integer> retired, int crashes, int liars) {
-    roster =
-        roster.apply(
-            new RosterChange.ChangeHubs(newHubs(added), retired, crashes, liars, false)
-                .toRecord(millis));
+    changeHubs(added, retired, crashes, liars, false);
+  }
+
+  void changeHubs(int added, List<Integer> retired, int crashes, int liars, boolean forced) {
+    int epoch = roster.quorum().epoch();
+    change(new RosterChange.ChangeHubs(newHubs(added), retired, crashes, liars, forced));
+    assertThat(roster.quorum().epoch()).as("the change applies").isGreaterThan(epoch);
     hubs.subList(hubs.size() - added, hubs.size()).forEach(Member::start);
+    hubs.forEach(hub ->
+        hub.wantsRetiredUntilMillis = Math.max(hub.wantsRetiredUntilMillis, millis + 10_000));
   }
 
   /** Abandons the changes after that roster. The hubs that they added are gone with their disks. */
@@ -197,6 +254,10 @@ final class ShareCluster {
     return Objects.requireNonNull(files.get(attached.file().hash()));
   }
 
+  void startAll() {
+    hubs.stream().filter(hub -> hub.node == null).forEach(Member::start);
+  }
+
   void cutUnitsLink() {
     link++;
   }
@@ -213,7 +274,7 @@ final class ShareCluster {
         due.pollFirstEntry().getValue().forEach(Runnable::run);
       }
       for (Member hub : hubs) {
-        for (boolean busy = hub.node != null; busy; ) {
+        for (boolean busy = hub.node != null && millis >= hub.stalledUntilMillis; busy; ) {
           busy = hub.node().work() == 0;
         }
       }
@@ -235,8 +296,13 @@ final class ShareCluster {
   }
 
   AttachmentNode.@Nullable Found find(Member hub, Attached attached) {
-    return this.<AttachmentNode.Found>await(
-        then -> hub.node().find(attached.file().hash(), _ -> true, then));
+    return search(hub, attached).found();
+  }
+
+  AttachmentNode.Search search(Member hub, Attached attached) {
+    return Objects.requireNonNull(
+        this.<AttachmentNode.Search>await(
+            then -> hub.node().find(attached.file().hash(), _ -> true, 250, then)));
   }
 
   /** Null if the hub cannot rebuild it. */
@@ -270,6 +336,17 @@ final class ShareCluster {
               "h" + hubs.size(), "", hubs.getLast().key.verifyingKey(), "sim", 1));
     }
     return added;
+  }
+
+  private static @Nullable AttachmentMessage garbled(
+      AttachmentMessage message, RandomGenerator random) {
+    byte[] frame = Wire.encode(message);
+    frame[random.nextInt(1, frame.length)] ^= (byte) (1 << random.nextInt(8));
+    try {
+      return (AttachmentMessage) Wire.decode(frame);
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   private void moveOn() {

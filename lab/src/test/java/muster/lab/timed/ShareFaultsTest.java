@@ -9,16 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import muster.proof.codec.MalformedException;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
-import muster.protocol.wire.AttachmentMessage;
-import muster.protocol.wire.Wire;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,13 +31,7 @@ class ShareFaultsTest {
     int crashes = random.nextInt(1, 4);
     ShareCluster cluster = new ShareCluster(seed, 2 * crashes + random.nextInt(3, 9), crashes, 1);
     ShareCluster.Member liar = cluster.hubs.get(random.nextInt(3));
-    SplittableRandom lies = random.split();
-    double honesty = random.nextDouble();
-    liar.lie =
-        message ->
-            lies.nextDouble() < honesty
-                ? message
-                : lies.nextBoolean() ? null : garbled(message, lies);
+    liar.lieAtRandom(random.split(), random.nextDouble());
     Set<ShareCluster.Member> emptied = new HashSet<>();
     cluster.onSaved =
         attached ->
@@ -76,12 +65,12 @@ class ShareFaultsTest {
                 List.of(hub.id),
                 crashes,
                 1);
-        default -> startAll(cluster);
+        default -> cluster.startAll();
       }
       long until = cluster.millis + random.nextInt(1_500);
       boolean _ = cluster.runUntil(() -> cluster.millis >= until, 2);
     }
-    startAll(cluster);
+    cluster.startAll();
     cluster.saveAll();
     cluster.run(240);
 
@@ -97,21 +86,6 @@ class ShareFaultsTest {
               Arrays.equals(cluster.fetch(honest.getLast(), attached), cluster.bytesOf(attached)))
           .as("%s is read back", attached)
           .isTrue();
-    }
-  }
-
-  private static void startAll(ShareCluster cluster) {
-    cluster.hubs.stream().filter(hub -> hub.node == null).forEach(ShareCluster.Member::start);
-  }
-
-  private static @Nullable AttachmentMessage garbled(
-      AttachmentMessage message, RandomGenerator random) {
-    byte[] frame = Wire.encode(message);
-    frame[random.nextInt(1, frame.length)] ^= (byte) (1 << random.nextInt(8));
-    try {
-      return (AttachmentMessage) Wire.decode(frame);
-    } catch (MalformedException _) {
-      return null;
     }
   }
 }

@@ -30,28 +30,6 @@ class SharesTest {
   private final ShareCluster cluster = new ShareCluster(1, 12, 2, 1);
 
   @Test
-  void retiredHubsThatOweSharesAreCalledAgainOnceTheirLinksLapse() {
-    ShareCluster small = new ShareCluster(1, 5, 1, 1);
-    small.attach(1_000);
-    small.saveAll();
-    List<Integer> retired = small.roster.quorum().hubs();
-    small.changeHubs(5, retired, 1, 1);
-    small.serving().forEach(hub -> hub.capacityBytes = 0);
-    small.run(5);
-    assertThat(small.serving()).allMatch(hub -> hub.callsToRetiredHubs > 0);
-    ShareCluster.Member asker = small.serving().getFirst();
-    assertThat(small.<List<Integer>>await(asker.node()::neededRetiredHubs)).isEqualTo(retired);
-
-    retired.forEach(hub -> small.hubs.get(hub).crash());
-    small.run(1);
-    small.serving().forEach(hub -> hub.callsToRetiredHubs = 0);
-
-    assertThat(small.<List<Integer>>await(asker.node()::neededRetiredHubs)).isEqualTo(retired);
-    small.run(1);
-    assertThat(small.serving()).allMatch(hub -> hub.callsToRetiredHubs > 0);
-  }
-
-  @Test
   void atSixtyHubsAPhotoCostsEachATwentieth() {
     ShareCluster large = new ShareCluster(1, 60, 18, 1);
     Attached photo = large.attach(3_000_000);
@@ -142,7 +120,7 @@ class SharesTest {
     wrong = wrong.with(wrong.roots(), Arrays.asList(own, own, right.endorsements().getLast()));
     cluster.hubs.get(1).disk.shares.clear();
 
-    assertThat(agrees(liar, new KeepShare(0, wrong))).isFalse();
+    assertThat(agrees(liar, new KeepShare(0, wrong, false))).isFalse();
     assertThat(agrees(liar, new CheckCoding(0, wrong))).isFalse();
     assertThat(agrees(liar, new CheckCoding(0, right))).isTrue();
   }

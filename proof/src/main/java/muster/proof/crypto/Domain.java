@@ -17,6 +17,7 @@ public enum Domain {
   STRIPE("stripe"),
   CODING("coding"),
   SHARE("share"),
+  HAND_OVER("hand-over"),
   GREETING("greeting"),
   TOKEN("token"),
   RETRY("retry"),

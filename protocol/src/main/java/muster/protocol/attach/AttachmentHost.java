@@ -20,6 +20,11 @@ public interface AttachmentHost {
     return Erasures.NONE;
   }
 
+  /** The epoch in which this hub's records were settled when its process started. */
+  default int epochAtStart() {
+    return 0;
+  }
+
   long freeBytes();
 
   /** What all records take on this hub's disk. */

@@ -1,13 +1,7 @@
 package muster.protocol.attach;
 
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,9 +15,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
-import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
-import muster.protocol.share.ShareReceipts;
 import muster.protocol.stripe.Cell;
 import muster.protocol.stripe.Column;
 import muster.protocol.stripe.Grid;
@@ -54,6 +46,11 @@ public final class AttachmentNode {
   /** A certified coding of a file, and who has just signed for it. */
   public record Found(Coding coding, Signers signers) {}
 
+  /**
+   * With nothing found, it is {@code certain} only if every hub in reach has said that it has none.
+   */
+  public record Search(@Nullable Found found, boolean certain) {}
+
   private final ShareContext context;
   private final SigningKey key;
   private final ShareRoom room;
@@ -65,7 +62,8 @@ public final class AttachmentNode {
   private final UploadService desk;
   private final ShareSweep sweep;
   private final ShareEraser eraser;
-  private final Set<Integer> handingOver = new TreeSet<>();
+  private final Drafts drafts;
+  private final ShareHandOver handOver;
   private long tickAtMillis = Long.MIN_VALUE;
 
   public AttachmentNode(Setup setup, Roster roster) {
@@ -74,12 +72,15 @@ public final class AttachmentNode {
     room = new ShareRoom(context);
     own = new OwnShares(context, room);
     supply = new StripeSupply(context);
-    checker = new CodingChecker(context, supply, key);
-    taker = new ShareTaker(context, own, room, supply);
-    dispersals = new Dispersals(context, supply, room, key);
-    desk = new UploadService(context, own, room, dispersals);
-    sweep = new ShareSweep(context, own, dispersals);
-    eraser = new ShareEraser(context, own, key);
+    drafts = new Drafts(context);
+    ShareOffers offers = new ShareOffers(context);
+    checker = new CodingChecker(context, own, supply, key);
+    taker = new ShareTaker(context, own, room, supply, drafts);
+    dispersals = new Dispersals(context, supply, room, offers, drafts, key);
+    desk = new UploadService(context, own, room, dispersals, offers, drafts);
+    handOver = new ShareHandOver(context, key);
+    sweep = new ShareSweep(context, own, dispersals, offers, handOver);
+    eraser = new ShareEraser(context, own, drafts, key);
   }
 
   /** Gives the time, and the roster, which must go on from the last. */
@@ -93,12 +94,13 @@ public final class AttachmentNode {
     if (context.millis >= tickAtMillis) {
       tickAtMillis = context.millis + TICK_MILLIS;
       context.expire(hub -> !context.reaches(hub));
-      context.deleteUnusedDrafts();
+      drafts.tick();
       supply.tick();
       dispersals.tick();
       desk.tick();
       eraser.tick();
       sweep.tick();
+      handOver.tick();
       room.tick();
     }
     return context.step() ? 0 : tickAtMillis - context.millis;
@@ -117,18 +119,20 @@ public final class AttachmentNode {
 
   public void fromHub(int hub, AttachmentMessage message) {
     // A retired hub compares shares only until it has handed them over.
-    if (message instanceof AttachmentMessage.AskHandOver
-        || (message instanceof CompareShares && !context.serves(hub))) {
+    if (message instanceof CompareShares && !context.serves(hub)) {
       context.host.callRetiredHubs();
+      handOver.sawAtWork(hub);
     }
     switch (message) {
       case Response response -> context.answered(hub, response);
-      case AttachmentMessage.AskHandOver _
-          when hasHandedOver() && (hasNoShare() || !context.serves(context.self)) ->
-          context.answer(hub, message, _ -> {});
+      case AttachmentMessage.AskHandOver request ->
+          handOver.answer(hub, request, sweep.foundAllSaved());
+      case AttachmentMessage.RelayHandOver request -> handOver.relay(hub, request);
+      case AttachmentMessage.AskRoom request when room.admits(request.unit(), request.bytes()) ->
+          context.answer(hub, request, _ -> {});
       case AttachmentMessage.AskErased request -> eraser.answer(hub, request);
       case KeepShare offer -> taker.offered(hub, offer);
-      case CompareShares request -> sweep.compare(hub, request);
+      case CompareShares request -> ShareCensus.answer(context, own, hub, request);
       case CheckCoding request -> checker.check(hub, request);
       // A retired hub may still be linked, to give and not to take.
       case AttachmentMessage _ when !mayRead(hub) -> context.decline(hub, message);
@@ -155,27 +159,19 @@ public final class AttachmentNode {
     }
   }
 
-  /** Finds the best kept coding of a file, among the wanted ones if there is any. Null if none. */
-  public void find(Hash file, Predicate<ShareName> wanted, Consumer<@Nullable Found> then) {
+  /**
+   * Finds the best kept coding of a file, among the wanted ones if there is any.
+   *
+   * @param lingerMillis how long to go on counting signers once there are enough
+   */
+  public void find(
+      Hash file, Predicate<ShareName> wanted, long lingerMillis, Consumer<? super Search> then) {
     new ShareCall(
             context,
             context.random.nextLong(),
             wanted,
-            all -> {
-              Queue<Map.Entry<Signers, Integer>> sources = new ArrayDeque<>();
-              Stream.concat(all.stream(), ofOtherBranches(file))
-                  .sorted(
-                      Comparator.comparing((Signers each) -> !wanted.test(each.receipts().name()))
-                          .thenComparing(
-                              each -> each.count() > 0 && each.count() < each.keepers().needed()))
-                  .forEach(each -> {
-                    sources.add(Map.entry(each, context.self));
-                    each.receipts()
-                        .signatures()
-                        .forEach(signed -> sources.add(Map.entry(each, signed.hub())));
-                  });
-              fetchCoding(sources, then);
-            })
+            result -> new CodingSearch(context, result, own.namesOf(file), wanted, then).advance())
+        .lingering(lingerMillis)
         .start(file, false);
   }
 
@@ -192,7 +188,7 @@ public final class AttachmentNode {
   /** The attachments of up to so many of this hub's shares, from a random place on. */
   public List<Attached> someAttachments(int count) {
     return Stream.of(ShareName.before(Hash.random(context.random)), ShareName.LEAST)
-        .flatMap(after -> context.disk.shares(after, count).stream())
+        .flatMap(after -> context.disk.shares(after, count).names().stream())
         .distinct()
         .limit(count)
         .map(own::header)
@@ -202,10 +198,10 @@ public final class AttachmentNode {
   }
 
   /**
-   * Whether, since the last change of hubs, it has seen every file saved of which it has a share.
+   * Whether the hand-over is done, and this hub has itself seen its files saved by today's hubs.
    */
   public boolean hasHandedOver() {
-    return hasNoShare() || sweep.foundAllSaved();
+    return sweep.foundAllSaved() && awaitedHubs().isEmpty();
   }
 
   /** Has this hub, and all in reach, sign for the orders to erase that they have carried out. */
@@ -213,50 +209,9 @@ public final class AttachmentNode {
     eraser.gather(nonce, then);
   }
 
-  /** Asks the retired hubs in reach, and gives those that must keep running for their shares. */
-  public void neededRetiredHubs(Consumer<? super List<Integer>> then) {
-    Set<Integer> awaited = new TreeSet<>(context.hubsInReach());
-    awaited.removeIf(context::serves);
-    if (awaited.isEmpty()) {
-      then.accept(stillNeeded());
-    }
-    for (int hub : List.copyOf(awaited)) {
-      context.ask(
-          hub,
-          AttachmentMessage.AskHandOver::new,
-          ShareContext.PROMPT_MILLIS,
-          _ -> true,
-          done -> {
-            if (done == null) {
-              handingOver.add(hub);
-            } else {
-              handingOver.remove(hub);
-            }
-            awaited.remove(hub);
-            if (awaited.isEmpty()) {
-              then.accept(stillNeeded());
-            }
-          });
-    }
-  }
-
-  /** Up to {@code f} may have died before they were done. */
-  private List<Integer> stillNeeded() {
-    if (!handingOver.isEmpty()) {
-      // It needs links with today's keepers, to see its files saved, and with this hub to say so.
-      context.hubsInReach().stream()
-          .filter(context::serves)
-          .forEach(hub ->
-              context.send(hub, new AttachmentMessage.AskHandOver(context.random.nextLong())));
-    }
-    List<Integer> inReach = handingOver.stream().filter(context::reaches).toList();
-    return handingOver.size() - inReach.size() > context.roster.quorum().crashes()
-        ? List.copyOf(handingOver)
-        : inReach;
-  }
-
-  private boolean hasNoShare() {
-    return context.disk.shares(ShareName.LEAST, 1).isEmpty();
+  /** The hubs that the hand-over of shares waits for. With none, all is saved by today's hubs. */
+  public List<Integer> awaitedHubs() {
+    return handOver.awaited();
   }
 
   /** Hubs that were retired together rebuild from each other what they hand over. */
@@ -267,44 +222,6 @@ public final class AttachmentNode {
         .filter(quorum -> quorum.contains(hub) || quorum.contains(context.self))
         .limit(1)
         .anyMatch(quorum -> quorum.contains(hub));
-  }
-
-  /**
-   * This hub's codings for the hubs of another branch of the roster. Nobody signs for one, but this
-   * hub checked it when it took its share, and so can read the file until that is coded again.
-   */
-  private Stream<Signers> ofOtherBranches(Hash file) {
-    Keepers today = Keepers.of(context.roster, context.roster.quorum().epoch());
-    return own.namesOf(file).stream()
-        .filter(name -> !name.isOn(context.roster))
-        .map(name -> new Signers(new ShareReceipts(name, List.of()), today));
-  }
-
-  private void fetchCoding(
-      Queue<Map.Entry<Signers, Integer>> sources, Consumer<@Nullable Found> then) {
-    Map.Entry<Signers, Integer> source = sources.poll();
-    if (source == null) {
-      context.host.callRetiredHubs();
-      then.accept(null);
-      return;
-    }
-    ShareName name = source.getKey().receipts().name();
-    int hub = source.getValue();
-    context.ask(
-        hub,
-        id -> new SendCoding(id, name),
-        2 * ShareContext.PROMPT_MILLIS,
-        Coding::read,
-        coding -> {
-          if (coding != null
-              && coding.name().equals(name)
-              && (hub == context.self || coding.isCertified(context.roster))) {
-            then.accept(new Found(coding, source.getKey()));
-          } else {
-            sources.removeIf(other -> hub != context.self && other.getValue() == hub);
-            fetchCoding(sources, then);
-          }
-        });
   }
 
   private void sendCoding(int hub, SendCoding request) {
@@ -347,7 +264,7 @@ public final class AttachmentNode {
     OwnShares.Header header = whole == null ? own.header(request.name()) : null;
     if (header == null || request.stripe() >= header.coding().stripes()) {
       answer.accept(whole);
-    } else if (header.column() == request.column()) {
+    } else if (header.column() == request.column() && !own.isDamaged(request.name())) {
       fromHub(hub, new SendColumn(request.id(), request.stripe(), SendColumn.OWN, request.name()));
     } else {
       supply.rebuild(header.coding(), request.stripe(), answer);

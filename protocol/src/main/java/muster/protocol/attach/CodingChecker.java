@@ -7,9 +7,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import muster.proof.crypto.SigningKey;
+import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
+import muster.protocol.share.ShareName;
 import muster.protocol.stripe.Grid;
 import muster.protocol.wire.AttachmentMessage.CheckCoding;
+import muster.protocol.wire.AttachmentMessage.SendCoding;
 import org.jspecify.annotations.Nullable;
 
 /** Signs another hub's coding of a file, once it has read that file and computed the same. */
@@ -18,11 +21,13 @@ final class CodingChecker {
   private static final int MAX_FOR_A_HUB = 3;
 
   private final ShareContext context;
+  private final OwnShares shares;
   private final StripeSupply supply;
   private final SigningKey key;
   private final List<Integer> askers = new ArrayList<>();
 
-  CodingChecker(ShareContext context, StripeSupply supply, SigningKey key) {
+  CodingChecker(ShareContext context, OwnShares shares, StripeSupply supply, SigningKey key) {
+    this.shares = shares;
     this.context = context;
     this.supply = supply;
     this.key = key;
@@ -32,12 +37,53 @@ final class CodingChecker {
     Coding claimed = request.coding();
     if (askers.size() >= MAX_CHECKS
         || Collections.frequency(askers, hub) >= MAX_FOR_A_HUB
-        || !claimed.fits(context.roster)
-        || !context.host.holds(claimed.attached())) {
+        || !claimed.fits(context.roster)) {
       context.decline(hub, request);
       return;
     }
     askers.add(hub);
+    if (context.host.holds(claimed.attached()) || hasShareOf(claimed.attached())) {
+      compute(hub, request);
+    } else {
+      askForEarlier(hub, request, claimed.epoch() - 1);
+    }
+  }
+
+  private boolean hasShareOf(Attached attached) {
+    return shares.namesOf(attached.file().hash()).stream()
+        .map(shares::header)
+        .anyMatch(header -> header != null && header.coding().attached().equals(attached));
+  }
+
+  /**
+   * The record that first named a file may be lost while a copy of it counts. The signers of an
+   * earlier coding have seen it.
+   */
+  private void askForEarlier(int hub, CheckCoding request, int epoch) {
+    if (epoch < 0) {
+      askers.remove(Integer.valueOf(hub));
+      context.decline(hub, request);
+      return;
+    }
+    Attached attached = request.coding().attached();
+    context.ask(
+        hub,
+        id -> new SendCoding(id, attached.name(epoch, ShareName.lineageOf(context.roster, epoch))),
+        2 * ShareContext.PROMPT_MILLIS,
+        Coding::read,
+        earlier -> {
+          if (earlier != null
+              && earlier.attached().equals(attached)
+              && earlier.isCertified(context.roster)) {
+            compute(hub, request);
+          } else {
+            askForEarlier(hub, request, epoch - 1);
+          }
+        });
+  }
+
+  private void compute(int hub, CheckCoding request) {
+    Coding claimed = request.coding();
     new CodingPass(
             context,
             claimed,

@@ -19,7 +19,6 @@ import muster.protocol.stripe.Certificate.Endorsement;
 import muster.protocol.stripe.Grid;
 import muster.protocol.stripe.ReedSolomon;
 import muster.protocol.wire.AttachmentMessage.CheckCoding;
-import muster.protocol.wire.AttachmentMessage.KeepShare;
 import muster.protocol.wire.AttachmentMessage.SendColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,14 @@ final class Dispersal {
     TOO_FEW_HUBS
   }
 
+  /** Offers a hub its share, and tells whether it says that it has it. */
+  interface Offer {
+    void make(int hub, Coding coding, Consumer<Boolean> then);
+  }
+
   private final ShareContext context;
   private final String draft;
+  private final Offer offer;
   private final Runnable enoughKeep;
   private final Set<Integer> awaited = new HashSet<>();
   private final Set<Integer> checking = new HashSet<>();
@@ -59,7 +64,13 @@ final class Dispersal {
 
   /** {@code enoughKeep} runs for each hub that says it has its share, once enough have said so. */
   Dispersal(
-      ShareContext context, SigningKey key, Attached attached, String draft, Runnable enoughKeep) {
+      ShareContext context,
+      SigningKey key,
+      Attached attached,
+      String draft,
+      Offer offer,
+      Runnable enoughKeep) {
+    this.offer = offer;
     this.context = context;
     this.draft = draft;
     this.enoughKeep = enoughKeep;
@@ -99,7 +110,6 @@ final class Dispersal {
 
   /** Does what is due, and says how it has ended, if it has. */
   @Nullable End advance() {
-    context.use(draft);
     if (coding.endorsements().isEmpty()) {
       return wrongBytes ? End.WRONG_BYTES : null;
     }
@@ -147,7 +157,7 @@ final class Dispersal {
       context.ask(
           hub,
           id -> new CheckCoding(id, coding),
-          patienceMillis(coding) * coding.needed(),
+          ShareOffers.patienceMillis(coding) * coding.needed(),
           Signature::read,
           signature -> {
             checking.remove(hub);
@@ -179,8 +189,7 @@ final class Dispersal {
   }
 
   private void offer(int hub) {
-    offer(
-        context,
+    offer.make(
         hub,
         coding,
         kept -> {
@@ -193,19 +202,5 @@ final class Dispersal {
             }
           }
         });
-  }
-
-  /** Offers a hub its share, and tells whether it says that it has it. */
-  static void offer(ShareContext context, int hub, Coding coding, Consumer<Boolean> then) {
-    context.ask(
-        hub,
-        id -> new KeepShare(id, coding),
-        patienceMillis(coding),
-        _ -> true,
-        kept -> then.accept(kept != null));
-  }
-
-  private static long patienceMillis(Coding coding) {
-    return ShareContext.BULK_MILLIS * (coding.stripes() + 1);
   }
 }

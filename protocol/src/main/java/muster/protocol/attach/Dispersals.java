@@ -16,15 +16,26 @@ import org.jspecify.annotations.Nullable;
 final class Dispersals {
   private static final int MAX_RUNNING = 64;
 
-  private record Running(Dispersal dispersal, Consumer<Dispersal.End> then) {}
+  private record Running(
+      Dispersal dispersal, Attached attached, String draft, Consumer<Dispersal.End> then) {}
 
   private final ShareContext context;
   private final StripeSupply supply;
   private final ShareRoom room;
+  private final ShareOffers offers;
+  private final Drafts drafts;
   private final SigningKey key;
   private final Map<ShareName, Running> running = new LinkedHashMap<>();
 
-  Dispersals(ShareContext context, StripeSupply supply, ShareRoom room, SigningKey key) {
+  Dispersals(
+      ShareContext context,
+      StripeSupply supply,
+      ShareRoom room,
+      ShareOffers offers,
+      Drafts drafts,
+      SigningKey key) {
+    this.offers = offers;
+    this.drafts = drafts;
     this.context = context;
     this.supply = supply;
     this.room = room;
@@ -33,12 +44,23 @@ final class Dispersals {
 
   /** False, and nothing is called, if it must be tried later. */
   boolean start(
-      Attached attached, String draft, Runnable enoughKeep, Consumer<Dispersal.End> then) {
+      Attached attached,
+      String draft,
+      boolean restores,
+      Runnable enoughKeep,
+      Consumer<Dispersal.End> then) {
     ShareName name = attached.name(context.roster);
     if (running.size() >= MAX_RUNNING || running.containsKey(name)) {
       return false;
     }
-    running.put(name, new Running(new Dispersal(context, key, attached, draft, enoughKeep), then));
+    Dispersal.Offer offer = (hub, coding, kept) -> offers.offer(hub, coding, restores, kept);
+    running.put(
+        name,
+        new Running(
+            new Dispersal(context, key, attached, draft, offer, enoughKeep),
+            attached,
+            draft,
+            then));
     return true;
   }
 
@@ -52,7 +74,7 @@ final class Dispersals {
         0,
         draft,
         spread -> {
-          context.disk.delete(draft);
+          drafts.delete(draft);
           then.accept(spread);
         });
   }
@@ -65,6 +87,7 @@ final class Dispersals {
   void tick() {
     for (Iterator<Running> all = running.values().iterator(); all.hasNext(); ) {
       Running one = all.next();
+      drafts.use(one.draft, one.attached);
       Dispersal.End end = one.dispersal.advance();
       if (end != null) {
         all.remove();
@@ -74,22 +97,21 @@ final class Dispersals {
   }
 
   private void copy(Coding old, int stripe, String draft, Consumer<Boolean> then) {
-    context.use(draft);
     if (stripe < old.stripes()) {
       supply.rebuild(
           old,
           stripe,
           grid -> {
             if (grid != null
-                && room.admits(old.attached().unit(), grid.stripe().bytes())
-                && context.disk.append(draft, grid.content())) {
+                && room.fits(grid.stripe().bytes())
+                && drafts.append(draft, old.attached(), grid.content())) {
               copy(old, stripe + 1, draft, then);
             } else {
               then.accept(false);
             }
           });
     } else if (!start(
-        old.attached(), draft, () -> {}, end -> then.accept(end == Dispersal.End.SPREAD))) {
+        old.attached(), draft, true, () -> {}, end -> then.accept(end == Dispersal.End.SPREAD))) {
       then.accept(false);
     }
   }

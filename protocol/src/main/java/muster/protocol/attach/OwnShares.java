@@ -1,6 +1,9 @@
 package muster.protocol.attach;
 
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This hub's shares. Each file has the length and the hash of a header, that header, and one column
- * of each stripe. A share that fails a check is deleted, so that peers see the lack and mend it.
+ * of each stripe. A share that fails a read or a check is kept, since it may be the last copy of
+ * something. But it is not listed or signed for, so peers see a lack, and send a sound one.
  */
 final class OwnShares {
   /** The most codings of one file that a hub tells of. */
@@ -22,6 +26,7 @@ final class OwnShares {
 
   private static final long SPREADING_MILLIS = 15_000;
   private static final int ALWAYS_READ_STRIPES = 32;
+  private static final int HEADER = -1;
   private static final int PREFIX_BYTES = Long.BYTES + Hash.BYTES;
 
   /** A share's header. */
@@ -37,12 +42,15 @@ final class OwnShares {
       return new Header(in.count(ReedSolomon.MAX_SHARDS), Coding.read(in));
     }
 
-    /** About what the share takes on a disk of 4 KiB blocks. */
     long diskBytes() {
-      return coding.file().size() / coding.needed() + 4_096;
+      return OwnShares.diskBytes(coding.file().size(), coding.needed());
     }
   }
 
+  /** What last failed in a share, and whether that was a read, which says nothing of the bytes. */
+  private record Flaw(int stripe, boolean unreadable) {}
+
+  private final Map<ShareName, Flaw> flaws = new HashMap<>();
   private final ShareContext context;
   private final ShareRoom room;
   private final BoundedCache<ShareName, Long> keptAtMillis = new BoundedCache<>(4_096);
@@ -52,34 +60,66 @@ final class OwnShares {
     this.room = room;
   }
 
+  /** About what a share of such a file takes on a disk of 4 KiB blocks. */
+  static long diskBytes(long fileBytes, int needed) {
+    return fileBytes / needed + 4_096;
+  }
+
   List<ShareName> namesOf(Hash file) {
-    return context.disk.shares(ShareName.before(file), MAX_OF_A_FILE).stream()
+    return context.disk.shares(ShareName.before(file), MAX_OF_A_FILE).names().stream()
         .filter(name -> name.hash().equals(file))
         .toList();
   }
 
-  @Nullable Header header(ShareName name) {
-    byte[] prefix = context.disk.read(name, 0, PREFIX_BYTES);
-    byte[] bytes =
-        prefix == null
-            ? null
-            : context.disk.read(
-                name, PREFIX_BYTES, Math.clamp(new Decoder(prefix).i64(), 0, Wire.MAX_RUN_BYTES));
-    Header header =
-        prefix != null && bytes != null && Hash.of(bytes).equals(Hash.fromBytes(prefix, Long.BYTES))
-            ? ShareContext.parse(bytes, Header::read)
-            : null;
-    if (header != null && header.coding.name().equals(name)) {
-      return header;
+  /** Whether an error keeps it from telling what it has of a file. */
+  boolean cannotTellOf(Hash file) {
+    return !context.disk.shares(ShareName.before(file), 1).whole()
+        || namesOf(file).stream().anyMatch(this::isUnreadable);
+  }
+
+  /** Up to so many names, as far as one file, of the shares that have shown no flaw. */
+  List<ShareName> undamaged(ShareName after, Hash last, int limit) {
+    return context.disk.shares(after, limit + flaws.size()).names().stream()
+        .filter(name -> name.hash().compareTo(last) <= 0 && !isDamaged(name))
+        .limit(limit)
+        .toList();
+  }
+
+  boolean isDamaged(ShareName name) {
+    return flaws.containsKey(name);
+  }
+
+  boolean isUnreadable(ShareName name) {
+    Flaw flaw = flaws.get(name);
+    return flaw != null && flaw.unreadable;
+  }
+
+  /** Reads again what has failed in a share, if anything has. */
+  void retry(ShareName name) {
+    Flaw flaw = flaws.get(name);
+    Header header = flaw == null ? null : header(name);
+    if (flaw != null && header != null && flaw.stripe != HEADER) {
+      var _ = column(header, flaw.stripe);
     }
-    discard(name);
-    return null;
+  }
+
+  @Nullable Header header(ShareName name) {
+    try {
+      Header header = readHeader(name);
+      checked(name, HEADER, header != null);
+      return header;
+    } catch (IOException _) {
+      flaws.put(name, new Flaw(HEADER, true));
+      return null;
+    }
   }
 
   /** Whether this hub has the very column that today's roster gives it. */
   boolean keeps(ShareName name) {
+    retry(name);
     Header header = header(name);
     return header != null
+        && !isDamaged(name)
         && header.coding.fits(context.roster)
         && header.column == context.keepers(name).columnOf(context.self);
   }
@@ -107,21 +147,23 @@ final class OwnShares {
       return null;
     }
     long offset = header.toBytes().length + (long) stripe * coding.stripe(0).columnBytes();
-    byte[] bytes = context.disk.read(coding.name(), offset, coding.stripe(stripe).columnBytes());
-    if (bytes != null && coding.hasColumn(stripe, header.column, bytes)) {
-      return bytes;
+    try {
+      byte[] bytes = context.disk.read(coding.name(), offset, coding.stripe(stripe).columnBytes());
+      boolean sound = bytes != null && coding.hasColumn(stripe, header.column, bytes);
+      checked(coding.name(), stripe, sound);
+      return sound ? bytes : null;
+    } catch (IOException _) {
+      flaws.put(coding.name(), new Flaw(stripe, true));
+      return null;
     }
-    if (discard(coding.name())) {
-      room.add(coding.attached().unit(), -header.diskBytes());
-    }
-    return null;
   }
 
   /** Makes a whole draft a share, and says whether that is synced. */
   boolean commit(String draft, Header header) {
-    boolean replaces = context.disk.read(header.coding.name(), 0, 0) != null;
+    boolean replaces = namesOf(header.coding.file().hash()).contains(header.coding.name());
     boolean synced = context.disk.commit(draft, header.coding.name());
     if (synced) {
+      flaws.remove(header.coding.name());
       room.add(header.coding.attached().unit(), replaces ? 0 : header.diskBytes());
       keptAtMillis.put(header.coding.name(), context.millis);
     }
@@ -142,20 +184,40 @@ final class OwnShares {
     }
   }
 
-  void delete(ShareName name) {
+  /** Says whether it is gone. */
+  boolean delete(ShareName name) {
     Header header = header(name);
+    if (!context.disk.delete(name)) {
+      return false;
+    }
+    flaws.remove(name);
     if (header != null) {
-      context.disk.delete(name);
       room.add(header.coding.attached().unit(), -header.diskBytes());
     }
+    return true;
   }
 
-  /** A file that cannot even be opened may be sound, as when the process is out of handles. */
-  private boolean discard(ShareName name) {
-    boolean opens = context.disk.read(name, 0, 0) != null;
-    if (opens) {
-      context.disk.delete(name);
+  private @Nullable Header readHeader(ShareName name) throws IOException {
+    byte[] prefix = context.disk.read(name, 0, PREFIX_BYTES);
+    if (prefix == null) {
+      return null;
     }
-    return opens;
+    int length = Math.clamp(new Decoder(prefix).i64(), 0, Wire.MAX_FRAME_BYTES);
+    byte[] bytes = context.disk.read(name, PREFIX_BYTES, length);
+    Header header =
+        bytes != null && Hash.of(bytes).equals(Hash.fromBytes(prefix, Long.BYTES))
+            ? ShareContext.parse(bytes, Header::read)
+            : null;
+    return header != null && header.coding.name().equals(name) ? header : null;
+  }
+
+  private void checked(ShareName name, int stripe, boolean sound) throws IOException {
+    if (sound) {
+      flaws.computeIfPresent(name, (_, flaw) -> flaw.stripe == stripe ? null : flaw);
+    } else if (context.disk.read(name, 0, 0) == null) {
+      flaws.remove(name);
+    } else {
+      flaws.put(name, new Flaw(stripe, false));
+    }
   }
 }

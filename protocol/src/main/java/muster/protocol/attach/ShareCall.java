@@ -21,17 +21,26 @@ import muster.protocol.wire.AttachmentMessage.SignShares;
 
 /** Asks every hub in reach to sign for its shares of one file. */
 final class ShareCall {
+  /**
+   * All codings, the most signed first.
+   *
+   * @param allAnswered false if a hub in reach may have more
+   */
+  record Result(List<Signers> codings, boolean allAnswered) {}
+
   private final ShareContext context;
   private final Roster roster;
   private final long nonce;
   private final Predicate<ShareName> wanted;
-  private final Consumer<List<Signers>> then;
+  private final Consumer<Result> then;
   private final Map<ShareName, List<Endorsement>> signatures = new TreeMap<>();
   private int awaited;
+  private long lingerMillis;
+  private boolean allAnswered = true;
+  private boolean ended;
 
-  /** {@code then} is given all codings, the most signed first, as soon as a wanted one is saved. */
-  ShareCall(
-      ShareContext context, long nonce, Predicate<ShareName> wanted, Consumer<List<Signers>> then) {
+  /** {@code then} is called as soon as a wanted coding is saved, or else once all have answered. */
+  ShareCall(ShareContext context, long nonce, Predicate<ShareName> wanted, Consumer<Result> then) {
     this.context = context;
     this.roster = context.roster;
     this.nonce = nonce;
@@ -45,6 +54,10 @@ final class ShareCall {
         own.namesOf(request.hash()).stream()
             .filter(request.reread() ? own::keepsSound : own::keeps)
             .toList();
+    if (kept.isEmpty() && own.cannotTellOf(request.hash())) {
+      context.decline(hub, request);
+      return;
+    }
     context.answer(
         hub,
         request,
@@ -55,6 +68,12 @@ final class ShareCall {
                   name.write(to);
                   key.sign(ShareReceipts.message(name, context.roster, request.nonce())).write(to);
                 }));
+  }
+
+  /** Has it wait so long for more signers than are needed. */
+  ShareCall lingering(long millis) {
+    lingerMillis = millis;
+    return this;
   }
 
   void start(Hash file, boolean reread) {
@@ -68,14 +87,18 @@ final class ShareCall {
               in.list(
                   OwnShares.MAX_OF_A_FILE,
                   from -> Map.entry(ShareName.read(from), Signature.read(from))),
-          signed -> heard(hub, file, signed == null ? List.of() : signed));
+          signed -> {
+            allAnswered &= signed != null;
+            heard(hub, file, signed == null ? List.of() : signed);
+          });
     }
   }
 
   private void heard(int hub, Hash file, List<Map.Entry<ShareName, Signature>> signed) {
-    if (--awaited < 0) {
+    if (ended) {
       return;
     }
+    boolean saved = false;
     Set<ShareName> seen = new HashSet<>();
     for (Map.Entry<ShareName, Signature> each : signed) {
       ShareName name = each.getKey();
@@ -91,16 +114,26 @@ final class ShareCall {
         signatures
             .computeIfAbsent(name, _ -> new ArrayList<>())
             .add(new Endorsement(hub, each.getValue()));
-        awaited = wanted.test(name) && signers(name).save() ? 0 : awaited;
+        saved |= wanted.test(name) && signers(name).save();
       }
     }
-    if (awaited == 0) {
-      then.accept(
+    if (--awaited == 0 || (saved && lingerMillis == 0)) {
+      end();
+    } else if (saved) {
+      context.after(lingerMillis, this::end);
+    }
+  }
+
+  private void end() {
+    if (!ended) {
+      ended = true;
+      List<Signers> codings =
           signatures.keySet().stream()
               .map(this::signers)
               .sorted(
                   Comparator.comparing(Signers::save).thenComparingInt(Signers::count).reversed())
-              .toList());
+              .toList();
+      then.accept(new Result(codings, allAnswered && awaited == 0));
     }
   }
 

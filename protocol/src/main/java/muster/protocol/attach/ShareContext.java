@@ -1,14 +1,11 @@
 package muster.protocol.attach;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -37,9 +34,6 @@ final class ShareContext {
   /** For one that goes after all records, perhaps on a thin link. */
   static final long BULK_MILLIS = 60_000;
 
-  /** A draft that nothing has used for this long is deleted. */
-  static final long DRAFT_MILLIS = 24 * 3_600_000;
-
   private record OpenRequest(int hub, long dueMillis, Consumer<@Nullable Bytes> then) {}
 
   final AttachmentHost host;
@@ -50,8 +44,6 @@ final class ShareContext {
   long millis;
 
   private final Map<Long, OpenRequest> open = new LinkedHashMap<>();
-  private final Map<String, Long> draftUsedAtMillis = new HashMap<>();
-  private long tidyAtMillis = Long.MIN_VALUE;
   private final Queue<Runnable> steps = new ArrayDeque<>();
   private final Consumer<AttachmentMessage> toSelf;
 
@@ -141,23 +133,9 @@ final class ShareContext {
     }
   }
 
-  void use(String draft) {
-    draftUsedAtMillis.put(draft, millis);
-  }
-
-  void deleteUnusedDrafts() {
-    if (millis < tidyAtMillis) {
-      return;
-    }
-    tidyAtMillis = millis + BULK_MILLIS;
-    use(ShareRoom.NOTE);
-    Set<String> drafts = new TreeSet<>(disk.drafts());
-    draftUsedAtMillis.keySet().retainAll(drafts);
-    for (String draft : drafts) {
-      if (millis - draftUsedAtMillis.computeIfAbsent(draft, _ -> millis) > DRAFT_MILLIS) {
-        disk.delete(draft);
-      }
-    }
+  /** Runs at the first tick after so long. */
+  void after(long delayMillis, Runnable step) {
+    open.put(random.nextLong(), new OpenRequest(self, millis + delayMillis, _ -> step.run()));
   }
 
   void later(Runnable step) {

@@ -8,12 +8,17 @@ import muster.proof.roster.Roster;
 import muster.protocol.save.RoomRule;
 
 /**
- * Holds each unit's shares to the {@link RoomRule}, so that files never take the room of records.
+ * Holds each unit's new files to the {@link RoomRule}, so that files never take the room of
+ * records.
  */
 final class ShareRoom {
   static final String NOTE = "taken";
 
   private static final long RESERVED_BYTES = 64 << 20;
+
+  /** A little more than a hub needs free to go on writing. */
+  private static final long LEAST_FREE_BYTES = 40 << 20;
+
   private static final long NOTE_MILLIS = 5_000;
 
   private final ShareContext context;
@@ -37,6 +42,11 @@ final class ShareRoom {
     return context.host.freeBytes() - bytes >= RESERVED_BYTES + RoomRule.leftBy(taken);
   }
 
+  /** What has been saved before is held to no unit's limit, which sinks as the disk fills. */
+  boolean fits(long bytes) {
+    return context.host.freeBytes() - bytes >= LEAST_FREE_BYTES;
+  }
+
   void add(long unit, long bytes) {
     takenByUnit.put(unit, Math.max(0, takenByUnit.getOrDefault(unit, 0L) + bytes));
     noteAtMillis = Math.min(noteAtMillis, context.millis + NOTE_MILLIS);
@@ -49,9 +59,8 @@ final class ShareRoom {
               .list(
                   List.copyOf(takenByUnit.entrySet()),
                   (each, to) -> to.i64(each.getKey()).varint(each.getValue()));
-      context.disk.delete(NOTE);
       noteAtMillis =
-          context.disk.append(NOTE, out.toByteArray())
+          context.disk.delete(NOTE) && context.disk.append(NOTE, out.toByteArray())
               ? Long.MAX_VALUE
               : context.millis + NOTE_MILLIS;
     }

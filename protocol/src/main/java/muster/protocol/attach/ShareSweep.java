@@ -3,18 +3,14 @@ package muster.protocol.attach;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.protocol.attach.ShareCensus.Holders;
 import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
-import muster.protocol.wire.AttachmentMessage.CompareShares;
 
 /**
  * Goes round this hub's shares a page at a time, and learns which hubs have theirs. It offers those
@@ -22,7 +18,6 @@ import muster.protocol.wire.AttachmentMessage.CompareShares;
  */
 final class ShareSweep {
   private static final int PAGE = 64;
-  private static final int MAX_LISTED = 16 * PAGE;
   private static final int MAX_REPAIRS = 4;
 
   /** The rest between pages, for each hub that is asked, while there is nothing to mend. */
@@ -31,56 +26,64 @@ final class ShareSweep {
   /** A repair that takes longer goes on, but holds up no others. */
   private static final long REPAIR_MILLIS = 5_000;
 
+  /**
+   * It has nothing to lose, and may have more codings than a list holds: one for each protected
+   * record.
+   */
+  private static final Hash EMPTY_FILE = Hash.of(new byte[0]);
+
   /** In place of a hub to offer a share to: the file is to be coded again. */
   private static final int RECODE = -1;
 
-  private record Repair(ShareName name, int hub) {}
+  /** It is {@code needed} if the file is not saved without it. */
+  private record Repair(ShareName name, int hub, boolean needed) {}
 
   private final ShareContext context;
   private final OwnShares own;
   private final Dispersals dispersals;
+  private final ShareOffers offers;
+  private final ShareHandOver handOver;
   private final List<Repair> queued = new ArrayList<>();
   private final Map<Repair, Long> begunAtMillis = new HashMap<>();
   private ShareName after;
   private int epoch = -1;
-  private int awaited;
+  private boolean counting;
   private long nextAtMillis;
   private boolean lapIsClean;
   private boolean allSaved;
 
-  ShareSweep(ShareContext context, OwnShares own, Dispersals dispersals) {
+  ShareSweep(
+      ShareContext context,
+      OwnShares own,
+      Dispersals dispersals,
+      ShareOffers offers,
+      ShareHandOver handOver) {
+    this.offers = offers;
+    this.handOver = handOver;
     this.context = context;
     this.own = own;
     this.dispersals = dispersals;
     this.after = ShareName.before(Hash.random(context.random));
   }
 
-  /** Whether a whole lap in this epoch has found every file saved that could be rebuilt. */
+  /**
+   * Whether one lap in this epoch has listed every share, and found each earlier file saved, or
+   * beyond rebuilding.
+   */
   boolean foundAllSaved() {
     return allSaved && epoch == context.roster.quorum().epoch();
   }
 
-  void compare(int hub, CompareShares request) {
-    List<ShareName> names =
-        context.disk.shares(request.after(), MAX_LISTED).stream()
-            .filter(name -> name.hash().compareTo(request.last().hash()) <= 0)
-            .toList();
-    boolean same = digest(names).equals(request.digest());
-    context.answer(
-        hub,
-        request,
-        out -> out.optional(same ? null : names, (all, to) -> to.list(all, ShareName::write)));
-  }
-
   void tick() {
-    if (epoch != context.roster.quorum().epoch() && awaited == 0) {
+    if (epoch != context.roster.quorum().epoch() && !counting) {
       epoch = context.roster.quorum().epoch();
       nextAtMillis = context.millis;
-      lapIsClean = false;
       allSaved = false;
+      lapIsClean = isAwaited();
+      after = lapIsClean ? ShareName.LEAST : after;
     }
     repair();
-    if (awaited == 0
+    if (!counting
         && queued.isEmpty()
         && context.millis >= nextAtMillis
         && (context.serves(context.self) || !allSaved)) {
@@ -88,8 +91,15 @@ final class ShareSweep {
     }
   }
 
+  /** Whether somebody waits for a clean lap. */
+  private boolean isAwaited() {
+    return !allSaved && (handOver.isUnderWay() || !context.serves(context.self));
+  }
+
   private void nextPage() {
-    List<ShareName> page = context.disk.shares(after, PAGE);
+    ShareDisk.Listing listing = context.disk.shares(after, PAGE);
+    List<ShareName> page = listing.names();
+    lapIsClean &= listing.whole();
     if (page.isEmpty()) {
       allSaved |= lapIsClean;
       nextAtMillis = context.millis + (after.equals(ShareName.LEAST) ? 1_000 : 0);
@@ -97,93 +107,113 @@ final class ShareSweep {
       after = ShareName.LEAST;
       return;
     }
-    ShareName from = ShareName.before(page.getFirst().hash());
     after = page.getLast();
-    Map<ShareName, Set<Integer>> holders = new TreeMap<>();
-    List<Integer> heard = new ArrayList<>();
-    for (int hub : context.hubsInReach()) {
-      awaited++;
-      context.ask(
-          hub,
-          id -> new CompareShares(id, from, after, digest(page)),
-          ShareContext.PROMPT_MILLIS,
-          in -> in.bool() ? in.list(MAX_LISTED, ShareName::read) : page,
-          names -> {
-            if (names != null) {
-              heard.add(hub);
-              names.forEach(name -> holders.computeIfAbsent(name, _ -> new HashSet<>()).add(hub));
-            }
-            if (--awaited == 0) {
-              page.stream()
-                  .filter(holders::containsKey)
-                  .forEach(name -> judge(name, holders, heard));
-              Collections.shuffle(queued, context.random);
-              nextAtMillis =
-                  context.millis + REST_MILLIS * (context.serves(context.self) ? heard.size() : 1);
-              own.scrub(page.get(context.random.nextInt(page.size())), 0);
-            }
-          });
-    }
+    counting = true;
+    page.forEach(own::retry);
+    ShareCensus.take(
+        context,
+        own,
+        page,
+        census -> {
+          counting = false;
+          page.forEach(name -> judge(name, census.of(name.hash())));
+          Collections.shuffle(queued, context.random);
+          nextAtMillis = context.millis + restMillis();
+          own.scrub(page.get(context.random.nextInt(page.size())), 0);
+        });
   }
 
-  private void judge(ShareName name, Map<ShareName, Set<Integer>> holders, List<Integer> heard) {
-    Set<Integer> have = holders.getOrDefault(name, Set.of());
+  private long restMillis() {
+    if (isAwaited()) {
+      return lapIsClean ? 0 : REST_MILLIS;
+    }
+    return REST_MILLIS * context.hubsInReach().size();
+  }
+
+  private void judge(ShareName name, Holders holders) {
     int savedInEpoch =
-        holders.entrySet().stream()
+        holders.byCoding().keySet().stream()
             .filter(other ->
-                other.getKey().hasFileOf(name)
-                    && other.getKey().isOn(context.roster)
-                    && isSaved(other.getKey(), other.getValue()))
-            .mapToInt(other -> other.getKey().epoch())
+                other.hasFileOf(name) && other.isOn(context.roster) && isSaved(other, holders))
+            .mapToInt(ShareName::epoch)
             .max()
             .orElse(-1);
     // Only a later epoch replaces a coding, or hubs on two branches could each drop the other's.
     if (savedInEpoch > name.epoch()) {
-      own.delete(name);
+      boolean _ = own.delete(name);
     } else if (name.isOn(context.roster)) {
-      mend(name, have, heard);
+      if (savedInEpoch < 0 && name.epoch() < epoch) {
+        noteUnsaved(name, holders, context.keepers(name).needed(), name.epoch());
+      }
+      mend(name, holders, savedInEpoch < 0);
     } else if (savedInEpoch < 0) {
-      rescue(name, have, heard);
+      rescue(name, holders);
+    }
+  }
+
+  /** An upload that broke off leaves a few shares that nobody needs. Any other is waited for. */
+  private void noteUnsaved(ShareName name, Holders holders, int needed, int firstEpoch) {
+    int lacked = needed - holders.of(name).size();
+    if (name.hash().equals(EMPTY_FILE)) {
+      return;
+    }
+    if (lacked <= 0
+        || own.isUnreadable(name)
+        || handOver.silenceMayHide(lacked, firstEpoch, holders.heard())) {
+      lapIsClean = false;
+      context.host.callRetiredHubs();
     }
   }
 
   /** A coding for the hubs of another branch has no keepers, so any holder codes the file again. */
-  private void rescue(ShareName name, Set<Integer> have, List<Integer> heard) {
+  private void rescue(ShareName name, Holders holders) {
     OwnShares.Header header = own.header(name);
-    if (header == null || have.size() + silentSince(0, heard) < header.coding().needed()) {
+    if (header == null) {
+      lapIsClean &= !own.isUnreadable(name);
       return;
     }
-    lapIsClean = false;
-    context.host.callRetiredHubs();
-    if (have.size() >= header.coding().needed() && context.random.nextInt(have.size()) == 0) {
-      queued.add(new Repair(name, RECODE));
+    noteUnsaved(name, holders, header.coding().needed(), 0);
+    int have = holders.of(name).size();
+    if (have >= header.coding().needed() && context.random.nextInt(have) == 0) {
+      queued.add(new Repair(name, RECODE, true));
     }
   }
 
-  private void mend(ShareName name, Set<Integer> have, List<Integer> heard) {
+  private void mend(ShareName name, Holders holders, boolean unsaved) {
     Keepers keepers = context.keepers(name);
-    // An upload that broke off leaves a few shares that nobody needs.
-    if (!isSaved(name, have)
-        && have.size() + silentSince(name.epoch(), heard) >= keepers.needed()) {
-      lapIsClean = false;
-      if (name.epoch() < epoch) {
-        context.host.callRetiredHubs();
-      }
+    Set<Integer> have = holders.of(name);
+    // Shares that are damaged in different stripes can still mend each other.
+    if (keepers.columnOf(context.self) >= 0 && (own.isDamaged(name) || hasOthersColumn(name))) {
+      queued.add(new Repair(name, context.self, true));
     }
-    if (have.size() < keepers.needed() || (own.isSpreading(name) && context.serves(context.self))) {
+    if (have.size() < keepers.needed()) {
       return;
     }
-    if (keepers.canSave() || !context.serves(context.self)) {
-      keepers.hubs().stream()
-          .filter(hub ->
-              hub == context.self
-                  ? hasOthersColumn(name)
-                  : heard.contains(hub) && !have.contains(hub))
-          .forEach(hub -> queued.add(new Repair(name, hub)));
-    } else if (context.random.nextLong(Math.max(1, have.stream().filter(context::serves).count()))
-        == 0) {
-      queued.add(new Repair(name, RECODE));
+    boolean recodes = !keepers.canSave() || (unsaved && lacksSpareKeepers(keepers, holders));
+    long serving = have.stream().filter(context::serves).count();
+    if (recodes && context.serves(context.self) && isPicked(serving)) {
+      queued.add(new Repair(name, RECODE, true));
     }
+    if (!context.serves(context.self) || (keepers.canSave() && !own.isSpreading(name))) {
+      keepers.hubs().stream()
+          .filter(hub -> hub != context.self && holders.heard().contains(hub))
+          .filter(hub -> !have.contains(hub))
+          .forEach(hub -> queued.add(new Repair(name, hub, unsaved)));
+    }
+  }
+
+  private boolean isPicked(long amongHubs) {
+    return context.random.nextLong(Math.max(1, amongHubs)) == 0;
+  }
+
+  /** A hand-over does not wait for keepers that are down or lie, if other hubs can stand in. */
+  private boolean lacksSpareKeepers(Keepers keepers, Holders holders) {
+    long heardKeepers = keepers.hubs().stream().filter(holders.heard()::contains).count();
+    long heardHubs = holders.heard().stream().filter(context::serves).count();
+    return handOver.isUnderWay()
+        && heardKeepers < keepers.receipts() + context.roster.quorum().liars()
+        && heardKeepers < heardHubs
+        && heardHubs >= Keepers.of(context.roster, epoch).receipts();
   }
 
   /** Another branch of the roster may have given this hub another retired hub's column. */
@@ -191,18 +221,9 @@ final class ShareSweep {
     return !context.roster.quorum(name.epoch()).contains(context.self) && !own.keeps(name);
   }
 
-  private long silentSince(int firstEpoch, List<Integer> heard) {
-    return IntStream.rangeClosed(firstEpoch, epoch)
-        .boxed()
-        .flatMap(each -> context.roster.quorum(each).hubs().stream())
-        .distinct()
-        .filter(hub -> !heard.contains(hub))
-        .count();
-  }
-
-  private boolean isSaved(ShareName name, Set<Integer> have) {
+  private boolean isSaved(ShareName name, Holders holders) {
     Keepers keepers = context.keepers(name);
-    return keepers.hubs().stream().filter(have::contains).count() >= keepers.receipts();
+    return keepers.hubs().stream().filter(holders.of(name)::contains).count() >= keepers.receipts();
   }
 
   private void repair() {
@@ -227,16 +248,12 @@ final class ShareSweep {
       if (next.hub == RECODE) {
         dispersals.recode(header.coding(), then);
       } else {
-        Dispersal.offer(context, next.hub, header.coding(), then);
+        offers.offer(next.hub, header.coding(), next.needed, then);
       }
     }
   }
 
   private boolean isSlow(long begunMillis) {
     return context.millis - begunMillis > REPAIR_MILLIS;
-  }
-
-  private static Hash digest(List<ShareName> names) {
-    return Hash.of(new Encoder().list(names, ShareName::write));
   }
 }

@@ -21,10 +21,13 @@ final class ShareTaker {
   private final OwnShares own;
   private final ShareRoom room;
   private final StripeSupply supply;
+  private final Drafts drafts;
   private final Map<ShareName, Integer> takingFrom = new HashMap<>();
   private final Map<Integer, Long> barredUntilMillis = new HashMap<>();
 
-  ShareTaker(ShareContext context, OwnShares own, ShareRoom room, StripeSupply supply) {
+  ShareTaker(
+      ShareContext context, OwnShares own, ShareRoom room, StripeSupply supply, Drafts drafts) {
+    this.drafts = drafts;
     this.context = context;
     this.own = own;
     this.room = room;
@@ -45,9 +48,15 @@ final class ShareTaker {
         || takingFrom.containsKey(name)
         || Collections.frequency(takingFrom.values(), hub) >= MAX_FROM_A_HUB
         || context.millis < barredUntilMillis.getOrDefault(hub, Long.MIN_VALUE)
-        || !room.admits(coding.attached().unit(), header.diskBytes())
+        || !room.fits(header.diskBytes() - context.disk.size(name.text()))
         || !coding.isCertified(context.roster)) {
       context.decline(hub, offer);
+      return;
+    }
+    if (!offer.restores()
+        && !own.isDamaged(name)
+        && !room.admits(coding.attached().unit(), header.diskBytes())) {
+      context.answer(hub, offer, out -> out.u8(ShareOffers.OVER_LIMIT));
       return;
     }
     takingFrom.put(name, hub);
@@ -75,14 +84,13 @@ final class ShareTaker {
     if (sound) {
       return stripe;
     }
-    context.disk.delete(draft);
-    return context.disk.append(draft, start) ? 0 : -1;
+    return context.disk.delete(draft) && drafts.append(draft, coding.attached(), start) ? 0 : -1;
   }
 
   private void take(int hub, KeepShare offer, OwnShares.Header header, int stripe) {
     Coding coding = header.coding();
     String draft = coding.name().text();
-    context.use(draft);
+    drafts.use(draft, coding.attached());
     if (stripe == coding.stripes()) {
       end(hub, offer, !context.hasErased(coding.attached()) && own.commit(draft, header));
       return;
@@ -93,7 +101,12 @@ final class ShareTaker {
         stripe,
         header.column(),
         column -> {
-          if (column == null || !context.disk.append(draft, column.getValue())) {
+          if (column == null && hub != context.self) {
+            barredUntilMillis.put(hub, context.millis + PENALTY_MILLIS);
+          }
+          if (column == null
+              || !room.fits(column.getValue().length)
+              || !drafts.append(draft, coding.attached(), column.getValue())) {
             end(hub, offer, false);
             return;
           }
@@ -109,7 +122,6 @@ final class ShareTaker {
     if (kept) {
       context.answer(hub, offer, _ -> {});
     } else {
-      barredUntilMillis.put(hub, context.millis + PENALTY_MILLIS);
       context.decline(hub, offer);
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import muster.proof.log.UnitId;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.share.Attached;
 import muster.protocol.share.ShareName;
@@ -29,6 +30,8 @@ final class UploadService {
   private final OwnShares own;
   private final ShareRoom room;
   private final Dispersals dispersals;
+  private final ShareOffers offers;
+  private final Drafts drafts;
 
   /** By the unit that sends them, the least recently begun first. */
   private final Map<Long, List<Arriving>> uploads = new LinkedHashMap<>();
@@ -41,7 +44,15 @@ final class UploadService {
     SPREADS
   }
 
-  UploadService(ShareContext context, OwnShares own, ShareRoom room, Dispersals dispersals) {
+  UploadService(
+      ShareContext context,
+      OwnShares own,
+      ShareRoom room,
+      Dispersals dispersals,
+      ShareOffers offers,
+      Drafts drafts) {
+    this.offers = offers;
+    this.drafts = drafts;
     this.context = context;
     this.own = own;
     this.room = room;
@@ -62,7 +73,7 @@ final class UploadService {
             ofUnit.stream()
                 .filter(each -> each.draft.equals(draft))
                 .findAny()
-                .orElseGet(() -> new Arriving(draft, attached, reply));
+                .orElseGet(() -> new Arriving(draft, unit == UnitId.ROSTER, attached, reply));
         UnitInfo sender = context.roster.unit(unit);
         if (sender != null && sender.revoked()) {
           reply.accept(new UploadRefused(id, "the unit is revoked"));
@@ -95,14 +106,16 @@ final class UploadService {
         ofUnit.stream().filter(each -> each.step != Step.SPREADS).findFirst();
     oldest.ifPresent(upload -> {
       ofUnit.remove(upload);
-
-      context.disk.delete(upload.draft);
+      drafts.delete(upload.draft);
     });
     return oldest.isPresent();
   }
 
   private final class Arriving {
     final String draft;
+
+    /** Whether an administrator brings it, whom no unit's limit binds. */
+    final boolean restores;
 
     Attached attached;
     Consumer<AttachmentMessage> reply;
@@ -115,7 +128,8 @@ final class UploadService {
     /** How often receipts have been wanted since the call that is under way began, and with it. */
     int calls;
 
-    Arriving(String draft, Attached attached, Consumer<AttachmentMessage> reply) {
+    Arriving(String draft, boolean restores, Attached attached, Consumer<AttachmentMessage> reply) {
+      this.restores = restores;
       this.draft = draft;
       this.attached = attached;
       this.reply = reply;
@@ -147,26 +161,33 @@ final class UploadService {
       }
       if (step == Step.TAKES_BYTES && taken >= attached.file().size()) {
         step =
-            dispersals.start(attached, draft, this::callForReceipts, this::ended)
+            dispersals.start(attached, draft, restores, this::callForReceipts, this::ended)
                 ? Step.SPREADS
                 : step;
       }
     }
 
     boolean isOver() {
-      return step != Step.SPREADS
-          && (saved || context.millis - heardAtMillis > ShareContext.DRAFT_MILLIS);
+      return step != Step.SPREADS && (saved || context.millis - heardAtMillis > Drafts.KEEP_MILLIS);
     }
 
     void open() {
-      context.use(draft);
+      drafts.use(draft, attached);
       taken = context.disk.size(draft);
-      if (room.admits(attached.unit(), attached.file().size() - taken)) {
+      if (hasRoom(attached.file().size() - taken) && (restores || offers.enoughAdmit(attached))) {
+        drafts.label(draft, attached);
         step = Step.TAKES_BYTES;
         reply.accept(new UploadTaken(id, taken));
       } else {
-        refuse("the hub has no room for more of this unit's attachments");
+        refuse(
+            restores
+                ? "the hub's disk is full"
+                : "the hub has no room for more of this unit's attachments");
       }
+    }
+
+    boolean hasRoom(long bytes) {
+      return restores ? room.fits(bytes) : room.admits(attached.unit(), bytes);
     }
 
     void take(UploadPart part, Consumer<AttachmentMessage> newReply) {
@@ -178,9 +199,7 @@ final class UploadService {
         return;
       }
       heardAtMillis = context.millis;
-      context.use(draft);
-      if (!room.admits(attached.unit(), length)
-          || !context.disk.append(draft, part.bytes().toArray())) {
+      if (!hasRoom(length) || !drafts.append(draft, attached, part.bytes().toArray())) {
         refuse("the hub cannot write the file");
         return;
       }
@@ -192,7 +211,7 @@ final class UploadService {
     void ended(Dispersal.End end) {
       step = Step.IDLE;
       if (end != Dispersal.End.TOO_FEW_HUBS || saved) {
-        context.disk.delete(draft);
+        drafts.delete(draft);
       }
       switch (end) {
         case SPREAD -> callForReceipts();
@@ -214,7 +233,7 @@ final class UploadService {
                 boolean again = calls > 1 || nonce != id;
                 calls = 0;
                 Optional<Signers> enough =
-                    found.stream()
+                    found.codings().stream()
                         .filter(each -> each.save() && isOfThis(each.receipts().name()))
                         .findFirst();
                 if (enough.isPresent() && nonce == id) {
@@ -222,7 +241,7 @@ final class UploadService {
                   reply.accept(new UploadSaved(id, enough.get().receipts()));
                   if (step != Step.SPREADS) {
                     step = Step.IDLE;
-                    context.disk.delete(draft);
+                    drafts.delete(draft);
                   }
                 } else if (again) {
                   callForReceipts();

@@ -1,15 +1,15 @@
 package muster.protocol.sample;
 
-import muster.protocol.replica.Damage;
-import muster.proof.roster.Erasures;
-import java.util.stream.LongStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
+import muster.proof.roster.Erasures;
 import muster.protocol.replica.Branch;
+import muster.protocol.replica.Damage;
 import muster.protocol.sample.Finding.Tally;
 import muster.protocol.sample.Finding.Verdict;
 import muster.protocol.stripe.Certificate;
@@ -236,7 +236,10 @@ final class Inquiry {
     tools.host().ingest(run);
     if (lacksKeys(run)) {
       // Any hub with damage in that log, this one too, may still have the keys.
-      boolean lost = isShownLost() && tools.host().damage().stream().noneMatch(range -> range.unit() == run.unit()) && sampleContext.mayHold(run.unit(), target.position()).isEmpty();
+      boolean lost =
+          isShownLost()
+              && tools.host().damage().stream().noneMatch(range -> range.unit() == run.unit())
+              && sampleContext.mayHold(run.unit(), target.position()).isEmpty();
       conclude(lost ? Verdict.UNAVAILABLE : Verdict.AT_RISK, false);
     } else {
       conclude(verdict, true);
@@ -246,11 +249,14 @@ final class Inquiry {
   /** Stripes have no keys, so of the protected records they can bring only erased ones. */
   private boolean lacksKeys(Run run) {
     long heldSize = Branch.longest(sampleContext.held().branches(run.unit()));
-    List<Damage> damage = tools.host().damage().stream().filter(range -> range.unit() == run.unit()).toList();
+    List<Damage> damage =
+        tools.host().damage().stream().filter(range -> range.unit() == run.unit()).toList();
     Erasures orders = sampleContext.roster().erasures();
     return LongStream.range(run.start(), run.end())
         .filter(at -> orders.isWithheld(run.records().get((int) (at - run.start()))))
-        .anyMatch(at -> at >= heldSize || damage.stream().anyMatch(range -> range.from() <= at && at < range.to()));
+        .anyMatch(at ->
+            at >= heldSize
+                || damage.stream().anyMatch(range -> range.from() <= at && at < range.to()));
   }
 
   private void conclude(Verdict reached, boolean rebuilt) {

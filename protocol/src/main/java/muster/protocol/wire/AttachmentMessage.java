@@ -53,6 +53,8 @@ public sealed interface AttachmentMessage extends Message {
         out.hash(m.digest);
       }
       case AskHandOver _ -> {}
+      case RelayHandOver m -> out.list(m.hubs, (hub, to) -> to.varint(hub));
+      case AskRoom m -> out.i64(m.unit).varint(m.bytes);
       case AskErased m -> out.i64(m.nonce);
       case Response m -> out.optional(m.body, Bytes::write);
     }
@@ -66,7 +68,7 @@ public sealed interface AttachmentMessage extends Message {
       case UploadSaved _ -> 67;
       case UploadRefused _ -> 68;
       case CheckCoding _ -> 69;
-      case KeepShare _ -> 70;
+      case KeepShare m -> m.restores ? 79 : 70;
       case SignShares _ -> 71;
       case SendCoding _ -> 72;
       case SendColumn _ -> 73;
@@ -75,6 +77,8 @@ public sealed interface AttachmentMessage extends Message {
       case Response _ -> 76;
       case AskHandOver _ -> 77;
       case AskErased _ -> 78;
+      case AskRoom _ -> 80;
+      case RelayHandOver _ -> 81;
     };
   }
 
@@ -87,7 +91,7 @@ public sealed interface AttachmentMessage extends Message {
       case 67 -> new UploadSaved(in.i64(), ShareReceipts.read(in));
       case 68 -> new UploadRefused(in.i64(), in.text(MAX_PROMPT_BYTES));
       case 69 -> new CheckCoding(in.i64(), Coding.read(in));
-      case 70 -> new KeepShare(in.i64(), Coding.read(in));
+      case 70, 79 -> new KeepShare(in.i64(), Coding.read(in), tag == 79);
       case 71 -> new SignShares(in.i64(), Hash.read(in), in.i64(), in.bool());
       case 72 -> new SendCoding(in.i64(), ShareName.read(in));
       case 73 ->
@@ -99,9 +103,12 @@ public sealed interface AttachmentMessage extends Message {
               in.list(shards, from -> from.count(shards)),
               ShareName.read(in));
       case 75 -> new CompareShares(in.i64(), ShareName.read(in), ShareName.read(in), Hash.read(in));
-      case 76 -> new Response(in.i64(), in.optional(from -> Bytes.read(from, Wire.MAX_RUN_BYTES)));
+      case 76 ->
+          new Response(in.i64(), in.optional(from -> Bytes.read(from, Wire.MAX_FRAME_BYTES)));
       case 77 -> new AskHandOver(in.i64());
       case 78 -> new AskErased(in.i64(), in.i64());
+      case 80 -> new AskRoom(in.i64(), in.i64(), in.count(Integer.MAX_VALUE));
+      case 81 -> new RelayHandOver(in.i64(), Wire.readHubs(in));
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }
@@ -124,8 +131,15 @@ public sealed interface AttachmentMessage extends Message {
   /** Asks a hub to read the whole file from the sender, code it, and answer with its signature. */
   record CheckCoding(long id, Coding coding) implements AttachmentMessage {}
 
-  /** Asks a hub to fetch its share from the sender, and to answer once that is synced. */
-  record KeepShare(long id, Coding coding) implements AttachmentMessage {}
+  /**
+   * Asks a hub to fetch its share from the sender, and to answer once that is synced.
+   *
+   * @param restores whether the file is no new upload, so that its unit's limit does not apply
+   */
+  record KeepShare(long id, Coding coding, boolean restores) implements AttachmentMessage {}
+
+  /** A hub declines this unless a unit's new files may take so many more bytes of its disk. */
+  record AskRoom(long id, long unit, long bytes) implements AttachmentMessage {}
 
   /**
    * Asks for the name of each share that a hub has of a file, with its receipt.
@@ -152,8 +166,13 @@ public sealed interface AttachmentMessage extends Message {
   record CompareShares(long id, ShareName after, ShareName last, Hash digest)
       implements AttachmentMessage {}
 
-  /** A retired hub declines this while any of its shares is still needed. */
+  /**
+   * Asks whether a hub has seen its files saved by today's hubs, and what hand-over it has noted.
+   */
   record AskHandOver(long id) implements AttachmentMessage {}
+
+  /** Asks for the signed answers to that question which a hub has from those others. */
+  record RelayHandOver(long id, List<Integer> hubs) implements AttachmentMessage {}
 
   /** Asks for a hub's signed word on the orders to erase that it has carried out. */
   record AskErased(long id, long nonce) implements AttachmentMessage {}

@@ -82,13 +82,16 @@ final class Examples {
         new AttachmentMessage.UploadSaved(1, new ShareReceipts(name, signed)),
         new AttachmentMessage.UploadRefused(1, "no"),
         new AttachmentMessage.CheckCoding(1, coding),
-        new AttachmentMessage.KeepShare(1, coding),
+        new AttachmentMessage.KeepShare(1, coding, false),
+        new AttachmentMessage.KeepShare(1, coding, true),
+        new AttachmentMessage.AskRoom(1, 2, 3),
         new AttachmentMessage.SignShares(1, hash(3), 2, true),
         new AttachmentMessage.SendCoding(1, name),
         new AttachmentMessage.SendColumn(1, 3, 4, name),
         new AttachmentMessage.SendCells(1, 3, List.of(4, 5), name),
         new AttachmentMessage.CompareShares(1, name, attached.name(3, 8), hash(4)),
         new AttachmentMessage.AskHandOver(1),
+        new AttachmentMessage.RelayHandOver(1, List.of(2, 3)),
         new AttachmentMessage.AskErased(1, 2),
         new AttachmentMessage.Response(1, BYTES));
   }

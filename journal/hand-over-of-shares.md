@@ -1,0 +1,37 @@
+# The hand-over of shares
+
+Four bugs let a tool say that hubs may go while they alone had a file. Each took silence for a yes. The rule is now in `ShareHandOver`.
+
+## The rule
+
+A saved file has at least `W - b = f + b + 1` honest holders in its epoch. A hub says yes once a whole lap of its sweep has found each of its earlier files saved by today's hubs. So when all but `f + b` hubs of
+each epoch since the last finished hand-over have said yes, an honest holder of every file has. An emptied hub says yes with nothing to show, which is safe while the emptied and the silent are no more than `f`. That
+is why only `b` hubs that are in reach may be passed over. With none passed over, a stolen retired hub could block every later hand-over.
+
+Shares of an upload that broke off must not block it. A file is left out only if the hubs that were heard cannot rebuild it, and they and the silent ones are fewer than the `k + f` that a saved file had. The old
+rule counted every hub that was ever retired as silent, so one leftover could have blocked for good.
+
+## Remembering it
+
+| Option | Outcome |
+|---|---|
+| Ask the hubs of the last two epochs at each `submit` | Once the retired hubs are destroyed, every later `submit` says "not done". Two changes in a row also need the first epoch |
+| Check every attachment that a record names | Needs no old hub, but a scan of all records, and one photo that its unit never sent blocks for good |
+| Put it in the signed standing, as for records | A new format in every inventory, which hubs of 0.4.0 cannot read |
+| **Each hub finds out in the background, and keeps a note** | Chosen. Tools say "done" only once `W` present hubs have the note, so `b + 1` are left to tell a new or emptied hub |
+
+My first version asked only over direct links. In a cluster whose hubs reach each other through relays, it would never have ended, even with no attachments. So each word is signed, and hubs pass on those of hubs that the asker cannot reach.
+
+A forced change declares the silent hubs lost. But a retired hub that has said "not yet" since then is in the note, and is waited for across restarts until the authority forces again.
+
+## Upgrading
+
+A hub of 0.4.0 has no note, and its retired hubs may be long gone. Demanding a forced change would put a declared loss in every proof. So a hub that starts with no note treats the epochs before the one that its records are settled in as it treats forced ones:
+it calls their retired hubs, and waits for those that answer. Every start writes a note at once. If that write fails for a whole run, the next start is as trusting.
+
+A hub of 0.4.0 that stays and has shares never says yes, so upgrade before changing hubs.
+
+## Left over
+
+- A liar that lists a leftover share which it lacks can make that file look worth rebuilding, and hold up the hand-over until it is stopped. That cannot be told from `f` emptied disks.
+- Lists show that a share is there, and not that it is sound. Rot that nobody has read counts against `f`.

@@ -1,0 +1,160 @@
+package muster.lab.sim;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import muster.lab.timed.MemoryShareDisk;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import muster.proof.roster.Roster;
+import muster.protocol.attach.Uploader;
+import muster.protocol.share.Attached;
+import muster.protocol.share.Keepers;
+import muster.protocol.share.ShareName;
+import muster.protocol.view.HubView;
+import muster.protocol.wire.AttachmentMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends files to random hubs with a real {@link Uploader}, fails the disks of shares, and checks
+ * that the present hubs can rebuild whatever was called saved.
+ */
+final class SimAttachments implements Uploader.Source {
+  private static final int TICK_MILLIS = 100;
+
+  private final SimWorld world;
+  private final Map<Hash, byte[]> files = new HashMap<>();
+  private final List<Attached> unsaved = new ArrayList<>();
+  private final List<Attached> saved = new ArrayList<>();
+  private @Nullable Uploader uploader;
+  private @Nullable SimHub home;
+  private long link;
+  private boolean forked;
+
+  SimAttachments(SimWorld world) {
+    this.world = world;
+  }
+
+  void turnOn() {
+    Uploader sender = new Uploader(this, world.random.split());
+    uploader = sender;
+    leave(link);
+    world.hubs.forEach(hub -> hub.shares.poweredOn());
+    world.scheduler.every(
+        TICK_MILLIS,
+        () -> {
+          forked |= world.authority.tips().size() > 1;
+          sender.advance(link, world.scheduler.millis());
+        });
+  }
+
+  boolean isOn() {
+    return uploader != null;
+  }
+
+  void attachAny() {
+    byte[] bytes = new byte[world.random.nextInt(1, 3_000)];
+    world.random.nextBytes(bytes);
+    Attachment file = new Attachment(Hash.of(bytes), bytes.length, "image/jpeg");
+    files.put(file.hash(), bytes);
+    unsaved.add(new Attached(world.units.getFirst().id, files.size(), "road", file));
+    if (world.random.nextInt(3) == 0) {
+      leave(link);
+    }
+  }
+
+  /** This loses nothing, so it is outside the budget. */
+  void failAnyDisk() {
+    MemoryShareDisk disk = world.anyHub().shares.disk();
+    disk.setFailing(
+        world.random.nextBoolean(), world.random.nextBoolean(), world.random.nextBoolean());
+    world.scheduler.after(world.random.nextInt(6_000), () -> disk.setFailing(false, false, false));
+  }
+
+  /** Whether any honest hub would say that retired hubs may be stopped, as far as shares go. */
+  boolean areHandedOver() {
+    return !isOn()
+        || honestSurvivors().stream()
+            .anyMatch(hub -> hub.shares.callsDone(world.authority.roster()));
+  }
+
+  /** For when the retired hubs are gone. A declared loss or an abandoned branch may lose files. */
+  void checkKept() {
+    Roster roster = world.authority.roster();
+    if (roster.lastForcedEpoch() > 0 || forked || !world.lossesAreWithinTheBudget()) {
+      return;
+    }
+    for (Attached attached : saved) {
+      world.rarePaths.reach("a saved attachment was looked for");
+      if (IntStream.rangeClosed(0, roster.quorum().epoch())
+          .noneMatch(epoch -> canBeRebuilt(attached, roster, epoch))) {
+        throw new BrokenPromise(
+            "too few shares are left of the saved file " + attached.file().hash());
+      }
+    }
+  }
+
+  @Override
+  public Iterable<Attached> ready() {
+    return unsaved;
+  }
+
+  @Override
+  public byte[] read(Attachment file, long offset, int length) {
+    return Arrays.copyOfRange(
+        Objects.requireNonNull(files.get(file.hash())), (int) offset, (int) offset + length);
+  }
+
+  @Override
+  public void saved(Attached attached) {
+    unsaved.remove(attached);
+    saved.add(attached);
+  }
+
+  @Override
+  public void send(long used, AttachmentMessage message) {
+    SimHub hub = Objects.requireNonNull(home);
+    long unit = world.units.getFirst().id;
+    hub.later(
+        1_000,
+        () ->
+            hub.shares.run(node ->
+                node.fromUnit(
+                    unit, (AttachmentMessage.OfUnit) message, reply -> answer(hub, used, reply))));
+  }
+
+  @Override
+  public void leave(long used) {
+    home = world.anyHub();
+    link++;
+  }
+
+  /** The sender goes by its hub's roster, as a unit does. */
+  private void answer(SimHub hub, long used, AttachmentMessage reply) {
+    HubView view = Objects.requireNonNull(hub.view());
+    world.scheduler.after(
+        1,
+        () -> {
+          if (used == link) {
+            Objects.requireNonNull(uploader)
+                .receive(reply, view.roster(), world.scheduler.millis());
+          }
+        });
+  }
+
+  private boolean canBeRebuilt(Attached attached, Roster roster, int epoch) {
+    ShareName name = attached.name(epoch, ShareName.lineageOf(roster, epoch));
+    return honestSurvivors().stream().filter(hub -> hub.shares.disk().has(name)).count()
+        >= Keepers.of(roster, epoch).needed();
+  }
+
+  private List<SimHub> honestSurvivors() {
+    return world.serving().stream()
+        .filter(hub -> !world.isDestroyed(hub) && !world.isDishonest(hub))
+        .toList();
+  }
+}

@@ -1,0 +1,109 @@
+package muster.lab.sim;
+
+import java.util.List;
+import java.util.function.Consumer;
+import muster.lab.timed.MemoryShareDisk;
+import muster.proof.roster.Roster;
+import muster.protocol.attach.AttachmentHost;
+import muster.protocol.attach.AttachmentNode;
+import muster.protocol.node.Event;
+import muster.protocol.share.Attached;
+import muster.protocol.view.HubView;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated hub's real {@link AttachmentNode}, on that hub's links and its view of the roster.
+ */
+final class SimShares implements AttachmentHost {
+  private static final long TICK_MICROS = 100_000;
+
+  private final SimHub hub;
+  private MemoryShareDisk disk = new MemoryShareDisk();
+  private @Nullable AttachmentNode node;
+  private @Nullable Roster roster;
+
+  SimShares(SimHub hub) {
+    this.hub = hub;
+  }
+
+  MemoryShareDisk disk() {
+    return disk;
+  }
+
+  void poweredOn() {
+    if (hub.world.attachments.isOn()) {
+      node = null;
+      disk.cutPower(hub.world.random);
+      tick();
+    }
+  }
+
+  void emptyDisk() {
+    disk = new MemoryShareDisk();
+  }
+
+  /** Whether it runs with that roster, and would tell {@code submit} that the hand-over is done. */
+  boolean callsDone(Roster wanted) {
+    return hub.running() && node != null && wanted.equals(roster) && node.awaitedHubs().isEmpty();
+  }
+
+  /** Does nothing while the hub is off, frozen or not yet enrolled. */
+  void run(Consumer<AttachmentNode> input) {
+    HubView view = hub.view();
+    if (!hub.world.attachments.isOn() || !hub.responsive() || view == null || !view.enrolled()) {
+      return;
+    }
+    AttachmentNode live = node;
+    if (live == null || roster == null || !view.roster().hasPrefix(roster.entry())) {
+      live =
+          new AttachmentNode(
+              new AttachmentNode.Setup(view.hub(), hub.key(), disk, this, hub.world.random.split()),
+              view.roster());
+    }
+    node = live;
+    roster = view.roster();
+    live.see(view.roster(), hub.now().millis());
+    input.accept(live);
+    for (boolean busy = true; busy; ) {
+      busy = live.work() == 0;
+    }
+  }
+
+  @Override
+  public void send(int peer, AttachmentMessage message) {
+    hub.links.toPeers(List.of(peer), Lane.BULK, message);
+  }
+
+  @Override
+  public boolean reaches(int peer) {
+    return hub.links.reaches(peer);
+  }
+
+  /** The simulated files have no records. */
+  @Override
+  public boolean holds(Attached attached) {
+    return true;
+  }
+
+  @Override
+  public long freeBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long recordBytes() {
+    return 0;
+  }
+
+  @Override
+  public void callRetiredHubs() {
+    hub.post(new Event.RetiredHubsWanted());
+  }
+
+  private void tick() {
+    run(_ -> {});
+    hub.later(TICK_MICROS, this::tick);
+  }
+}

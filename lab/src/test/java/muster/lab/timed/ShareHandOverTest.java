@@ -1,0 +1,158 @@
+package muster.lab.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import muster.lab.timed.ShareCluster.Member;
+import muster.protocol.share.Attached;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a change of hubs is called done, with three hubs of which any one rebuilds a file. */
+class ShareHandOverTest {
+  private static final List<Integer> FIRST = List.of(0, 1, 2);
+
+  private final ShareCluster cluster = new ShareCluster(1, 3, 1, 0);
+  private final List<Member> first = List.copyOf(cluster.hubs);
+  private final Attached photo = cluster.attach(1_000);
+
+  @BeforeEach
+  void save() {
+    cluster.saveAll();
+    cluster.run(5);
+  }
+
+  @Test
+  void retiredHubsAreAwaitedAndCalledAgainAfterEveryHubHasRestarted() {
+    cluster.changeHubs(3, FIRST, 1, 0);
+    setCapacity(0);
+    cluster.run(5);
+    assertThat(awaited()).isEqualTo(FIRST);
+
+    cluster.hubs.forEach(Member::crash);
+    cluster.serving().forEach(Member::start);
+    setCapacity(1L << 40);
+    cluster.run(120);
+    assertThat(awaited()).isEqualTo(FIRST);
+    assertThat(cluster.serving()).allMatch(hub -> hub.wantsRetiredUntilMillis > cluster.millis);
+
+    cluster.startAll();
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aHandOverStaysDoneForHubsThatRestartOrComeLater() {
+    cluster.changeHubs(3, FIRST, 1, 0);
+    assertOutlivesTheFirstHubs();
+    cluster.serving().getFirst().destroy();
+    cluster.serving().forEach(Member::start);
+    cluster.changeHubs(3, List.of(3, 4, 5), 1, 0);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void hubsWithNoNoteDoNotWaitForThoseRetiredBeforeTheirUpgrade() {
+    cluster.changeHubs(3, FIRST, 1, 0);
+    assertOutlivesTheFirstHubs();
+    for (Member hub : cluster.serving()) {
+      hub.disk.note = null;
+      hub.epochAtStart = 1;
+      hub.start();
+    }
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aRaisedBudgetWaitsUntilFilesAreCodedAgain() {
+    cluster.changeHubs(4, List.of(), 3, 0);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aFileIsCodedAgainAlthoughItsFirstRecordIsLost() {
+    cluster.records.clear();
+    cluster.changeHubs(6, List.of(0, 1), 2, 1);
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 120)).isTrue();
+  }
+
+  @Test
+  void aKeeperThatIsDownDoesNotHoldUpAHandOverThatOthersCanFinish() {
+    first.getLast().destroy();
+    cluster.changeHubs(3, List.of(), 2, 0);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aStalledOrUnlistableDiskHasHandedNothingOver() {
+    cluster.changeHubs(3, FIRST, 1, 0, true);
+    setCapacity(0);
+    first.subList(1, 3).forEach(Member::destroy);
+    Member last = first.getFirst();
+    for (int step = 0; step < 200; step++) {
+      last.stalledUntilMillis = Long.MAX_VALUE;
+      last.disk.listingsFail = step > 100;
+      long _ = last.node().work();
+      cluster.run(5);
+      assertThat(last.node().hasHandedOver()).isFalse();
+      assertThat(awaited()).contains(0);
+    }
+    last.stalledUntilMillis = 0;
+    last.disk.listingsFail = false;
+    setCapacity(1L << 40);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aForcedChangeWaitsForAHubThatWasSeenToOweUntilItIsForcedAgain() {
+    first.subList(1, 3).forEach(Member::destroy);
+    cluster.changeHubs(3, FIRST, 1, 0, true);
+    setCapacity(0);
+    cluster.run(10);
+    cluster.hubs.forEach(Member::crash);
+    cluster.serving().forEach(Member::start);
+    cluster.run(60);
+    assertThat(awaited()).containsExactly(0);
+
+    cluster.changeHubs(0, List.of(), 1, 0, true);
+    cluster.run(10);
+    assertThat(awaited()).isEmpty();
+  }
+
+  @Test
+  void aHubWithFewOfManyFilesCanRetire() {
+    IntStream.range(0, 1_300).forEach(_ -> cluster.attach(40));
+    cluster.saveAll();
+    cluster.changeHubs(1, List.of(), 1, 0);
+    IntStream.range(0, 20).forEach(_ -> cluster.attach(40));
+    cluster.saveAll();
+    cluster.run(5);
+    cluster.changeHubs(0, List.of(3), 1, 0);
+    assertThat(cluster.runUntil(() -> cluster.hubs.get(3).node().hasHandedOver(), 60)).isTrue();
+  }
+
+  @Test
+  void hubsThatHaveNoLinksWithEachOtherHearOfItThroughTheirNeighbours() {
+    ShareCluster chain = new ShareCluster(1, 9, 3, 0);
+    chain.reach = 1;
+    chain.changeHubs(1, List.of(0), 3, 0);
+    assertThat(
+            chain.runUntil(
+                () -> chain.hubs.stream().allMatch(hub -> hub.node().hasHandedOver()), 60))
+        .isTrue();
+  }
+
+  private List<Integer> awaited() {
+    return cluster.serving().getLast().node().awaitedHubs();
+  }
+
+  private void setCapacity(long bytes) {
+    cluster.serving().forEach(hub -> hub.capacityBytes = bytes);
+  }
+
+  private void assertOutlivesTheFirstHubs() {
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 120)).isTrue();
+    first.forEach(Member::destroy);
+    assertThat(cluster.fetch(cluster.hubs.getLast(), photo)).isEqualTo(cluster.bytesOf(photo));
+  }
+}

@@ -1,0 +1,48 @@
+package muster.protocol.attach;
+
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Domain;
+import muster.proof.crypto.Signature;
+import muster.proof.crypto.SigningKey;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
+
+/** One hub's word on the hand-over of shares. It is signed, so that others can pass it on. */
+record HandOverReport(Claim claim, Signature signature) {
+  /**
+   * What a hub says.
+   *
+   * @param lineage that of its roster's last epoch
+   * @param allSaved whether it has seen its files saved by that epoch's hubs
+   * @param notedEpoch the last hand-over that its disk has as done
+   */
+  record Claim(int hub, long lineage, boolean allSaved, int notedEpoch) {
+    HandOverReport sign(SigningKey key, Roster roster) {
+      return new HandOverReport(this, key.sign(message(roster)));
+    }
+
+    private byte[] message(Roster roster) {
+      return write(Domain.HAND_OVER.begin(roster.cluster())).toByteArray();
+    }
+
+    private Encoder write(Encoder out) {
+      return out.varint(hub).i64(lineage).bool(allSaved).varint(notedEpoch);
+    }
+  }
+
+  static HandOverReport read(Decoder in) {
+    return new HandOverReport(
+        new Claim(in.count(Integer.MAX_VALUE), in.i64(), in.bool(), in.count(Integer.MAX_VALUE)),
+        Signature.read(in));
+  }
+
+  void write(Encoder out) {
+    signature.write(claim.write(out));
+  }
+
+  boolean verifies(Roster roster) {
+    HubInfo signer = roster.hub(claim.hub);
+    return signer != null && signer.key().verifies(claim.message(roster), signature);
+  }
+}

@@ -1,0 +1,111 @@
+package muster.protocol.attach;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.protocol.share.ShareName;
+import muster.protocol.wire.AttachmentMessage.CompareShares;
+
+/** Learns which hubs in reach have shares of the files on one page of this hub's. */
+final class ShareCensus {
+  /** A list of this length may have been cut, and says nothing from its last file on. */
+  private static final int MAX_LISTED = 1_024;
+
+  /** Of one file: the hubs that have told of all their shares of it, and who has which coding. */
+  record Holders(Set<Integer> heard, Map<ShareName, Set<Integer>> byCoding) {
+    Set<Integer> of(ShareName name) {
+      return byCoding.getOrDefault(name, Set.of());
+    }
+  }
+
+  private final ShareContext context;
+  private final Consumer<ShareCensus> then;
+  private final Map<Hash, Holders> byFile = new HashMap<>();
+  private int awaited = 1;
+
+  private ShareCensus(ShareContext context, Consumer<ShareCensus> then) {
+    this.context = context;
+    this.then = then;
+  }
+
+  static void take(
+      ShareContext context, OwnShares own, List<ShareName> page, Consumer<ShareCensus> then) {
+    ShareCensus census = new ShareCensus(context, then);
+    census.count(
+        context.self,
+        page,
+        Stream.concat(
+                own.undamaged(startOf(page), page.getLast().hash(), MAX_LISTED).stream(),
+                page.stream().filter(name -> !own.isDamaged(name)))
+            .toList());
+    context.hubsInReach().stream()
+        .filter(hub -> hub != context.self)
+        .forEach(hub -> census.ask(hub, page));
+    context.later(census::answered);
+  }
+
+  static void answer(ShareContext context, OwnShares own, int hub, CompareShares request) {
+    List<ShareName> names = own.undamaged(request.after(), request.last().hash(), MAX_LISTED);
+    boolean same = digest(names).equals(request.digest());
+    context.answer(
+        hub,
+        request,
+        out -> out.optional(same ? null : names, (all, to) -> to.list(all, ShareName::write)));
+  }
+
+  Holders of(Hash file) {
+    return byFile.computeIfAbsent(file, _ -> new Holders(new HashSet<>(), new TreeMap<>()));
+  }
+
+  private void ask(int hub, List<ShareName> names) {
+    awaited++;
+    context.ask(
+        hub,
+        id -> new CompareShares(id, startOf(names), names.getLast(), digest(names)),
+        ShareContext.PROMPT_MILLIS,
+        in -> in.bool() ? in.list(MAX_LISTED, ShareName::read) : names,
+        listed -> {
+          if (listed != null && listed.size() < MAX_LISTED) {
+            count(hub, names, listed);
+          } else if (listed != null && !names.getFirst().hash().equals(names.getLast().hash())) {
+            names.stream()
+                .collect(Collectors.groupingBy(ShareName::hash, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(ofOneFile -> ask(hub, ofOneFile));
+          }
+          answered();
+        });
+  }
+
+  private void count(int hub, List<ShareName> asked, List<ShareName> listed) {
+    Set<Hash> files = asked.stream().map(ShareName::hash).collect(Collectors.toSet());
+    files.forEach(file -> of(file).heard.add(hub));
+    for (ShareName name : listed) {
+      if (files.contains(name.hash())) {
+        of(name.hash()).byCoding.computeIfAbsent(name, _ -> new HashSet<>()).add(hub);
+      }
+    }
+  }
+
+  private void answered() {
+    if (--awaited == 0) {
+      then.accept(this);
+    }
+  }
+
+  private static ShareName startOf(List<ShareName> names) {
+    return ShareName.before(names.getFirst().hash());
+  }
+
+  private static Hash digest(List<ShareName> names) {
+    return Hash.of(new Encoder().list(names, ShareName::write));
+  }
+}

@@ -1,0 +1,194 @@
+package muster.protocol.attach;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Quorum;
+import muster.proof.roster.ReleaseLevel;
+import muster.protocol.wire.AttachmentMessage.AskHandOver;
+import muster.protocol.wire.AttachmentMessage.RelayHandOver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether all that was saved before the last change of hubs is saved by today's hubs.
+ *
+ * <p>More than {@code f + b} honest hubs of its epoch have a share of a saved file. So once all but
+ * {@code f + b} of them say that their files are saved today, every saved file is. The hubs to wait
+ * for come from the roster, and one that says nothing has not said yes.
+ */
+final class ShareHandOver {
+  private static final long ASK_MILLIS = 300;
+
+  /** For so long after a start, a hub that is out of reach may only have yet to be dialled. */
+  private static final long LINKING_MILLIS = 3_000;
+
+  private final ShareContext context;
+  private final SigningKey key;
+  private final Set<Integer> owing = new TreeSet<>();
+  private HandOverReports reports;
+  private @Nullable HandOverNote written;
+  private List<Integer> awaited;
+  private int doneEpoch;
+  private int excusedEpoch;
+  private long linkedAtMillis = Long.MAX_VALUE;
+  private long askAtMillis = Long.MIN_VALUE;
+
+  ShareHandOver(ShareContext context, SigningKey key) {
+    this.context = context;
+    this.key = key;
+    awaited = context.roster.quorum().hubs();
+    reports = new HandOverReports(context, key, this::heard);
+    HandOverNote note = HandOverNote.load(context);
+    doneEpoch = note.doneEpoch();
+    excusedEpoch = Math.max(note.excusedEpoch(), context.roster.lastForcedEpoch());
+    owing.addAll(note.owing());
+  }
+
+  /** The hubs whose word is still needed. With none, the hand-over is done. */
+  List<Integer> awaited() {
+    Quorum present = context.roster.quorum();
+    return reports.epoch == present.epoch() ? awaited : present.hubs();
+  }
+
+  boolean isUnderWay() {
+    return doneEpoch < context.roster.quorum().epoch();
+  }
+
+  /**
+   * Whether a file may have been saved in that epoch or since, although the hubs that were heard
+   * are so many shares short of rebuilding it.
+   */
+  boolean silenceMayHide(int lackedShares, int firstEpoch, Set<Integer> heard) {
+    int present = context.roster.quorum().epoch();
+    return IntStream.rangeClosed(Math.max(firstEpoch, Math.min(doneEpoch, present - 1)), present)
+        .mapToObj(context.roster::quorum)
+        .anyMatch(quorum ->
+            quorum.hubs().stream()
+                    .filter(hub -> !heard.contains(hub) && !isGivenUp(quorum, hub))
+                    .count()
+                >= lackedShares + (quorum.epoch() < excusedEpoch ? 0 : quorum.crashes()));
+  }
+
+  void answer(int hub, AskHandOver request, boolean allSaved) {
+    followRoster();
+    reports.answer(hub, request, allSaved, written == null ? 0 : written.doneEpoch());
+  }
+
+  void relay(int hub, RelayHandOver request) {
+    reports.relay(hub, request);
+  }
+
+  /** A retired hub is still going through its shares, perhaps after it was given up. */
+  void sawAtWork(int hub) {
+    if (!reports.hasFinished(hub)) {
+      owing.add(hub);
+    }
+  }
+
+  void tick() {
+    followRoster();
+    linkedAtMillis = Math.min(linkedAtMillis, context.millis + LINKING_MILLIS);
+    judge();
+    if (context.millis >= askAtMillis && !awaited.isEmpty()) {
+      askAtMillis = context.millis + ASK_MILLIS;
+      if (awaited.stream()
+          .anyMatch(
+              hub -> !context.serves(hub) && (owing.contains(hub) || !context.reaches(hub)))) {
+        context.host.callRetiredHubs();
+      }
+      reports.ask();
+    }
+  }
+
+  private void followRoster() {
+    if (reports.epoch != context.roster.quorum().epoch()) {
+      reports = new HandOverReports(context, key, this::heard);
+      awaited = context.roster.quorum().hubs();
+      if (context.roster.lastForcedEpoch() > excusedEpoch) {
+        excusedEpoch = context.roster.lastForcedEpoch();
+        owing.clear();
+      }
+    }
+  }
+
+  private void heard(HandOverReport.Claim claim) {
+    if (claim.allSaved()) {
+      owing.remove(claim.hub());
+    } else {
+      sawAtWork(claim.hub());
+    }
+  }
+
+  private void judge() {
+    int epoch = reports.epoch;
+    // Until the release is on there are no attachments, and peers may not know the question.
+    boolean needless = epoch == 0 || !context.roster.allows(ReleaseLevel.V0_4);
+    doneEpoch = needless ? epoch : Math.max(doneEpoch, vouchedEpoch());
+    awaited =
+        IntStream.range(doneEpoch, epoch)
+            .mapToObj(context.roster::quorum)
+            .flatMap(quorum -> awaitedOf(quorum).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    doneEpoch = awaited.isEmpty() ? epoch : doneEpoch;
+    HandOverNote note = new HandOverNote(doneEpoch, excusedEpoch, List.copyOf(owing));
+    if (!note.equals(written) && context.disk.writeNote(note.toBytes(context.roster))) {
+      written = note;
+    }
+    if (awaited.isEmpty() && !needless) {
+      List<Integer> returned =
+          owing.stream().filter(hub -> context.reaches(hub) && wasForcedOut(hub)).toList();
+      awaited = returned.isEmpty() ? yetToNote() : returned;
+    }
+  }
+
+  /** The last epoch that more hubs call done than may lie, of those of that or a later epoch. */
+  private int vouchedEpoch() {
+    return IntStream.rangeClosed(doneEpoch + 1, reports.epoch)
+        .mapToObj(context.roster::quorum)
+        .flatMap(quorum ->
+            quorum.hubs().stream()
+                .map(hub -> Math.min(quorum.epoch(), reports.notedEpoch(hub)))
+                .sorted(Comparator.reverseOrder())
+                .skip(quorum.liars())
+                .limit(1))
+        .reduce(0, Math::max);
+  }
+
+  /** A hub in reach that has not said yes is passed over only as a liar would be. */
+  private List<Integer> awaitedOf(Quorum quorum) {
+    List<Integer> left = quorum.hubs().stream().filter(hub -> !reports.hasFinished(hub)).toList();
+    return left.size() <= quorum.crashes() + quorum.liars()
+            && left.stream().filter(this::mayBeInReach).count() <= quorum.liars()
+        ? List.of()
+        : left.stream().filter(hub -> !isGivenUp(quorum, hub)).toList();
+  }
+
+  /** Once retired hubs are gone only the notes can tell, so those must outlast the fault budget. */
+  private List<Integer> yetToNote() {
+    Quorum present = context.roster.quorum();
+    List<Integer> left = present.hubs().stream().filter(hub -> !reports.hasNoted(hub)).toList();
+    return present.hubs().size() - left.size() >= present.receipts() ? List.of() : left;
+  }
+
+  private boolean isGivenUp(Quorum quorum, int hub) {
+    return quorum.epoch() < excusedEpoch
+        && !context.serves(hub)
+        && !mayBeInReach(hub)
+        && !owing.contains(hub);
+  }
+
+  private boolean wasForcedOut(int hub) {
+    return !context.serves(hub)
+        && IntStream.range(0, Math.min(excusedEpoch, reports.epoch))
+            .anyMatch(each -> context.roster.quorum(each).contains(hub));
+  }
+
+  private boolean mayBeInReach(int hub) {
+    return context.reaches(hub) || context.millis < linkedAtMillis;
+  }
+}
