@@ -1,8 +1,10 @@
 package muster.client;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.client.unit.LogVisitor;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.ProvedLog;
@@ -69,5 +71,11 @@ public record WholeLog(long unit, SigningKey key, List<FieldRecord> records, Pea
     return records.isEmpty()
         ? ProvedLog.empty(unit)
         : new ProvedLog(entry(), seal(cluster), tree, size -> Peaks.of(tree, size).root());
+  }
+
+  public void visit(LogVisitor visitor) throws IOException {
+    for (int position = 0; position < size(); position++) {
+      visitor.record(records().get(position), idAt(position));
+    }
   }
 }

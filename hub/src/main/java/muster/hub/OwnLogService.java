@@ -15,7 +15,7 @@ import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.OwnLogMessage.AskRecords;
+import muster.protocol.wire.OwnLogMessage.OfUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a unit records of its own log, from a thread that may wait for the disk. */
@@ -26,7 +26,7 @@ final class OwnLogService implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("own-logs").daemon().factory());
 
   /** A session's newest question takes the place of one that still waits. */
-  private final Map<Long, AskRecords> askedBySession = new ConcurrentHashMap<>();
+  private final Map<Long, OfUnit> askedBySession = new ConcurrentHashMap<>();
 
   OwnLogService(Supplier<@Nullable HubView> views, BiConsumer<Long, Message> toSession) {
     this.views = views;
@@ -38,8 +38,8 @@ final class OwnLogService implements AutoCloseable {
     Map<Long, Long> unitBySession = new HashMap<>();
     return event -> {
       switch (event) {
-        case Event.FromUnit(long session, AskRecords asked) -> {
-          if (Objects.equals(unitBySession.get(session), asked.log().unit())
+        case Event.FromUnit(long session, OfUnit asked) -> {
+          if (Objects.equals(unitBySession.get(session), asked.unit())
               && askedBySession.put(session, asked) == null) {
             reader.execute(() -> answer(session));
           }
@@ -59,8 +59,8 @@ final class OwnLogService implements AutoCloseable {
   }
 
   private void answer(long session) {
-    AskRecords asked = Objects.requireNonNull(askedBySession.remove(session));
-    toSession.accept(session, asked.answerFrom(branchesShownTo(asked.log().unit())));
+    OfUnit asked = Objects.requireNonNull(askedBySession.remove(session));
+    toSession.accept(session, asked.answerFrom(branchesShownTo(asked.unit())));
   }
 
   private List<Branch> branchesShownTo(long id) {

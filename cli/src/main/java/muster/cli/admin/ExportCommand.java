@@ -121,17 +121,22 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private int exportUnit() throws IOException {
-    if (since != null || Files.exists(file)) {
+    ExportedAttachments beside = new ExportedAttachments(file);
+    boolean resumes = Files.exists(file);
+    if (since != null || (resumes && !(beside.lacksListed() && UnitExport.isCurrent(file, hub)))) {
       throw CommandFailure.badInput(
           "A unit's export takes no --since, and replaces no file.",
           "Give only -o, with a new name.");
     }
     long records;
-    try (NewFile target = new NewFile(file)) {
-      records = UnitExport.write(hub, target.out());
-      target.commit();
+    if (resumes) {
+      records = UnitExport.write(hub, OutputStream.nullOutputStream(), beside);
+    } else {
+      try (NewFile target = new NewFile(file)) {
+        records = UnitExport.write(hub, target.out(), beside);
+        target.commit();
+      }
     }
-    ExportedAttachments beside = new ExportedAttachments(file);
     ExportedAttachments.Moved moved = beside.copyFrom(new AttachmentFolder(hub));
     output.result(
         new Exported(

@@ -6,7 +6,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import muster.api.Words;
 import muster.cli.NewFile;
 import muster.cli.Output;
@@ -52,7 +54,10 @@ public final class ExportedAttachments {
   /** Lists those that this export could not get. */
   private static final String MISSING = "missing";
 
-  /** Lists those that the export before it could not get, and that this one covers too. */
+  /**
+   * Lists those that it covers with or without their records: what the export before it could not
+   * get, or a unit has not sent.
+   */
   private static final String EARLIER = "earlier";
 
   private final Path export;
@@ -117,14 +122,30 @@ public final class ExportedAttachments {
     });
   }
 
+  /** Lists a unit's unsent files, of which an export of its outbox may lack the records. */
+  void listUnsent(AttachmentFolder unit) throws IOException {
+    writeList(EARLIER, unit.unsaved());
+  }
+
+  /** Whether it lists any file that it has no sound copy of. */
+  boolean lacksListed() throws IOException {
+    return readList(EARLIER).stream()
+        .map(Attached::file)
+        .anyMatch(file -> !isSound(folder.resolve(file.hash().hex()), file));
+  }
+
   /** A unit keeps only those that are not saved. */
   Moved copyFrom(AttachmentFolder unit) throws IOException {
+    Set<Attached> unsent = Set.copyOf(unit.unsaved());
     return each((attached, copy) -> {
-      if (!Files.exists(unit.pathOf(attached.file()))) {
+      Path source = unit.pathOf(attached.file());
+      if (!unsent.contains(attached) && Files.notExists(source)) {
         return false;
       }
       try (NewFile target = create(copy)) {
-        Files.copy(unit.pathOf(attached.file()), target.out());
+        if (!copyHasHash(source, attached.file().hash(), target.out())) {
+          throw new IOException(source + " is damaged. Attach that file again.");
+        }
         target.commit();
         return true;
       }
@@ -182,7 +203,8 @@ public final class ExportedAttachments {
   private Moved each(Move move) throws IOException {
     Erasures orders =
         Erasures.onAny(TransferFiles.rosters(export).stream().map(SignedRoster::roster).toList());
-    for (Attached attached : readList(EARLIER)) {
+    Set<Attached> listed = new LinkedHashSet<>(readList(EARLIER));
+    for (Attached attached : listed) {
       apply(move, attached, orders);
     }
     try (TransferReader reader = TransferFiles.open(export)) {
@@ -190,7 +212,10 @@ public final class ExportedAttachments {
         long position = run.start();
         for (FieldRecord record : run.records()) {
           for (Attachment file : record.details().attachments()) {
-            apply(move, Attached.of(run.unit(), position, record, file), orders);
+            Attached attached = Attached.of(run.unit(), position, record, file);
+            if (!listed.contains(attached)) {
+              apply(move, attached, orders);
+            }
           }
           position++;
         }

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import muster.client.attach.AttachmentFolder;
+import muster.client.attach.Attachments;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -38,8 +41,22 @@ final class UnitExport {
     return node.roster().unitWithKey(node.key().verifyingKey()) != null;
   }
 
-  /** Writes the file, and returns how many records of the unit it has. */
-  static long write(Path folder, OutputStream out) throws IOException {
+  /** Whether that file is an export of this unit's log alone, as it is now. */
+  static boolean isCurrent(Path file, Path folder) throws IOException {
+    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    OutboxInspector.Sizes log = OutboxInspector.peek(unit.disk(), unit.self().id());
+    Entry end = new Entry(unit.self().id(), log.queued(), log.root());
+    return TransferFiles.isOne(file)
+        && TransferFiles.frontierOf(file)
+            .root()
+            .equals(Frontier.of(List.of(unit.roster().entry(), end)).root());
+  }
+
+  /**
+   * Writes the file, lists the unsent files beside it, and returns how many records of the unit it
+   * has.
+   */
+  static long write(Path folder, OutputStream out, ExportedAttachments beside) throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Roster roster = unit.roster();
     Signer signer = new Signer(roster.cluster(), unit.self().id(), unit.key());
@@ -48,6 +65,9 @@ final class UnitExport {
         throw new UnitBusyException(folder);
       }
       try (Outbox outbox = Outbox.open(unit.disk(), signer.unit(), Long.MAX_VALUE)) {
+        // This drops the notes of an append that a crash cut short.
+        Attachments _ = new Attachments(folder, signer.unit(), outbox);
+        beside.listUnsent(new AttachmentFolder(folder));
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));

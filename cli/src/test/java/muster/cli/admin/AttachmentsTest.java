@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import muster.cli.read.RunningCluster;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
@@ -164,6 +165,56 @@ class AttachmentsTest extends OnAFreshCluster {
     eventually(() -> HubClient.open(site.dir("h0")).status(), HubStatus::safeToStop);
     site.stop("h0", "h1", "h2", "h3");
     assertFetched(site.dir("h5"), photo);
+  }
+
+  @Test
+  void aUnitsExportHasTheUnsentFilesOfRecordsThatItNoLongerKeeps() throws IOException {
+    Path photo = photo("bridge.jpg", 1_000);
+    attach("u0", "0s", photo).exitedWith(3);
+    Files.move(site.dir("u0").resolve("data"), root.resolve("aside"));
+    site.add("u0", "0s", 1).exitedWith(3);
+
+    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
+
+    assertThat(root.resolve("stick.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
+  }
+
+  @Test
+  void aBackupOrExportNamesARottenPhotoAndTheExportCanBeFinished() throws IOException {
+    Path photo = photo("bridge.jpg", 1_000);
+    attach("u0", "0s", photo).exitedWith(3);
+    Path kept =
+        Files.write(site.dir("u0").resolve("attachments/" + hashOf(photo)), new byte[1_000]);
+
+    assertThat(muster("backup", site.dir("u0"), "-o", site.dir("copy")).exitedWith(1).err())
+        .contains(hashOf(photo).hex());
+    assertThat(muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(3).out())
+        .contains(hashOf(photo).hex());
+
+    Files.write(kept, Files.readAllBytes(photo));
+    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
+    assertThat(root.resolve("stick.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
+  }
+
+  @Test
+  void emptyFilesOfManyProtectedRecordsAreSaved() throws IOException {
+    Path empty = photo("failed.jpg", 0);
+    site.start("h0", "h1", "h2");
+    site.sign("kind", "road", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    site.append(
+            "u0",
+            "60s",
+            IntStream.range(0, 120)
+                .mapToObj(road ->
+                    "{'kind':'road','key':'R%d','op':'set','value':1,'attach':['%s']}"
+                        .formatted(road, empty))
+                .toArray(String[]::new))
+        .exitedWith(0);
+
+    assertFetched(site.dir("h1"), empty);
   }
 
   private RunningCluster.Ran attach(String unit, String wait, Path file) throws IOException {

@@ -31,7 +31,7 @@ class SecondOutboxTest extends OnAFreshCluster {
     UnitFolder folder = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
 
     SecondOutbox second = SecondOutbox.create(folder);
-    try (Unit unit = Unit.openOn(second, folder, UnitOptions.defaults())) {
+    try (Unit unit = second.open(folder, UnitOptions.defaults(), Duration.ofSeconds(60))) {
       assertThat(unit.settle(Duration.ofSeconds(60))).isNull();
     }
 

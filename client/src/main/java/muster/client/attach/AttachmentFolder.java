@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLConnection;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,11 +40,24 @@ public final class AttachmentFolder {
   private static final String NEW = ".new";
   private static final Duration UNCLAIMED_LIFE = Duration.ofDays(1);
 
+  private static final int CHUNK_BYTES = 64 << 10;
+
   private final Path folder;
+  private final DiskStep makeRoom;
+
+  /** Something that is done to the unit's disk. */
+  public interface DiskStep {
+    void run() throws IOException;
+  }
 
   /** Nothing is made until a file is added. */
   public AttachmentFolder(Path unitFolder) {
+    this(unitFolder, () -> {});
+  }
+
+  AttachmentFolder(Path unitFolder, DiskStep makeRoom) {
     this.folder = unitFolder.resolve(NAME);
+    this.makeRoom = makeRoom;
   }
 
   /** Of the rest of a stream, with the type that its name suggests. */
@@ -57,14 +71,22 @@ public final class AttachmentFolder {
 
   /** Copies the rest of a stream durably, in bounded memory. */
   public Attachment add(InputStream in, @Nullable String type) throws IOException {
-    Disk disk = FolderDisk.at(folder);
     String draft = "." + UUID.randomUUID() + NEW;
+    withRoom(() -> FolderDisk.at(folder).open(draft).close());
+    Disk disk = FolderDisk.at(folder);
     try {
       RunningHash hash = new RunningHash();
-      long size;
+      long size = 0;
       try (DiskFile out = disk.open(draft)) {
-        try (OutputStream content = Files.newOutputStream(folder.resolve(draft))) {
-          size = hash.copy(in, content, Attachment.MAX_BYTES);
+        while (size <= Attachment.MAX_BYTES) {
+          byte[] chunk = in.readNBytes(CHUNK_BYTES);
+          if (chunk.length == 0) {
+            break;
+          }
+          long offset = size;
+          withRoom(() -> out.write(offset, chunk));
+          hash.add(chunk);
+          size += chunk.length;
         }
         InputTooLargeException.checkAttachment(size);
         out.sync();
@@ -139,7 +161,11 @@ public final class AttachmentFolder {
 
   private static Attached readNote(Decoder in) {
     in.version(NOTE_VERSION, "a note of an attachment");
-    return Attached.read(in);
+    Attached noted = Attached.read(in);
+    // Muster 0.4.0 noted an empty file as erasable.
+    return noted.file().size() > 0
+        ? noted
+        : new Attached(noted.unit(), noted.position(), noted.kind(), noted.file());
   }
 
   /** From now on hubs may have the record, whatever becomes of the outbox. */
@@ -148,7 +174,7 @@ public final class AttachmentFolder {
   }
 
   boolean wasQueued(Attached attached) {
-    return Files.exists(folder.resolve(noteOf(attached) + QUEUED));
+    return !Files.notExists(folder.resolve(noteOf(attached) + QUEUED));
   }
 
   void deleteNote(Attached attached) throws IOException {
@@ -171,8 +197,20 @@ public final class AttachmentFolder {
     }
   }
 
+  /** A stream cannot be read again, so room is made at the very write that lacks it. */
+  private void withRoom(DiskStep write) throws IOException {
+    try {
+      write.run();
+    } catch (IOException diskFull) {
+      makeRoom.run();
+      write.run();
+    }
+  }
+
   private List<String> names() throws IOException {
-    return Files.isDirectory(folder) ? FolderDisk.at(folder).list() : List.of();
+    return Files.notExists(folder, LinkOption.NOFOLLOW_LINKS)
+        ? List.of()
+        : FolderDisk.at(folder).list();
   }
 
   private int countUnclaimed(Attachment file) {

@@ -61,6 +61,7 @@ public final class Attachments {
   private Runnable whenNoted = () -> {};
   private long addedFiles;
   private volatile Secrecy secrecy = _ -> false;
+  private volatile AttachmentFolder.DiskStep makeRoom = () -> {};
   private boolean closed;
   private volatile String trouble = "";
 
@@ -75,7 +76,7 @@ public final class Attachments {
    * log.
    */
   public Attachments(Path unitFolder, long unit, @Nullable UnitLog log) throws IOException {
-    this.folder = new AttachmentFolder(unitFolder);
+    this.folder = new AttachmentFolder(unitFolder, () -> makeRoom.run());
     this.unit = unit;
     this.staged = new StagedFiles(folder);
     this.marks = new SavedMarks(unitFolder);
@@ -118,6 +119,11 @@ public final class Attachments {
 
   public void setSecrecy(Secrecy byRoster) {
     secrecy = byRoster;
+  }
+
+  /** Says what to do when the disk refuses a part of a file. */
+  public void whenDiskIsFull(AttachmentFolder.DiskStep step) {
+    makeRoom = step;
   }
 
   public StagedFiles staged() {
@@ -226,7 +232,7 @@ public final class Attachments {
       // A later record is about to be copied, and its copy then names the file.
       boolean copied = each.unit() == cutOff.unit() && each.position() >= cutOff.size();
       // A backup may have the note of a file that was saved while it was made.
-      if (Files.exists(other.pathOf(each.file()))) {
+      if (!Files.notExists(other.pathOf(each.file()))) {
         try (InputStream in = Files.newInputStream(other.pathOf(each.file()))) {
           Attachment _ =
               copied && each.erasable() == null && secrecy.covers(each.kind())

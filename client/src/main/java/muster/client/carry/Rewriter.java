@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Outbox;
 import muster.client.sheet.Importer;
+import muster.client.unit.LogVisitor;
 import muster.client.unit.SecondOutbox;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
@@ -30,9 +30,15 @@ import org.jspecify.annotations.Nullable;
  * So a kill loses nothing, and the copies that another attempt writes count once.
  */
 public final class Rewriter {
+  private static final int RECORDS_PER_WAIT = 256;
 
   /** The copies have the positions {@code [from, to)}. */
   public record Rewritten(long from, long to, UnitStatus status) {}
+
+  /** The log that the hubs have saved, and at whose end the copies go. */
+  public interface SavedLog {
+    void visit(LogVisitor visitor) throws IOException;
+  }
 
   private Rewriter() {}
 
@@ -47,7 +53,7 @@ public final class Rewriter {
       throws IOException {
 
     try (SecondOutbox second = SecondOutbox.create(folder);
-        Unit unit = Unit.openOn(second, folder, options)) {
+        Unit unit = second.open(folder, options, wait)) {
       String obstacle = unit.settle(wait);
       if (unit.status().revoked()) {
         throw new RefusedException(
@@ -60,7 +66,15 @@ public final class Rewriter {
         if (Entry.of(unit.id(), old.queued()).equals(savedEnd)) {
           return new Rewritten(savedEnd.size(), savedEnd.size(), unit.status());
         }
-        unit.appendCarried(savedEnd, copies(folder.disk(), old, savedEnd, unit.roster(), notes));
+        SavedLog saved =
+            visitor -> {
+              for (long from = 0; from < savedEnd.size(); from += RECORDS_PER_WAIT) {
+                unit.readLog(
+                    from, Math.min(savedEnd.size(), from + RECORDS_PER_WAIT), wait, visitor);
+              }
+            };
+        unit.appendCarried(
+            savedEnd, copies(folder.disk(), old, savedEnd, saved, unit.roster(), notes));
       }
       require(unit.settle(wait), "the copies are not saved");
       Importer.forgetImports(folder);
@@ -73,21 +87,25 @@ public final class Rewriter {
 
   /** Copies of all that an outbox keeps, and that hubs whose log ends there may lack. */
   public static Iterator<FieldRecord> copies(
-      Disk disk, Outbox old, Entry savedEnd, Roster roster, Consumer<String> notes)
+      Disk disk, Outbox old, Entry savedEnd, SavedLog saved, Roster roster, Consumer<String> notes)
       throws IOException {
     if (!roster.allows(ReleaseLevel.V0_4)) {
       throw RecordVersions.needsRelease("To write records again under the same key");
     }
     // Only a forced change of hubs can have left saved records behind.
     long onAnotherBranch = roster.lastForcedEpoch() > 0 ? 0 : old.saved();
-    Stream<CarriedLog.Original> originals =
-        switch (old.place(savedEnd)) {
-          case ON_LOG, NOT_KEPT ->
-              new CarriedLog(disk, old, savedEnd.unit(), savedEnd.size(), notes).all();
-          case OFF_LOG, BEYOND_END ->
-              new CarriedLog(disk, old, savedEnd.unit(), onAnotherBranch, notes).allWithRows();
-        };
-    return originals.map(CarriedLog.Original::copy).iterator();
+    boolean forked = old.place(savedEnd).isLost();
+    long from = forked ? onAnotherBranch : savedEnd.size();
+    CarriedLog surveyed = new CarriedLog(disk, old, savedEnd.unit(), from, _ -> {});
+    MisleadingCopies misleading = new MisleadingCopies(old, forked);
+    (forked ? surveyed.allWithRows() : surveyed.all()).forEach(misleading::survey);
+    misleading.compareWith(saved);
+
+    CarriedLog log = new CarriedLog(disk, old, savedEnd.unit(), from, notes);
+    return (forked ? log.allWithRows() : log.all())
+        .filter(original -> misleading.spares(original, notes))
+        .map(CarriedLog.Original::copy)
+        .iterator();
   }
 
   private static void require(@Nullable String obstacle, String lack) throws IOException {

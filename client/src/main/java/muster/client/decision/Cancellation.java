@@ -29,6 +29,8 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -254,14 +256,24 @@ public final class Cancellation {
   }
 
   private List<Report> takesOf(Report decision, CheckedRead read) throws IOException {
-    String unit = new Names(read.proof().roster()).unit(decision.id().unit());
+    Roster roster = read.proof().roster();
+    long writer = decision.id().unit();
+    // A cut-off may fall among its takes, and the rest are then copies in a successor's log.
+    List<String> holders =
+        roster.units().stream()
+            .map(UnitInfo::id)
+            .filter(unit -> unit == writer || roster.predecessors(unit).contains(writer))
+            .map(new Names(roster)::unit)
+            .toList();
     List<Report> takes = new ArrayList<>();
     for (String text : Objects.requireNonNull(parsed(decision)).take()) {
       Keys keys = Take.parse(text).item().keys();
-      read.visit(
-          Question.of(
-              new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
-          row -> takes.add((Report) row));
+      for (String unit : holders) {
+        read.visit(
+            Question.of(
+                new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
+            row -> takes.add((Report) row));
+      }
     }
     takes.removeIf(take -> take.status() == Report.Status.DUPLICATE);
     return takes;

@@ -1,6 +1,7 @@
 package muster.client.input;
 
 import java.util.regex.Pattern;
+import muster.client.table.Table;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
@@ -23,8 +24,9 @@ public final class RecordVersions {
 
   private RecordVersions() {}
 
-  /** An app's record, in a version in which its request id is only a retry key. */
-  public static FieldRecord ofApp(FieldRecord record) {
+  /** An app's record with a tidy name, in a version in which its request id is only a retry key. */
+  public static FieldRecord ofApp(FieldRecord given) {
+    FieldRecord record = withTidyName(given);
     String id = record.requestId();
     if (id.isEmpty() || !SPELLED.matcher(id).matches()) {
       return record;
@@ -34,6 +36,18 @@ public final class RecordVersions {
           "The id " + id + " is one that `decide` uses.", "Nothing was written. Give another id.");
     }
     return record.withVersion(2);
+  }
+
+  private static FieldRecord withTidyName(FieldRecord record) {
+    String name = record.details().name();
+    String tidy = name.isEmpty() ? name : Table.tidy(name);
+    if (tidy.equals(name)) {
+      return record;
+    }
+    if (tidy.isEmpty()) {
+      throw new RefusedException("A record's name cannot be blank.", "Nothing was written.");
+    }
+    return record.with(record.details().withName(tidy));
   }
 
   /** Whether the merge reads more into its request id than a key for retries. */

@@ -544,7 +544,7 @@ public final class Outbox implements UnitLog, Closeable {
   /** Writes one frame of records, and returns how many files are open. */
   private synchronized int write(List<FieldRecord> records, boolean endsAppend, Peaks after)
       throws IOException {
-    requireUsable();
+    requireSoleWriter();
     if (closing) {
       throw new IOException(CLOSED);
     }
@@ -568,6 +568,7 @@ public final class Outbox implements UnitLog, Closeable {
       return;
     }
     try {
+      requireSoleWriter();
       dirty = true;
       segments.writeWatermarks(watermarks);
       written = watermarks;
@@ -578,7 +579,7 @@ public final class Outbox implements UnitLog, Closeable {
 
   /** The tip is saved and already signed, so it counts as queued without a sync. */
   private synchronized void jumpTo(Peaks tip) throws IOException {
-    requireUsable();
+    requireSoleWriter();
     dirty = true;
     Watermarks watermarks = new Watermarks(tip.size(), tip.size());
     segments.roll(unit, watermarks, tip);
@@ -635,6 +636,16 @@ public final class Outbox implements UnitLog, Closeable {
       failure = e;
       return null;
     }
+  }
+
+  /** Off Linux, a program loses the folder's lock if any part of it reads the lock's file. */
+  private void requireSoleWriter() throws IOException {
+    if (failure == null && segments.hasOtherWriter()) {
+      failure =
+          new IOException(
+              "Another program has written to the outbox in " + disk + ". Open the unit again.");
+    }
+    requireUsable();
   }
 
   private void requireUsable() throws IOException {

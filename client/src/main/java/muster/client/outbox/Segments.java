@@ -28,6 +28,9 @@ final class Segments implements Closeable {
   private Place end = new Place(0, 0, Peaks.EMPTY);
   private boolean namesUnsynced;
 
+  /** Whether a failed write may have left bytes past the end of the last file. */
+  private boolean mayBeTorn;
+
   /** Files to sync while writing goes on, and whether the folder needs it too. */
   record Unsynced(List<Segment> files, boolean names) {}
 
@@ -99,7 +102,21 @@ final class Segments implements Closeable {
     if (segment.start() != end.segment()) {
       throw new IOException("the last segment has no header");
     }
-    end = new Place(end.segment(), segment.write(end.offset(), body), after);
+    try {
+      end = new Place(end.segment(), segment.write(end.offset(), body), after);
+    } catch (IOException e) {
+      mayBeTorn = true;
+      throw e;
+    }
+  }
+
+  /**
+   * Whether another program has written past the end. Opening an outbox that has records does so.
+   */
+  boolean hasOtherWriter() throws IOException {
+    long extraBytes = open.getLast().file().size() - end.offset();
+    mayBeTorn &= extraBytes > 0;
+    return extraBytes > 0 && !mayBeTorn;
   }
 
   /** Writes a frame with no records. One that lets a file go may take the {@link SpareRoom}. */

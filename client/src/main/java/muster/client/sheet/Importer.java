@@ -14,6 +14,7 @@ import muster.client.unit.UnitFolder;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
+import muster.proof.log.FieldRecord;
 import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,11 @@ public final class Importer {
   /** Has a unit whose log is being replaced make its notes of imports again. */
   public static void forgetImports(UnitFolder unit) throws IOException {
     ImportNotes.forget(unit);
+  }
+
+  /** How many records the parts of a sheet record have, or 0 if it does not say. */
+  public static long rowsWrittenFor(FieldRecord sheet) {
+    return Description.of(sheet).written();
   }
 
   private interface Step {

@@ -209,7 +209,7 @@ final class Driver implements UploadRunner.RecordSide {
     try {
       if (!stopped && event instanceof UnitEvent.Received(long _, GrantMessage.TellDenials told)) {
         denials.receive(told);
-      } else if (event instanceof UnitEvent.Received(long _, OwnLogMessage.TellRecords told)) {
+      } else if (event instanceof UnitEvent.Received(long _, OwnLogMessage told)) {
         ownLog.receive(told);
       } else if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);

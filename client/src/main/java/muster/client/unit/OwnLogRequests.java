@@ -2,11 +2,17 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import muster.proof.log.Entry;
+import muster.proof.log.Run;
+import muster.proof.tree.Peaks;
 import muster.protocol.unit.Progress;
+import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
+import muster.protocol.wire.OwnLogMessage;
 import muster.protocol.wire.OwnLogMessage.AskRecords;
 import muster.protocol.wire.OwnLogMessage.TellRecords;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +27,14 @@ final class OwnLogRequests implements LogReader.Hubs {
   private final long unit;
   private final Driver driver;
   private final ReentrantLock asking = new ReentrantLock(true);
-  private volatile @Nullable TellRecords told;
+  private volatile @Nullable OwnLogMessage told;
 
   OwnLogRequests(long unit, Driver driver) {
     this.unit = unit;
     this.driver = driver;
   }
 
-  void receive(TellRecords answer) {
+  void receive(OwnLogMessage answer) {
     told = answer;
   }
 
@@ -44,7 +50,13 @@ final class OwnLogRequests implements LogReader.Hubs {
     driver.await(UnitNode::hasAskedHubs, deadline.left());
     for (int tries = 1; !deadline.isOver(); tries++) {
       long link = driver.link();
-      TellRecords answer = link < 0 ? null : askOnce(link, question, deadline);
+      TellRecords answer =
+          askOnce(
+              link,
+              question,
+              deadline,
+              () ->
+                  told instanceof TellRecords last && last.asked().equals(question) ? last : null);
       if (answer == null || answer.isProved()) {
         return answer;
       }
@@ -58,21 +70,42 @@ final class OwnLogRequests implements LogReader.Hubs {
     return null;
   }
 
-  private @Nullable TellRecords askOnce(long link, AskRecords question, Deadline deadline)
+  /**
+   * The end of a branch at the hub in use that stops short of its head, or null if none is shown.
+   */
+  @Nullable Peaks endShortOfHead(Signer signer, Deadline deadline) throws IOException {
+    OwnLogMessage.TellEnds answer =
+        askOnce(
+            driver.link(),
+            new OwnLogMessage.AskEnds(unit),
+            deadline,
+            () -> told instanceof OwnLogMessage.TellEnds last ? last : null);
+    for (Run run : answer == null ? List.<Run>of() : answer.ends()) {
+      Peaks end = run.before();
+      if (end != null
+          && end.size() < run.head().size()
+          && run.seal().seals(end)
+          && signer.signed(run.head())) {
+        return end;
+      }
+    }
+    return null;
+  }
+
+  private <T> @Nullable T askOnce(
+      long link, OwnLogMessage question, Deadline deadline, Supplier<@Nullable T> answer)
       throws IOException {
+    if (link < 0) {
+      return null;
+    }
     asking.lock();
     try {
       told = null;
       driver.send(link, question);
-      driver.await(node -> answerTo(question) != null || node.link() != link, deadline.left());
-      return answerTo(question);
+      driver.await(node -> answer.get() != null || node.link() != link, deadline.left());
+      return answer.get();
     } finally {
       asking.unlock();
     }
-  }
-
-  private @Nullable TellRecords answerTo(AskRecords question) {
-    TellRecords last = told;
-    return last != null && last.asked().equals(question) ? last : null;
   }
 }

@@ -10,34 +10,39 @@ import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxInspector;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.FieldRecord;
-import muster.proof.roster.Roster;
+import muster.protocol.grant.LogPositions;
 
 /** Looks up the earlier uses of the request ids of one append. Not thread-safe. */
 final class RetryCheck {
+  private static final Duration IDS_WAIT = Duration.ofSeconds(5);
+  private static final Duration FILES_WAIT = Duration.ofSeconds(30);
+
+  private final Unit unit;
   private final Outbox outbox;
   private final LogReader log;
   private final Outcomes outcomes;
-  private final Duration hubWait;
+
   private boolean hasAskedForIds;
 
-  RetryCheck(Outbox outbox, LogReader log, Outcomes outcomes, Duration hubWait) {
+  RetryCheck(Unit unit, Outbox outbox, LogReader log, Outcomes outcomes) {
+    this.unit = unit;
     this.outbox = outbox;
     this.log = log;
     this.outcomes = outcomes;
-    this.hubWait = hubWait;
   }
 
   /** Takes each record in turn, before it is encrypted. A unit that gives no ids pays nothing. */
-  FieldRecord admit(FieldRecord record, Roster roster) {
+  FieldRecord admit(FieldRecord record) {
     if (record.requestId().isEmpty()) {
       return record;
     }
     try {
       if (!hasAskedForIds) {
         hasAskedForIds = true;
-        log.learnMissedIds(Deadline.after(hubWait));
+        log.learnMissedIds(Deadline.after(IDS_WAIT));
       }
-      if (!record.details().attachments().isEmpty() && roster.protection(record.kind()) != null) {
+      if (!record.details().attachments().isEmpty()
+          && unit.roster().protection(record.kind()) != null) {
         requireFirstFiles(record);
       }
       return record;
@@ -51,17 +56,30 @@ final class RetryCheck {
    * files under new keys, so it cannot stand in for one of those that is lost.
    */
   private void requireFirstFiles(FieldRecord retry) throws IOException {
+    LogPositions.Range unread = outbox.missedIds();
+    if (unread != null && isLinked()) {
+      throw new LogUnreadException(unread.from());
+    }
     OutboxInspector.FirstUse first = outbox.firstUse(retry.requestId());
     if (first == null || first.position() >= outbox.queued().size()) {
       return;
     }
     long position = first.position();
-    if (outcomes.awaitFiles(List.of(position), Deadline.after(hubWait)).get(position)
-        == FileState.LOST) {
+    boolean asksHub = isLinked() && unit.attachments().unsaved(position, position + 1) == 0;
+    FileState state =
+        outcomes
+            .awaitFiles(List.of(position), Deadline.after(asksHub ? FILES_WAIT : Duration.ZERO))
+            .get(position);
+    if (asksHub && state == FileState.UNSAVED) {
+      throw new IOException(
+          "No hub has said whether the files of seq %d are saved. Nothing was written. Try again."
+              .formatted(position));
+    }
+    if (state == FileState.LOST) {
       log.read(
           position,
           position + 1,
-          Deadline.after(hubWait),
+          Deadline.after(FILES_WAIT),
           (record, id) -> {
             if (record.isProtected()) {
               throw new RefusedException(
@@ -72,5 +90,10 @@ final class RetryCheck {
             }
           });
     }
+  }
+
+  /** A unit with no link still writes. */
+  private boolean isLinked() {
+    return unit.status().hub() != null;
   }
 }

@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxFiles;
 import muster.io.disk.FolderDisk;
+import muster.proof.tree.Peaks;
 
 /**
  * A hidden folder inside a unit's, in which a carry writes the log that will replace the unit's
@@ -31,6 +34,18 @@ public record SecondOutbox(Path path) implements Closeable {
         }
       }
     }
+  }
+
+  /** Opens the unit on this outbox, from which it can {@linkplain Unit#settle settle}. */
+  public Unit open(UnitFolder unit, UnitOptions options, Duration wait) throws IOException {
+    Peaks cutAt;
+    try (Unit empty = Unit.openOn(this, unit, options)) {
+      cutAt = empty.endOfCutLog(wait);
+    }
+    if (cutAt != null) {
+      Outbox.startAt(FolderDisk.at(path), unit.self().id(), cutAt);
+    }
+    return Unit.openOn(this, unit, options);
   }
 
   /** The same unit, with its log and the notes of that log here. */

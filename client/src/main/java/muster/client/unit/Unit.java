@@ -42,6 +42,7 @@ import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.Progress;
+import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,7 @@ public final class Unit implements Closeable {
     this.driver = new Driver(folder, options, outbox, attachments);
     this.log = new LogReader(id(), outbox, driver.ownLog());
     this.outcomes = new Outcomes(this, log);
+    attachments.whenDiskIsFull(this::makeRoom);
     attachments.setSecrecy(this::mayProtect);
   }
 
@@ -110,7 +112,7 @@ public final class Unit implements Closeable {
   }
 
   /** The same with a second outbox, which says nothing of the records in the unit's own. */
-  public static Unit openOn(SecondOutbox second, UnitFolder folder, UnitOptions options)
+  static Unit openOn(SecondOutbox second, UnitFolder folder, UnitOptions options)
       throws IOException {
     return open(folder.path(), second.standingFor(folder), options);
   }
@@ -263,12 +265,9 @@ public final class Unit implements Closeable {
     awaitHubsOnce();
     requireNotRevoked();
     learnQuotaUse();
-    RetryCheck retries = new RetryCheck(outbox, log, outcomes, ASK_HUBS_WAIT);
+    RetryCheck retries = new RetryCheck(this, outbox, log, outcomes);
     return queued(
-        write(
-            mapped(records, record -> retries.admit(record, roster())),
-            false,
-            all -> outbox.append(after, all, ids)));
+        write(mapped(records, retries::admit), false, all -> outbox.append(after, all, ids)));
   }
 
   /** Throws if the unit has heard that it is revoked. */
@@ -374,6 +373,20 @@ public final class Unit implements Closeable {
     } finally {
       writing.unlock();
     }
+  }
+
+  /**
+   * Where the hub's copy of the log ends, if the rest was given up. The hub then still shows the
+   * longer head, for which no receipts can come.
+   */
+  @Nullable Peaks endOfCutLog(Duration timeout) throws IOException {
+    driver.await(UnitNode::hasAskedHubs, timeout);
+    return driver.await(node -> !node.isBehind(), ASK_HUBS_WAIT)
+        ? null
+        : driver
+            .ownLog()
+            .endShortOfHead(
+                new Signer(roster().cluster(), id(), folder.key()), Deadline.after(timeout));
   }
 
   /** Waits until all that has been appended is saved, or the time is up. */

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.client.attach.AttachmentFolder;
@@ -15,6 +17,9 @@ import muster.client.outbox.OutboxBackup;
 import muster.client.outbox.OutboxInspector;
 import muster.client.read.ApiAccess;
 import muster.io.disk.FolderDisk;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import muster.protocol.share.Attached;
 
 /** Copies a unit's folder, running or not, to a folder that appears whole or not at all. */
 public final class UnitBackup {
@@ -29,6 +34,7 @@ public final class UnitBackup {
    * Writes a backup with all that was queued when the call began, and checks it.
    *
    * @throws FileAlreadyExistsException if there is anything at {@code target}
+   * @throws IOException also if an unsent file is damaged, though the backup is then written
    */
   public static OutboxInspector.Sizes write(UnitFolder unit, Path target) throws IOException {
     Path whole = target.toAbsolutePath().normalize();
@@ -47,15 +53,34 @@ public final class UnitBackup {
           OutboxBackup.copy(unit.disk(), FolderDisk.at(part.resolve(DATA)), unit.self().id());
       // After the records, so that the copy has every unsaved file that they name.
       Path attachments = unit.path().resolve(AttachmentFolder.NAME);
-      if (Files.isDirectory(attachments)) {
+      if (!Files.notExists(attachments)) {
         copyBesideData(attachments, part.resolve(AttachmentFolder.NAME));
       }
+      List<Hash> lacking = lackingFiles(unit.path(), part);
       Files.move(part, whole, StandardCopyOption.ATOMIC_MOVE);
       FolderDisk.at(parent).syncFolder();
+      if (!lacking.isEmpty()) {
+        throw new IOException(
+            "The backup in %s has every record, but no sound copy of the unsent attachments %s. Keep any older backup, and attach those files again."
+                .formatted(target, lacking));
+      }
       return sizes;
     } finally {
       deleteTree(part);
     }
+  }
+
+  /** The files that both folders have yet to send, and of which the copy has no sound one. */
+  private static List<Hash> lackingFiles(Path unit, Path copy) throws IOException {
+    AttachmentFolder copied = new AttachmentFolder(copy);
+    Set<Attached> stillUnsaved = Set.copyOf(new AttachmentFolder(unit).unsaved());
+    return copied.unsaved().stream()
+        .filter(stillUnsaved::contains)
+        .map(Attached::file)
+        .distinct()
+        .filter(file -> !copied.hasSound(file))
+        .map(Attachment::hash)
+        .toList();
   }
 
   private static void copyBesideData(Path folder, Path target) throws IOException {
@@ -69,21 +94,24 @@ public final class UnitBackup {
             || LEFT_OUT.contains(name)) {
           continue;
         }
-        if (Files.isDirectory(entry)) {
-          copyBesideData(entry, target.resolve(name));
-        } else if (Files.isRegularFile(entry)) {
-          copyDurably(entry, target.resolve(name));
+        try {
+          copyEntry(entry, target.resolve(name));
+        } catch (NoSuchFileException replacedMeanwhile) {
+          // It was a draft, which its writer has renamed.
         }
       }
     }
     disk.syncFolder();
   }
 
-  private static void copyDurably(Path file, Path target) throws IOException {
-    try (FileChannel copy = FileChannel.open(Files.copy(file, target))) {
-      copy.force(true);
-    } catch (NoSuchFileException replacedMeanwhile) {
-      // It was a draft, which its writer has renamed.
+  private static void copyEntry(Path entry, Path target) throws IOException {
+    BasicFileAttributes found = Files.readAttributes(entry, BasicFileAttributes.class);
+    if (found.isDirectory()) {
+      copyBesideData(entry, target);
+    } else if (found.isRegularFile()) {
+      try (FileChannel copy = FileChannel.open(Files.copy(entry, target))) {
+        copy.force(true);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import muster.client.outbox.Outbox;
@@ -49,6 +50,15 @@ class UnitFilesOnDiskTest {
     }
     assertThat(attachments.isSaved(file)).isTrue();
     assertThat(folder.resolve(AttachmentFolder.NAME)).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileThatTheDiskRefusesIsWrittenOnceRoomIsMade() throws IOException {
+    Attachments attachments = new Attachments(folder, UNIT, null);
+    Path inTheWay = Files.createFile(folder.resolve(AttachmentFolder.NAME));
+    attachments.whenDiskIsFull(() -> Files.delete(inTheWay));
+
+    assertThat(attachments.note(new Attached(UNIT, 0, "road", add(attachments)))).isTrue();
   }
 
   private static Attachment add(Attachments attachments) throws IOException {

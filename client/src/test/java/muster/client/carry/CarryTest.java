@@ -299,12 +299,76 @@ class CarryTest {
     requireSum(111);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1108", "true, 7"})
+  void aSheetIsWrittenAgainOnlyWithAllOfItsRows(boolean rowsLost, long sum) throws IOException {
+    depot.save(ADD.formatted(7));
+    MemoryUnit atSavedEnd = depot.backup();
+    MemoryUnit skipping = depot.backup();
+    TableFile file = ledger("ledger", 7);
+    Importer importer = MemoryImports.at(depot, null, new Random(1));
+    importer.run(sums().sheet("s"), file);
+    depot.flush();
+    skipping.flush();
+    Files.writeString(file.content(), "\nwater,1000", StandardOpenOption.APPEND);
+    importer.run(sums().sheet("s"), file);
+    skipping.append(null, depot.log().records().subList(skipping.log().size(), depot.log().size()));
+    if (rowsLost) {
+      cluster.hub.loseFrom(depot.log().unit(), 1);
+    }
+    atSavedEnd.flush();
+
+    writeAgain(skipping, atSavedEnd);
+
+    requireSum(sum);
+  }
+
+  @Test
+  void aStaleSheetOrReportIsNotWrittenOverALaterOneThatItDidNotSee() throws IOException {
+    MemoryUnit clone = depot.backup();
+    TableFile file = ledger("ledger", 7);
+    MemoryImports.at(clone, null, new Random(1)).run(sums().sheet("s"), file);
+    clone.queue(
+        "{'kind':'road','key':'R1','op':'set','value':'open','time':'2027-01-04'}",
+        "{'kind':'road','key':'R2','op':'set','value':'open'}");
+    Files.writeString(file.content(), "\nwater,1000", StandardOpenOption.APPEND);
+    MemoryImports.at(depot, null, new Random(2)).run(sums().sheet("s"), file);
+    depot.save("{'kind':'road','key':'R1','op':'set','value':'closed','time':'2027-01-05'}");
+
+    writeAgain(clone, depot);
+
+    requireSum(1101);
+    assertThat(depot.log().records())
+        .filteredOn(record -> record.op() == Op.SET)
+        .map(FieldRecord::key)
+        .containsExactly("R1", "R2");
+  }
+
+  @Test
+  void aCancellationFindsTheTakesThatWereCarriedApartFromTheirDecision() throws IOException {
+    desk.save(ADD.formatted(600));
+    assertThat(depot.takes("TRUCK-17", WATER, 100)).isTrue();
+    depot.flush();
+    MemoryUnit heir = succeed(depot, 1);
+    requireSum(500);
+
+    heir.cancel("TRUCK-17");
+
+    heir.flush();
+    requireSum(600);
+  }
+
   private void writeAgain(MemoryUnit stuck, MemoryUnit atSavedEnd) throws IOException {
     WholeLog end = atSavedEnd.log();
     atSavedEnd.appendCarried(
         end.entry(),
         Rewriter.copies(
-            stuck.folder().disk(), stuck.outbox(), end.entry(), cluster.roster(), _ -> {}));
+            stuck.folder().disk(),
+            stuck.outbox(),
+            end.entry(),
+            end::visit,
+            cluster.roster(),
+            _ -> {}));
     atSavedEnd.flush();
   }
 

@@ -49,6 +49,20 @@ class RecordVersionsTest {
   }
 
   @Test
+  void aNameFromJavaIsTidiedAsACommandsIs() {
+    FieldRecord delivery =
+        RecordJson.parse("{\"kind\":\"k\",\"key\":\"k\",\"op\":\"add\",\"value\":1}");
+
+    assertThat(
+            RecordVersions.ofApp(delivery.with(Details.NONE.withName("WB-e\u0301 ")))
+                .details()
+                .name())
+        .isEqualTo("WB-é");
+    assertThatThrownBy(() -> RecordVersions.ofApp(delivery.with(Details.NONE.withName(" "))))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void anAppCannotUseUpTheIdOfADecision() {
     assertThatThrownBy(() -> RecordVersions.ofApp(delivery("take:" + Hash.ZERO.hex())))
         .isInstanceOf(RefusedException.class);

@@ -355,7 +355,13 @@ final class Depot {
     restore(unit, true);
     Entry end = unit(unit).end();
     Iterator<FieldRecord> copies =
-        Rewriter.copies(stuck.folder().disk(), stuck.outbox(), end, cluster.roster(), this::tell);
+        Rewriter.copies(
+            stuck.folder().disk(),
+            stuck.outbox(),
+            end,
+            unit(unit).log()::visit,
+            cluster.roster(),
+            this::tell);
     write(unit, Op.LOG, null, () -> unit(unit).appendCarried(end, copies));
     if (random.nextBoolean()) {
       cluster.hub.take(stuck.log());

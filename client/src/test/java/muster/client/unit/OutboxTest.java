@@ -50,6 +50,23 @@ class OutboxTest {
   private final MemoryDisk disk = new MemoryDisk(1);
 
   @Test
+  void anOutboxThatHasLostItsLockOverwritesNothing() throws IOException {
+    MemoryDisk shared = new MemoryDisk(1);
+    List<FieldRecord> confirmed = Records.of("second", 2, 100);
+    try (Outbox first = Outbox.open(shared, 7, Long.MAX_VALUE)) {
+      try (Outbox second = Outbox.open(shared, 7, Long.MAX_VALUE)) {
+        second.append(confirmed.iterator(), null);
+      }
+      assertThatThrownBy(() -> first.append(Records.of("first", 3, 100).iterator(), null))
+          .hasMessageContaining("Another program");
+    }
+
+    try (Outbox again = Outbox.open(shared, 7, Long.MAX_VALUE)) {
+      assertThat(again.queued()).isEqualTo(Records.peaks(confirmed));
+    }
+  }
+
+  @Test
   void nothingIsReadableBeforeItsSync() throws IOException {
     Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
     List<FieldRecord> records = Records.of("a", 2, 0);

@@ -114,7 +114,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       if (!(message instanceof UnitMessage
           || message instanceof AttachmentMessage.OfUnit
           || message instanceof GrantMessage.AskDenials
-          || message instanceof OwnLogMessage.AskRecords)) {
+          || message instanceof OwnLogMessage.OfUnit)) {
         throw new MalformedException("that message is not one from a unit");
       }
       if (message instanceof UnitMessage.Append append) {

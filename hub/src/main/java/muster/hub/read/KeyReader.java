@@ -5,7 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.api.ResultJson;
 import muster.api.secret.Keyring;
 import muster.api.secret.RecordOpener;
@@ -19,8 +22,11 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.roster.Erasures;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
+import muster.protocol.share.Attached;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +91,24 @@ public final class KeyReader {
       }
     }
     return null;
+  }
+
+  /**
+   * A carried copy that lists the file, for a hub that lacks the original. It reads whole logs:
+   * those of the later holders of the writer's name, and after a forced change its own.
+   */
+  public Optional<JsonNode> copyNaming(Attached original) {
+    Roster roster = held.roster();
+    Stream<Long> successors =
+        roster.units().stream()
+            .map(UnitInfo::id)
+            .filter(unit -> roster.predecessors(unit).contains(original.unit()));
+    return Stream.concat(
+            successors, roster.lastForcedEpoch() > 0 ? Stream.of(original.unit()) : Stream.empty())
+        .flatMap(unit -> held.branches(unit).stream())
+        .map(branch -> naming(original.file().hash(), branch, 0, branch.size()))
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   private @Nullable FieldRecord read(RecordId id) {

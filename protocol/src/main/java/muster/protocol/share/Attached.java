@@ -16,12 +16,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * An attachment, with the place and the kind of a record that names it.
  *
- * @param erasable null if that record is plain
+ * @param erasable null if that record is plain, or the file is empty and so has nothing to erase
  */
 public record Attached(
     long unit, long position, String kind, Attachment file, @Nullable Erasable erasable) {
   /** What an order knows a protected record by. */
   public record Erasable(ErasedKey key, long timeMillis) {
+    static @Nullable Erasable of(FieldRecord record) {
+      return record.isProtected()
+          ? new Erasable(ErasedKey.of(record.kind(), record.key()), record.timeMillis())
+          : null;
+    }
+
     static Erasable read(Decoder in) {
       return new Erasable(ErasedKey.read(in), in.i64());
     }
@@ -39,13 +45,7 @@ public record Attached(
 
   public static Attached of(long unit, long position, FieldRecord record, Attachment file) {
     return new Attached(
-        unit,
-        position,
-        record.kind(),
-        file,
-        record.isProtected()
-            ? new Erasable(ErasedKey.of(record.kind(), record.key()), record.timeMillis())
-            : null);
+        unit, position, record.kind(), file, file.size() == 0 ? null : Erasable.of(record));
   }
 
   public static Attached read(Decoder in) {
@@ -74,9 +74,12 @@ public record Attached(
     return unit == own ? position >= from && position < to : from == 0;
   }
 
+  /** A unit of 0.4.0 calls an empty file erasable too. */
   public boolean isIn(FieldRecord record) {
     return record.details().attachments().contains(file)
-        && equals(of(unit, position, record, file));
+        && kind.equals(record.kind())
+        && (Objects.equals(erasable, Erasable.of(record))
+            || (erasable == null && file.size() == 0));
   }
 
   /** It may wait for the disk. */

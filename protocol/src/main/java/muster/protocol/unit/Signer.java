@@ -41,7 +41,7 @@ public record Signer(Hash cluster, long unit, SigningKey key) {
         : Manifest.leaf(Head.sign(cluster, key, own, headTimeMillis));
   }
 
-  boolean signed(Head head) {
+  public boolean signed(Head head) {
     return head.unit() == unit && head.verifies(cluster, key.verifyingKey());
   }
 }

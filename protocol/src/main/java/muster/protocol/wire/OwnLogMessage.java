@@ -7,6 +7,8 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
+import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.proof.tree.Tiles;
 import muster.proof.tree.TreeNodes;
@@ -18,14 +20,52 @@ import muster.protocol.replica.DamagedException;
  * state machine has a part in these.
  */
 public sealed interface OwnLogMessage extends Message {
+  /** From a unit. */
+  sealed interface OfUnit extends OwnLogMessage {
+    long unit();
+
+    /** Given the hub's branches of that unit's log. It may wait for the disk. */
+    OwnLogMessage answerFrom(List<Branch> branches);
+  }
+
+  /** Asks where the hub's branches of a unit's log end, which may be short of any signed head. */
+  record AskEnds(long unit) implements OfUnit {
+    @Override
+    public void write(Encoder out) {
+      out.i64(unit);
+    }
+
+    @Override
+    public TellEnds answerFrom(List<Branch> branches) {
+      return new TellEnds(
+          branches.stream()
+              .limit(Roster.MAX_BRANCHES)
+              .map(branch -> new Run(branch.size(), branch.peaks(), List.of(), branch.seal()))
+              .toList());
+    }
+  }
+
+  /** For each branch, a run with no records that ties its end to a head. */
+  record TellEnds(List<Run> ends) implements OwnLogMessage {
+    @Override
+    public void write(Encoder out) {
+      out.list(ends, Run::write);
+    }
+  }
+
   /** Asks for the first few of the records {@code [from, to)} of a saved log. */
-  record AskRecords(Entry log, long from, long to) implements OwnLogMessage {
+  record AskRecords(Entry log, long from, long to) implements OfUnit {
     /** Little enough that receipts do not wait long behind it on a thin link. */
     private static final int ANSWER_BYTES = 64 << 10;
 
     public AskRecords {
       MalformedException.require(
           0 <= from && from < to && to <= log.size(), "those records are not in that log");
+    }
+
+    @Override
+    public long unit() {
+      return log.unit();
     }
 
     static AskRecords read(Decoder in) {
@@ -40,8 +80,9 @@ public sealed interface OwnLogMessage extends Message {
 
     /**
      * Record keys are left out, so that a unit's key opens no protected record that its outbox
-     * lacks. It may wait for the disk.
+     * lacks.
      */
+    @Override
     public TellRecords answerFrom(List<Branch> branches) {
       try {
         for (Branch branch : branches) {

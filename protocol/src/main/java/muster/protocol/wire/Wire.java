@@ -10,6 +10,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.Roster;
 import muster.protocol.grant.Denials;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.wire.HubMessage.Accepted;
@@ -149,6 +150,8 @@ public final class Wire {
       case GrantMessage.TellDenials _ -> 111;
       case OwnLogMessage.AskRecords _ -> 112;
       case OwnLogMessage.TellRecords _ -> 113;
+      case OwnLogMessage.AskEnds _ -> 114;
+      case OwnLogMessage.TellEnds _ -> 115;
       case AttachmentMessage attachment -> attachment.tag();
     };
   }
@@ -209,6 +212,8 @@ public final class Wire {
       case 111 -> new GrantMessage.TellDenials(in.varint(), Denials.read(in));
       case 112 -> OwnLogMessage.AskRecords.read(in);
       case 113 -> OwnLogMessage.TellRecords.read(in);
+      case 114 -> new OwnLogMessage.AskEnds(in.i64());
+      case 115 -> new OwnLogMessage.TellEnds(in.list(Roster.MAX_BRANCHES, Run::read));
       default -> AttachmentMessage.read(tag, in);
     };
   }

@@ -1,0 +1,133 @@
+package muster.client.carry;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import muster.client.outbox.CarriedLog.Original;
+import muster.client.outbox.Outbox;
+import muster.client.sheet.Importer;
+import muster.merge.Series;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the records whose copies would mislead at the end of a saved log. Only a branch's last
+ * version of a sheet or report of a key is a candidate, so such a copy would win with no doubt.
+ */
+final class MisleadingCopies {
+  /** What is kept of the saved log's last record of a series. */
+  private record Last(RecordId id, long timeMillis, @Nullable SheetVersion sheet) {}
+
+  private final Outbox old;
+  private final boolean forked;
+
+  /** The identities of the originals that would each be the last word on a series. */
+  private final Map<Series, Set<RecordId>> lastWords = new HashMap<>();
+
+  /** The identities of each part's rows, saved or to be copied. */
+  private final Map<Hash, Set<RecordId>> rows = new HashMap<>();
+
+  /** The saved log's last words on those series, if the old log does not have them. */
+  private final Map<Series, Last> unseen = new HashMap<>();
+
+  /** The old log has {@code forked} if the saved log is not a part of it. */
+  MisleadingCopies(Outbox old, boolean forked) {
+    this.old = old;
+    this.forked = forked;
+  }
+
+  /** Takes each record that is to be copied. */
+  void survey(Original original) {
+    FieldRecord record = original.record();
+    noteRow(record, original.id());
+    if (isLastWord(record)) {
+      lastWords
+          .computeIfAbsent(Series.of(record), _ -> new HashSet<>())
+          .add(identity(record, original.id()));
+    }
+  }
+
+  /** Reads the saved log, if the survey found anything that could mislead. */
+  void compareWith(Rewriter.SavedLog saved) throws IOException {
+    if (lastWords.isEmpty()) {
+      return;
+    }
+    saved.visit((record, id) -> {
+      noteRow(record, id);
+      Set<RecordId> own = isLastWord(record) ? lastWords.get(Series.of(record)) : null;
+      if (own != null && !own.contains(identity(record, id))) {
+        unseen.put(Series.of(record), new Last(id, record.timeMillis(), record.details().sheet()));
+      }
+    });
+    for (Iterator<Last> each = unseen.values().iterator(); each.hasNext(); ) {
+      RecordId id = each.next().id;
+      if (!old.place(new Entry(id.unit(), id.position() + 1, id.root())).isLost()) {
+        each.remove();
+      }
+    }
+  }
+
+  /** Whether this one may be copied. If not, the notes are told why. */
+  boolean spares(Original original, Consumer<String> notes) {
+    FieldRecord record = original.record();
+    String objection = isLastWord(record) ? objectionTo(record) : null;
+    if (objection != null) {
+      notes.accept(
+          "Record %,d, of %s:%s, is not carried, since %s"
+              .formatted(original.id().position(), record.kind(), record.key(), objection));
+    }
+    return objection == null;
+  }
+
+  private @Nullable String objectionTo(FieldRecord record) {
+    Last other = unseen.get(Series.of(record));
+    SheetVersion sheet = record.details().sheet();
+    if (sheet == null) {
+      return other != null && other.timeMillis > record.timeMillis()
+          ? "another copy of this unit has reported on that key later. Report it again if it still holds."
+          : null;
+    }
+    if (other != null
+        && other.sheet != null
+        && (other.timeMillis >= record.timeMillis()
+            || !sheet.follows().contains(other.sheet.version()))) {
+      return "another copy of this unit has imported a version of that sheet. If this one is newer, import it again with --hub.";
+    }
+    long found =
+        sheet.parts().stream().mapToLong(part -> rows.getOrDefault(part, Set.of()).size()).sum();
+    return found < Importer.rowsWrittenFor(record)
+        ? "some rows of that sheet are lost. Import its file again with --hub."
+        : null;
+  }
+
+  /** A phone's reports are ordered by its own clock, and a row counts only through its sheet. */
+  private boolean isLastWord(FieldRecord record) {
+    return record.op() == Op.SHEET
+        || (forked
+            && record.op() == Op.SET
+            && record.details().device() == null
+            && record.details().row() == null);
+  }
+
+  private void noteRow(FieldRecord record, RecordId id) {
+    SheetRow row = record.details().row();
+    if (row != null) {
+      rows.computeIfAbsent(row.part(), _ -> new HashSet<>()).add(identity(record, id));
+    }
+  }
+
+  private static RecordId identity(FieldRecord record, RecordId id) {
+    return Objects.requireNonNullElse(record.details().origin(), id);
+  }
+}
