@@ -27,3 +27,10 @@ The importer still asks for `--hub`. It needs the other branches, and the earlie
 - A unit's key now reads that unit's own saved records, until the unit is revoked. Before, it gave only what the outbox kept. Record keys are
   never sent, so no erasable or sealed value can be read in this way.
 - A hub of 0.4.0 closes the link at the question, so hubs are upgraded first. Appends go on without an answer.
+
+## Records that were only queued
+
+Should `backup` mark its copy, so that a restored unit can say that it lost queued records? It was not built. Take two units with the same
+backup, of which only one then queued a record that reached no hub. Their restored folders are the same, with or without a mark, and so are the
+hubs. So a mark could only warn at every restore, of what the operator has just done. Nor can it make the unit settle first, since a unit with no
+link must still write. Only a memory outside the folder can tell, which is `expect`.

@@ -1,7 +1,6 @@
 package muster.hub;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
-import muster.protocol.replica.Branch;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.OwnLogMessage.OfUnit;
@@ -60,15 +58,10 @@ final class OwnLogService implements AutoCloseable {
 
   private void answer(long session) {
     OfUnit asked = Objects.requireNonNull(askedBySession.remove(session));
-    toSession.accept(session, asked.answerFrom(branchesShownTo(asked.unit())));
-  }
-
-  private List<Branch> branchesShownTo(long id) {
     HubView view = views.get();
-    if (view == null) {
-      return List.of();
+    UnitInfo unit = view == null ? null : view.holdings().roster().unit(asked.unit());
+    if (view != null && unit != null && !unit.revoked()) {
+      toSession.accept(session, asked.answerFrom(view.holdings()));
     }
-    UnitInfo unit = view.holdings().roster().unit(id);
-    return unit == null || unit.revoked() ? List.of() : view.holdings().branches(id);
   }
 }

@@ -43,6 +43,11 @@ public final class FlushCommand implements Callable<Integer> {
       }
       int code = sent.print(output);
       UnitStatusReport.denials(settled.status()).forEach(output::progress);
+      ReportedDenials reported = new ReportedDenials(folder);
+      if (reported.newIn(settled.status()) > 0 && settled.obstacle() == null) {
+        reported.note(settled.status());
+        code = Exit.FAILED;
+      }
       if (settled.unerased() != null) {
         output.progress(
             "NOT ERASED: this unit may still hold erased records (%s). Free or mend its disk, and run `muster flush` again."

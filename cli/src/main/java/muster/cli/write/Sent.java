@@ -85,6 +85,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
     if (supersedesDeniedIn(from, to) > 0) {
       output.progress("PARTLY DENIED: " + NOT_SUPERSEDING);
     }
+    warnOfEarlierDenials(output);
     if (saved() && status.isCutOff(from, to)) {
       output.progress(
           "REVOKED: The records of %s from seq %d on do not count."
@@ -106,6 +107,19 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
                   : "Do not resend; run `muster flush` on " + folder + "."));
     }
     return exitCode();
+  }
+
+  private void warnOfEarlierDenials(Output output) {
+    ReportedDenials reported = new ReportedDenials(folder);
+    long earlier = reported.newIn(status) - deniedIn(from, to) - supersedesDeniedIn(from, to);
+    if (earlier > 0) {
+      output.progress(
+          "DENIED: %s of this unit. See `muster status` on %s."
+              .formatted(Words.count(earlier, "earlier record"), folder));
+    }
+    if (outcome() == WriteState.DENIED) {
+      reported.note(status);
+    }
   }
 
   public String summary() {

@@ -64,14 +64,22 @@ final class LogReader {
       return kept;
     }
     long last = entry.size() - 1;
-    Stretch shown = fetch(last, entry.size(), deadline);
+    Entry shown = entryAt(entry.size(), deadline);
     if (shown != null) {
-      return shown.after().root().equals(entry.root()) ? Lineage.ON_LOG : Lineage.OFF_LOG;
+      return shown.equals(entry) ? Lineage.ON_LOG : Lineage.OFF_LOG;
     }
     if (outbox.hasMissed(last)) {
       throw new LogUnreadException(last);
     }
     return kept;
+  }
+
+  /**
+   * The log as it was at a size of at least 1, or null if neither the outbox nor a hub shows it.
+   */
+  @Nullable Entry entryAt(long size, Deadline deadline) throws IOException {
+    Stretch last = firstOf(size - 1, size, deadline);
+    return last == null ? null : Entry.of(unit, last.after());
   }
 
   /** Gives the outbox the request ids that it has missed, as far as a hub shows them in time. */

@@ -5,14 +5,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import muster.client.attach.FileState;
+import muster.proof.log.Entry;
 import muster.proof.roster.Erasures;
+import muster.protocol.grant.Denials;
 import muster.protocol.share.Attached;
 
 /** Gathers the evidence from which {@link WriteState#of} says what a writer may be told. */
@@ -20,12 +22,15 @@ final class Outcomes {
   /** A writer whose wait is over is still owed a ruling on records that are saved. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(1);
 
+  private static final Duration RULING_WAIT = Duration.ofSeconds(5);
   private static final Duration TURN = Duration.ofMillis(500);
 
   private final Unit unit;
   private final LogReader log;
+  private final OwnLogRequests hub;
 
-  Outcomes(Unit unit, LogReader log) {
+  Outcomes(Unit unit, LogReader log, OwnLogRequests hub) {
+    this.hub = hub;
     this.unit = unit;
     this.log = log;
   }
@@ -38,13 +43,14 @@ final class Outcomes {
         break;
       }
     }
-    UnitStatus before = unit.status();
+    Map<Long, UnitStatus> statuses = statusesOf(positions, deadline);
     boolean mayCount =
-        !before.revoked() && worst(positions, before, _ -> FileState.SAVED) != WriteState.DENIED;
+        worst(statuses, Map.of()).compareTo(WriteState.DENIED) > 0 && !unit.status().revoked();
     Map<Long, FileState> files =
         awaitFiles(positions, mayCount ? deadline : Deadline.after(Duration.ZERO));
+    // The roster may have changed while the files were sent.
     return new WriteOutcome(
-        worst(positions, unit.status(), position -> files.getOrDefault(position, FileState.SAVED)),
+        worst(files.isEmpty() ? statuses : statusesOf(positions, deadline), files),
         files.keySet().stream().filter(position -> files.get(position) == FileState.LOST).toList());
   }
 
@@ -83,10 +89,34 @@ final class Outcomes {
     return files;
   }
 
-  private static WriteState worst(
-      Collection<Long> positions, UnitStatus status, Function<Long, FileState> files) {
-    return positions.stream()
-        .map(position -> WriteState.of(status, position, position + 1, files.apply(position)))
+  /** For each position, a status that lists the denials around it, if a hub tells them. */
+  private Map<Long, UnitStatus> statusesOf(Collection<Long> positions, Deadline writers)
+      throws IOException {
+    Map<Long, UnitStatus> statuses = new HashMap<>();
+    UnitStatus status = unit.status();
+    Deadline deadline = Deadline.after(writers.left().plus(RULING_WAIT));
+    for (long position : new TreeSet<>(positions).reversed()) {
+      UnitStatus.Limits grant = status.grant();
+      if (grant != null
+          && position < Math.min(grant.judged(), status.saved())
+          && !grant.hasJudged(position, position + 1)) {
+        Entry upTo = log.entryAt(position + 1, deadline);
+        Denials earlier = upTo == null ? null : hub.denialsAt(upTo, deadline);
+        status = earlier == null ? status : status.judgedBy(earlier);
+      }
+      statuses.put(position, status);
+    }
+    return statuses;
+  }
+
+  private static WriteState worst(Map<Long, UnitStatus> statuses, Map<Long, FileState> files) {
+    return statuses.entrySet().stream()
+        .map(at ->
+            WriteState.of(
+                at.getValue(),
+                at.getKey(),
+                at.getKey() + 1,
+                files.getOrDefault(at.getKey(), FileState.SAVED)))
         .min(Comparator.naturalOrder())
         .orElse(WriteState.SAVED);
   }

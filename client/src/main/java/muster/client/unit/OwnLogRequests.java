@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.tree.Peaks;
+import muster.protocol.grant.Denials;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitEvent;
@@ -90,6 +91,20 @@ final class OwnLogRequests implements LogReader.Hubs {
       }
     }
     return null;
+  }
+
+  /** The denials of an earlier state of the saved log, or null if the hub in use does not tell. */
+  @Nullable Denials denialsAt(Entry log, Deadline deadline) throws IOException {
+    OwnLogMessage.TellEarlierDenials answer =
+        askOnce(
+            driver.link(),
+            new OwnLogMessage.AskEarlierDenials(log),
+            deadline,
+            () ->
+                told instanceof OwnLogMessage.TellEarlierDenials last && last.log().equals(log)
+                    ? last
+                    : null);
+    return answer == null ? null : answer.denials();
   }
 
   private <T> @Nullable T askOnce(

@@ -87,7 +87,7 @@ public final class Unit implements Closeable {
     this.attachments = attachments;
     this.driver = new Driver(folder, options, outbox, attachments);
     this.log = new LogReader(id(), outbox, driver.ownLog());
-    this.outcomes = new Outcomes(this, log);
+    this.outcomes = new Outcomes(this, log, driver.ownLog());
     attachments.whenDiskIsFull(this::makeRoom);
     attachments.setSecrecy(this::mayProtect);
   }

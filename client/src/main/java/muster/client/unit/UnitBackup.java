@@ -28,6 +28,12 @@ public final class UnitBackup {
 
   private static final String DATA = "data";
 
+  /**
+   * A watermark says how much of the log the notes beside it cover, so it must not be the newer.
+   */
+  private static final Comparator<Path> WATERMARKS_FIRST =
+      Comparator.comparing(path -> !path.getFileName().toString().startsWith("watermark"));
+
   private UnitBackup() {}
 
   /**
@@ -86,7 +92,7 @@ public final class UnitBackup {
   private static void copyBesideData(Path folder, Path target) throws IOException {
     FolderDisk disk = FolderDisk.at(target);
     try (Stream<Path> entries = Files.list(folder)) {
-      for (Path entry : entries.toList()) {
+      for (Path entry : entries.sorted(WATERMARKS_FIRST).toList()) {
         String name = entry.getFileName().toString();
         if (name.startsWith(".")
             || name.equals(DATA)

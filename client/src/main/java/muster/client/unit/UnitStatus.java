@@ -46,9 +46,14 @@ public record UnitStatus(
       return denied.listedIn(from, to) + supersedesDenied.listedIn(from, to) > 0;
     }
 
+    /** How many records of the whole log are denied, wholly or in part. */
+    public long count() {
+      return denied.count() + supersedesDenied.count();
+    }
+
     /** Whether it would be known if any record of {@code [from, to)} were denied. */
     public boolean hasJudged(long from, long to) {
-      return denied.listedFrom() <= from && to <= judged;
+      return Math.max(denied.listedFrom(), supersedesDenied.listedFrom()) <= from && to <= judged;
     }
 
     static Limits of(Denials told) {
@@ -59,6 +64,23 @@ public record UnitStatus(
   /** Whether a revocation keeps any record of {@code [from, to)} from counting. */
   public boolean isCutOff(long from, long to) {
     return cutOff != null && Math.max(from, cutOff) < to;
+  }
+
+  UnitStatus judgedBy(Denials told) {
+    return new UnitStatus(
+        unit,
+        queued,
+        accepted,
+        saved,
+        unsaved,
+        unsavedAttachments,
+        copies,
+        needed,
+        revoked,
+        cutOff,
+        hub,
+        trouble,
+        Limits.of(told));
   }
 
   /** Of a unit that has queued that many records, and can say no more since it has failed. */

@@ -44,13 +44,16 @@ final class BranchGrants {
     return rules;
   }
 
-  /** Reads on from what was judged before, which must be a shorter prefix of the branch. */
-  Denials judgeMore(Denials before) {
+  /**
+   * Reads on toward that size from what was judged before, which must be a shorter prefix of the
+   * branch.
+   */
+  Denials judgeMore(Denials before, long size) {
     long position = before.log().size();
     long bytes = before.bytes();
     LogPositions denied = before.denied();
     LogPositions supersedesDenied = before.supersedesDenied();
-    for (FieldRecord record : branch.read(position, branch.size(), READ_BYTES)) {
+    for (FieldRecord record : branch.read(position, size, READ_BYTES)) {
       bytes += WriteGrant.bytesOf(record);
       if (!isGranted(position, bytes, grant -> grant.allows(branch.unit(), record))) {
         denied = denied.plus(position);

@@ -81,7 +81,7 @@ public final class DenialTally {
       BranchGrants judge = new BranchGrants(held, branch, grants);
       Denials denials = known(branch, judge.rules());
       if (denials.log().size() < branch.size()) {
-        denials = judge.judgeMore(denials);
+        denials = judge.judgeMore(denials, branch.size());
       }
       more |= denials.log().size() < branch.size();
       now.add(new Judged(judge.rules(), denials));
@@ -103,6 +103,23 @@ public final class DenialTally {
     }
     Denials denials = known(branch, new BranchGrants(held, branch, grants).rules());
     return denials.log().size() < log.size() ? null : denials;
+  }
+
+  /**
+   * Those of just this entry, which it reads from the start. Null if it is not held or not limited.
+   */
+  public static @Nullable Denials ofPrefix(Holdings held, Entry log) {
+    Grants grants = held.roster().grants(log.unit());
+    Branch branch = held.branchWith(log);
+    if (grants == null || branch == null) {
+      return null;
+    }
+    BranchGrants judge = new BranchGrants(held, branch, grants);
+    Denials denials = Denials.ofEmptyLog(log.unit());
+    while (denials.log().size() < log.size()) {
+      denials = judge.judgeMore(denials, log.size());
+    }
+    return denials;
   }
 
   /** Whether it has nothing that is worth storing. */

@@ -12,8 +12,12 @@ import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.proof.tree.Tiles;
 import muster.proof.tree.TreeNodes;
+import muster.protocol.grant.DenialTally;
+import muster.protocol.grant.Denials;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a unit read records of its own log that its outbox lacks, as after a restore. Neither node's
@@ -24,8 +28,8 @@ public sealed interface OwnLogMessage extends Message {
   sealed interface OfUnit extends OwnLogMessage {
     long unit();
 
-    /** Given the hub's branches of that unit's log. It may wait for the disk. */
-    OwnLogMessage answerFrom(List<Branch> branches);
+    /** It may wait for the disk. */
+    OwnLogMessage answerFrom(Holdings held);
   }
 
   /** Asks where the hub's branches of a unit's log end, which may be short of any signed head. */
@@ -36,9 +40,9 @@ public sealed interface OwnLogMessage extends Message {
     }
 
     @Override
-    public TellEnds answerFrom(List<Branch> branches) {
+    public TellEnds answerFrom(Holdings held) {
       return new TellEnds(
-          branches.stream()
+          held.branches(unit).stream()
               .limit(Roster.MAX_BRANCHES)
               .map(branch -> new Run(branch.size(), branch.peaks(), List.of(), branch.seal()))
               .toList());
@@ -50,6 +54,40 @@ public sealed interface OwnLogMessage extends Message {
     @Override
     public void write(Encoder out) {
       out.list(ends, Run::write);
+    }
+  }
+
+  /**
+   * Asks for the denials of an earlier state of the log, since those of the whole list only the
+   * latest.
+   */
+  record AskEarlierDenials(Entry log) implements OfUnit {
+    @Override
+    public long unit() {
+      return log.unit();
+    }
+
+    @Override
+    public void write(Encoder out) {
+      log.write(out);
+    }
+
+    @Override
+    public TellEarlierDenials answerFrom(Holdings held) {
+      try {
+        return new TellEarlierDenials(log, DenialTally.ofPrefix(held, log));
+      } catch (DamagedException _) {
+        return new TellEarlierDenials(log, null);
+      }
+    }
+  }
+
+  /** The answer, with none if the hub cannot tell now. It is this hub's word, and is not signed. */
+  record TellEarlierDenials(Entry log, @Nullable Denials denials) implements OwnLogMessage {
+    @Override
+    public void write(Encoder out) {
+      log.write(out);
+      out.optional(denials, Denials::write);
     }
   }
 
@@ -83,12 +121,11 @@ public sealed interface OwnLogMessage extends Message {
      * lacks.
      */
     @Override
-    public TellRecords answerFrom(List<Branch> branches) {
+    public TellRecords answerFrom(Holdings held) {
       try {
-        for (Branch branch : branches) {
-          if (branch.holds(log.size(), log.root())) {
-            return answerWith(branch.read(from, to, ANSWER_BYTES), branch);
-          }
+        Branch branch = held.branchWith(log);
+        if (branch != null) {
+          return answerWith(branch.read(from, to, ANSWER_BYTES), branch);
         }
       } catch (DamagedException _) {
         // The unit asks again, here or at another hub.

@@ -152,6 +152,8 @@ public final class Wire {
       case OwnLogMessage.TellRecords _ -> 113;
       case OwnLogMessage.AskEnds _ -> 114;
       case OwnLogMessage.TellEnds _ -> 115;
+      case OwnLogMessage.AskEarlierDenials _ -> 116;
+      case OwnLogMessage.TellEarlierDenials _ -> 117;
       case AttachmentMessage attachment -> attachment.tag();
     };
   }
@@ -214,6 +216,8 @@ public final class Wire {
       case 113 -> OwnLogMessage.TellRecords.read(in);
       case 114 -> new OwnLogMessage.AskEnds(in.i64());
       case 115 -> new OwnLogMessage.TellEnds(in.list(Roster.MAX_BRANCHES, Run::read));
+      case 116 -> new OwnLogMessage.AskEarlierDenials(Entry.read(in));
+      case 117 -> new OwnLogMessage.TellEarlierDenials(Entry.read(in), in.optional(Denials::read));
       default -> AttachmentMessage.read(tag, in);
     };
   }

@@ -109,6 +109,8 @@ final class Examples {
         new HubMessage.Reserved(900_000),
         new GrantMessage.AskDenials(7, RUN.head().entry()),
         new OwnLogMessage.AskRecords(RUN.head().entry(), 0, 1),
+        new OwnLogMessage.AskEarlierDenials(RUN.head().entry()),
+        new OwnLogMessage.TellEarlierDenials(RUN.head().entry(), Denials.ofEmptyLog(7)),
         new OwnLogMessage.AskEnds(7),
         new OwnLogMessage.TellEnds(List.of(RUN.withoutRecords())),
         new OwnLogMessage.TellRecords(
