@@ -1,5 +1,6 @@
 package muster.hub;
 
+import muster.hub.api.Tokens;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -90,6 +91,13 @@ public final class Hub implements AutoCloseable {
     FirstStart firstStart = new FirstStart(node, parts.disk());
     store = Store.open(parts.disk(), StoreLimits.DEFAULT);
     lastWrite = own(new LastWrite(folder.path(), store));
+    if (options.restored() && !lastWrite.isPastTheStore()) {
+      for (String name : new Tokens(folder.path()).revokeAllButOwn()) {
+        LOG.log(
+            System.Logger.Level.WARNING,
+            "The token " + name + " is revoked, as it may have been since this copy of the folder was made. Add it again if it is wanted.");
+      }
+    }
     HubSetup setup =
         new HubSetup(
             node.cluster(),

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.client.read.ApiException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -62,6 +63,7 @@ public final class ErasedCommand implements Callable<Integer> {
    *
    * @param notOrdered the named keys that no order covers
    * @param retired those that are out of service, and have not signed
+   * @param inTheClear the named keys that have plain records, which is asked once all are done
    */
   private record Tally(
       boolean erased,
@@ -70,7 +72,13 @@ public final class ErasedCommand implements Callable<Integer> {
       List<String> done,
       List<String> notYet,
       List<String> noAnswer,
-      List<String> retired) {}
+      List<String> retired,
+      List<String> inTheClear) {
+    Tally despite(List<String> plain) {
+      return new Tally(
+          erased && plain.isEmpty(), orders, notOrdered, done, notYet, noAnswer, retired, plain);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -85,8 +93,18 @@ public final class ErasedCommand implements Callable<Integer> {
       LockSupport.parkNanos(POLL.toNanos());
       tally = ask(keys);
     }
+    tally = tally.erased ? tally.despite(inTheClear(keys)) : tally;
     output.result(tally, text(tally));
     return tally.erased ? Exit.DONE : tally.notOrdered.isEmpty() ? Exit.NOT_YET : Exit.FAILED;
+  }
+
+  private List<String> inTheClear(List<KeysToErase.Named> keys) throws IOException {
+    try {
+      return Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys));
+    } catch (ApiException e) {
+      output.progress("Could not look for plain records of those keys: " + e.getMessage());
+      return List.of();
+    }
   }
 
   private Tally ask(List<KeysToErase.Named> keys) throws IOException {
@@ -160,7 +178,8 @@ public final class ErasedCommand implements Callable<Integer> {
         done,
         notYet,
         noAnswer,
-        retired);
+        retired,
+        List.of());
   }
 
   private static String text(Tally tally) {
@@ -168,6 +187,11 @@ public final class ErasedCommand implements Callable<Integer> {
       return "NOT ERASED: no order at this hub covers "
           + Words.some(tally.notOrdered)
           + ".\nSign one with `muster erase`, and publish it with `muster roster submit`.";
+    }
+    if (!tally.inTheClear.isEmpty()) {
+      return "NOT ALL ERASED: every hub has wiped its keys, but records of "
+          + Words.some(tally.inTheClear)
+          + " were written in the clear, and stay readable.";
     }
     if (tally.orders == 0 && tally.erased) {
       return "There is no order to erase anything.";

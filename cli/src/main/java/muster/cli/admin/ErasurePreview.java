@@ -1,5 +1,11 @@
 package muster.cli.admin;
 
+import muster.merge.Page;
+import muster.client.read.ApiException;
+import muster.api.secret.ProtectedJson;
+import java.net.HttpURLConnection;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,7 +25,7 @@ import muster.proof.log.RecordId;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(
-    long erasable, long attachments, long erasedBefore, long plain, List<String> unseen) {
+    long erasable, long attachments, long erasedBefore, long plain, List<String> unseen, List<String> decisions) {
   static ErasurePreview of(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
     List<RecordId> ids = new ArrayList<>();
     List<Integer> files = new ArrayList<>();
@@ -43,35 +49,97 @@ record ErasurePreview(
             .sum(),
         Collections.frequency(states, RecordKeys.ERASED),
         Collections.frequency(states, RecordKeys.PLAIN),
-        unseen);
+        unseen,
+        decisionsOn(hub, keys));
   }
 
-  /** The other spellings of those keys that the hub has records of. */
+  /**
+   * The other spellings of those keys that the hub has records of. It reads each kind's whole
+   * history, since a doubt names no look-alike that has been settled.
+   */
   static List<KeysToErase.Named> lookAlikes(HubClient hub, List<KeysToErase.Named> keys)
       throws IOException {
-    Set<KeysToErase.Named> found = new LinkedHashSet<>();
+    Set<KeysToErase.Named> folded =
+        keys.stream().map(KeysToErase.Named::folded).collect(Collectors.toSet());
+    Set<KeysToErase.Named> found = new LinkedHashSet<>(keys);
+    Consumer<JsonNode> note =
+        row -> {
+          var other = new KeysToErase.Named(row.path("kind").asText(), row.path("key").asText());
+          if (folded.contains(other.folded())) {
+            found.add(other);
+          }
+        };
     for (KeysToErase.Named key : keys) {
-      for (JsonNode doubt :
-          allResults(hub, Question.of(new Question.DoubtsOn(key.kind(), key.key())))) {
-        var other = new KeysToErase.Named(doubt.path("kind").asText(), doubt.path("key").asText());
-        if (Spelling.fold(other.kind()).equals(Spelling.fold(key.kind()))
-            && Spelling.fold(other.key()).equals(Spelling.fold(key.key()))) {
-          found.add(other);
-        }
-      }
+      forEach(hub, Question.of(new Question.DoubtsOn(key.kind(), key.key())), note);
+    }
+    for (String kind : found.stream().map(KeysToErase.Named::kind).distinct().toList()) {
+      forEach(hub, wholeHistoryOf(kind), note);
     }
     keys.forEach(found::remove);
     return List.copyOf(found);
   }
 
+  /** Those of the keys that have a value or a file in the clear. */
+  static List<String> inTheClear(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
+    List<String> found = new ArrayList<>();
+    for (KeysToErase.Named key : keys) {
+      if (allResults(hub, Question.historyOf(key.kind(), key.key())).stream()
+          .filter(record -> !record.has(ProtectedJson.PROTECTION))
+          .anyMatch(record ->
+              List.of("set", "log").contains(record.path("op").asText())
+                  || !record.path("attachments").isEmpty())) {
+        found.add(key.toString());
+      }
+    }
+    return found;
+  }
+
+  /** The refs of protected decisions that judged those keys, or are sealed and so may have. */
+  private static List<String> decisionsOn(HubClient hub, List<KeysToErase.Named> keys)
+      throws IOException {
+    Set<String> refs = new LinkedHashSet<>();
+    try {
+      forEach(
+          hub,
+          wholeHistoryOf(Question.DECISION_KIND),
+          decision -> {
+            if (ProtectedJson.staysSealed(decision)
+                || (decision.has(ProtectedJson.PROTECTION) && judges(decision, keys))) {
+              refs.add(decision.path("key").asText());
+            }
+          });
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
+    return List.copyOf(refs);
+  }
+
+  private static boolean judges(JsonNode decision, List<KeysToErase.Named> keys) {
+    return decision
+        .at("/value/require")
+        .valueStream()
+        .anyMatch(term -> keys.stream().anyMatch(key -> term.asText().startsWith(key + ":")));
+  }
+
+  private static Question wholeHistoryOf(String kind) {
+    return Question.of(new Question.Keyed(kind, "", false, true)).withLimit(Page.MAX_LIMIT);
+  }
+
   private static List<JsonNode> allResults(HubClient hub, Question first) throws IOException {
     List<JsonNode> results = new ArrayList<>();
+    forEach(hub, first, results::add);
+    return results;
+  }
+
+  private static void forEach(HubClient hub, Question first, Consumer<JsonNode> action)
+      throws IOException {
     for (Question next = first; next != null; ) {
       Reading page = hub.query(next, ReadOptions.RECENT);
-      results.addAll(page.results());
+      page.results().forEach(action);
       next = page.cursor() == null ? null : next.withCursor(page.cursor());
     }
-    return results;
   }
 
   List<String> lines() {
@@ -83,6 +151,11 @@ record ErasurePreview(
       lines.add(
           "NOT ERASABLE: %s in the clear, which will stay readable."
               .formatted(Words.count(plain, "record")));
+    }
+    if (!decisions.isEmpty()) {
+      lines.add(
+          "These decisions may quote their hidden fields: %s. Erase those with --kind decision."
+              .formatted(Words.some(decisions)));
     }
     if (!unseen.isEmpty()) {
       lines.add("It has no record of " + Words.some(unseen) + ".");

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,10 +26,17 @@ public final class ForkResolution {
   private final Roster kept;
   private final List<Roster> tips;
   private final List<RosterChange> carried = new ArrayList<>();
+  private final Function<UnitInfo, List<Entry>> logEnds;
   private Roster carrying;
 
-  /** {@code tips} are the ends of all the branches. */
+  /** For units that have written nothing under a grant that it ends. */
   public ForkResolution(Roster kept, List<Roster> tips) {
+    this(kept, tips, _ -> List.of());
+  }
+
+  /** {@code tips} are the ends of all the branches, and {@code logEnds} those of a unit's log. */
+  ForkResolution(Roster kept, List<Roster> tips, Function<UnitInfo, List<Entry>> logEnds) {
+    this.logEnds = logEnds;
     this.kept = kept;
     this.tips = tips;
     this.carrying = kept;
@@ -50,6 +58,10 @@ public final class ForkResolution {
       if (!tip.isAbandonedByAny(tips)) {
         carryGrants(tip);
       }
+    }
+    if (tips.stream().anyMatch(one -> tips.stream().anyMatch(other -> bothRevokedAll(one, other)))) {
+      // Nothing says which came last, and so whose new tokens the other was meant to revoke.
+      carry(new RosterChange.RevokeTokens(List.of(), carrying.revokedTokens().generation() + 1));
     }
   }
 
@@ -107,6 +119,27 @@ public final class ForkResolution {
     return new RosterChange.ResolveFork(abandoned);
   }
 
+  /** The units that may now do less than some branch let them, so that saved records may be denied. */
+  List<String> narrowed() {
+    List<Roster> open = tips.stream().filter(tip -> !tip.isAbandonedByAny(tips)).toList();
+    return carrying.units().stream()
+        .filter(unit ->
+            open.stream()
+                .anyMatch(tip ->
+                    tip.unit(unit.id()) != null
+                        && !carrying.presentGrant(unit.id()).includes(tip.presentGrant(unit.id()))))
+        .map(UnitInfo::name)
+        .toList();
+  }
+
+  private boolean bothRevokedAll(Roster one, Roster other) {
+    long least = Math.min(one.revokedTokens().generation(), other.revokedTokens().generation());
+    return least > 0
+        && !one.isAbandonedByAny(tips)
+        && !other.isAbandonedByAny(tips)
+        && least > one.at(one.sharedSize(other)).revokedTokens().generation();
+  }
+
   /** Its name may belong to a hub that it replaced. */
   private static NewHub recalled(HubInfo hub) {
     String name = hub.name() + "-undone-" + hub.id();
@@ -140,10 +173,6 @@ public final class ForkResolution {
         && tip.unit(UnitId.of(carrying.units().size() + 1, units.getFirst().key())) != null;
   }
 
-  /**
-   * If both branches changed a unit's grants, it keeps the past of each, and may do what both
-   * allow.
-   */
   private void carryGrants(Roster tip) {
     Roster fork = kept.at(kept.sharedSize(tip));
     Map<Grants, List<Long>> changed = new LinkedHashMap<>();
@@ -154,7 +183,11 @@ public final class ForkResolution {
       if (theirs == null || theirs.equals(before)) {
         continue;
       }
-      Grants both = ours == null || ours.equals(before) ? theirs : ours.and(theirs);
+      Grants both = ours == null || ours.equals(before) ? theirs
+              : ours.merged(
+                  theirs,
+                  Objects.requireNonNullElse(before, Grants.UNLIMITED),
+                  () -> logEnds.apply(unit));
       if (!both.equals(ours)) {
         changed.computeIfAbsent(both, _ -> new ArrayList<>()).add(unit.id());
       }

@@ -97,17 +97,26 @@ final class GrantChange {
           "Give --hub HUB. Offline, give --seen with the file of `muster query HUB --unit %s --fresh 10s -o FILE`. To limit a unit that has written nothing, give --keep 0."
               .formatted(unit.name()));
     }
+    if (narrows && keep == null && records instanceof ListedUnit.InFile file && !file.isComplete()) {
+      throw CommandFailure.failed(
+          "The listing is not complete, so it may lack some of the unit's past. Nothing was signed.",
+          "Make it again with --fresh at a hub that is complete, or choose the cut-off with --keep.");
+    }
     Grants after = before.replacedBy(next, List.of());
     if (narrows || keep != null) {
       List<Entry> cutOffs = keep == null ? records.branches() : List.of(records.cutOff(keep, root));
       for (Entry cutOff : cutOffs) {
         requireSaved(cutOff, sources, own);
       }
-      after =
-          keep == null
-              ? before.replacedBy(next, cutOffs)
-              : moved(before, cutOffs.getFirst(), !narrows)
-                  .replacedBy(next, narrows ? cutOffs : List.of());
+      if (keep == null) {
+        after = before.replacedBy(next, cutOffs);
+      } else {
+        CutOffMove move = new CutOffMove(own, records, cutOffs.getFirst());
+        after =
+            narrows
+                ? move.lowered().replacedBy(next, cutOffs)
+                : move.moved().replacedBy(next, List.of());
+      }
     }
     GrantPreview preview = new GrantPreview(records, before, after);
     Grants signed = new Grants(next, after.ended(), preview.used());
@@ -124,19 +133,6 @@ final class GrantChange {
   private static boolean runsPreviousRelease(UnitInfo unit, @Nullable Path hub) throws IOException {
     return hub != null
         && Hubs.use(hub, HubClient::status).onPreviousRelease().contains(unit.name());
-  }
-
-  /** No ended grant reaches past the cut-off, and the last may be taken up to it. */
-  private static Grants moved(Grants grants, Entry cutOff, boolean extendLast) {
-    List<Grants.Ended> ended =
-        grants.ended().stream()
-            .map(one ->
-                one.cutOff().size() >= cutOff.size()
-                        || (extendLast && one.equals(grants.ended().getLast()))
-                    ? new Grants.Ended(one.grant(), cutOff)
-                    : one)
-            .toList();
-    return Grants.only(grants.present()).with(ended);
   }
 
   /** A hub that is behind would cut off records that are saved. */

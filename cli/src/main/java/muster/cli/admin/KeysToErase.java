@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.merge.Spelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -38,6 +39,10 @@ final class KeysToErase {
 
   /** One line of a request. */
   record Named(String kind, String key) {
+    Named folded() {
+      return new Named(Spelling.fold(kind), Spelling.fold(key));
+    }
+
     ErasedKey hashed() {
       return ErasedKey.of(kind, key);
     }

@@ -117,7 +117,11 @@ public final class KindChanges {
     if (own != null
         && lacking.isEmpty()
         && own.clear().equals(clear)
-        && own.readers().equals(readers)) {
+        && own.readers().equals(readers)
+        && all.stream()
+            .flatMap(branch -> branch.protectionChanges().stream())
+            .filter(change -> Objects.equals(change.key(), own.key()))
+            .allMatch(change -> change.readers().stream().map(KindReader::key).allMatch(own::hasReader))) {
       return null;
     }
     if (first.key() == null) {

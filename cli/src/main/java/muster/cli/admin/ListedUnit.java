@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.proof.file.Label;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,6 +99,10 @@ interface ListedUnit {
   /** A file may start and end anywhere in the log. */
   record InFile(List<Attested> pages, UnitInfo unit, List<Entry> branches, long from)
       implements ListedUnit {
+    boolean isComplete() {
+      return pages.stream().allMatch(page -> page.attestation().label() == Label.COMPLETE);
+    }
+
     @Override
     public void forEach(long first, long to, Consumer<Report> action) {
       pages.stream()

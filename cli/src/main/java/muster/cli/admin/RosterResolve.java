@@ -1,5 +1,9 @@
 package muster.cli.admin;
 
+import muster.api.Words;
+import muster.proof.roster.UnitInfo;
+import muster.proof.log.Entry;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +46,7 @@ final class RosterResolve extends SigningCommand {
           "--keep must name one of these branches.", String.join("\n", RosterText.branches(tips)));
     }
     Roster kept = named.getFirst();
-    ForkResolution resolution = new ForkResolution(kept, tips);
+    ForkResolution resolution = new ForkResolution(kept, tips, unit -> logEnds(unit, kept));
     List<String> notes = new ArrayList<>();
     for (Roster tip : tips) {
       RosterText.changes(tip, kept.sharedSize(tip)).forEach(line -> notes.add("Undone: " + line));
@@ -62,10 +66,30 @@ final class RosterResolve extends SigningCommand {
     }
     changes.add(resolution.choice());
     notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
+    if (!resolution.narrowed().isEmpty()) {
+      notes.add(
+          "A branch narrowed the grant of %s, so records that another allowed may become denied. `muster status HUB` will count them, and `roster set --keep` brings them back."
+              .formatted(Words.some(resolution.narrowed())));
+    }
     if (epoch.forced()) {
       notes.add("Submit it at a hub of each branch. Stop any hub that it cannot reach.");
     }
     return new Draft(kept, changes, notes);
+  }
+
+  private List<Entry> logEnds(UnitInfo unit, Roster kept) {
+    try {
+      ListedUnit records = ListedUnit.find(sources, kept.cluster(), unit);
+      if (records == null) {
+        throw CommandFailure.badInput(
+            "The branches gave %s grants that clash, so its records are needed to keep its past."
+                .formatted(unit.name()),
+            "Nothing was signed. Give --hub HUB.");
+      }
+      return records.branches();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   private List<RosterChange> changesOfHubs(ForkResolution resolution) throws IOException {

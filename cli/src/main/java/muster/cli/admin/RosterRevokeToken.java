@@ -35,8 +35,9 @@ final class RosterRevokeToken extends SigningCommand {
       Long id = TokenGrant.idIn(name);
       ids.addAll(id != null ? List.of(id) : idsOf(name));
     }
-    return new Draft(
-        own, new RosterChange.RevokeTokens(ids, all ? own.revokedTokens().generation() + 1 : 0));
+    // The time outranks any generation that another copy of this folder has begun.
+    long next = Math.max(own.revokedTokens().generation() + 1, System.currentTimeMillis());
+    return new Draft(own, new RosterChange.RevokeTokens(ids, all ? next : 0));
   }
 
   private List<Long> idsOf(String name) throws IOException {

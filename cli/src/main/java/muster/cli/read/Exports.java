@@ -155,7 +155,7 @@ public final class Exports {
     }
     try (ExportChain chain = checkOrFail(null)) {
       Holdings held = chain.holdings(chain.roster());
-      KeyReader keys = new KeyReader(held);
+      KeyReader keys = KeyReader.ofExport(held);
       JsonNode record =
           chain.roster().units().stream()
               .flatMap(unit -> held.branches(unit.id()).stream())

@@ -64,7 +64,7 @@ final class KeysToOpen implements Closeable {
           new RecordOpener(wanted -> hub.recordKeys(cluster, wanted), hub.opener(reader).rings());
     } else {
       chain = exports.checkOrFail(cluster);
-      source = new KeyReader(chain.holdings(chain.roster())).opener(reader);
+      source = KeyReader.ofExport(chain.holdings(chain.roster())).opener(reader);
     }
     return source;
   }

@@ -1,5 +1,10 @@
 package muster.cli.admin;
 
+import java.io.InputStream;
+import java.net.URLConnection;
+import java.net.URI;
+import muster.client.read.ApiAccess;
+import muster.hub.HubOptions;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -207,6 +212,46 @@ class EraseTest extends OnAFreshCluster {
     order("--kind=casualty", "--key=C-1").exitedWith(0);
     assertThat(order("--kind=casualty", "--key=C-1").exitedWith(2).err())
         .contains("an earlier order");
+  }
+
+  @Test
+  void aLookAlikeThatWasSettledIsFoundAndAPlainRecordIsNotCalledErased() throws IOException {
+    String line = "{'kind':'patient','key':'%s','op':'set','value':'Jane'}";
+    site.append("u0", "60s", line.formatted("c-1"), line.formatted("C-1")).exitedWith(0);
+    muster("resolve", site.dir("u0"), "--hub", site.dir("h0"), "--kind=patient", "--key=C-1", "--value=true")
+        .exitedWith(0);
+    site.sign("kind", "patient", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.total("h0");
+
+    assertThat(order("--kind=patient", "--key=C-1").exitedWith(2).err()).contains("patient:c-1");
+    order("--kind=patient", "--key=C-1", "--look-alikes").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(
+            muster("erased", site.dir("h0"), "--kind=patient", "--key=C-1", "--wait=60s")
+                .exitedWith(3)
+                .out())
+        .contains("patient:C-1 were written in the clear");
+  }
+
+  @Test
+  void aRestoredHubOpensNothingWhileItIsLostAndDropsItsOldTokens() throws Exception {
+    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'Jane Doe'}")
+        .exitedWith(0);
+    muster("token", "add", site.dir("h0"), "--name=desk", "-o", root.resolve("desk")).exitedWith(0);
+    site.total("h0");
+    site.stop("h0", "h1", "h2");
+
+    HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
+    site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", restored);
+
+    ApiAccess api = ApiAccess.read(site.dir("h0"));
+    URLConnection query = URI.create(api.url() + "/v1/query?kind=casualty").toURL().openConnection();
+    query.setRequestProperty("Authorization", "Bearer " + api.token());
+    try (InputStream reply = query.getInputStream()) {
+      assertThat(reply).asString(StandardCharsets.UTF_8).contains("C-1").doesNotContain("Jane Doe");
+    }
+    assertThat(muster("token", "list", site.dir("h0")).out()).doesNotContain("desk");
   }
 
   private Ran order(Object... arguments) {

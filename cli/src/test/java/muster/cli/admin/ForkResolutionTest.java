@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.proof.roster.KindReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -150,6 +151,61 @@ class ForkResolutionTest {
 
     assertThat(resolution.carried()).containsExactly(enrolment);
     assertThat(resolution.losesRecords()).isFalse();
+  }
+
+  @Test
+  void whatEitherBranchGrantedStaysGrantedOrKeepsItsPast() {
+    Roster start = first();
+    long unit = start.units().getFirst().id();
+    Entry end = new Entry(unit, 5, Hash.ZERO);
+    Roster fork = granting(start, "road", "100MB");
+    Roster stock = granting(fork, "road,stock", "100MB");
+    Function<Roster, Grants> resolved =
+        other ->
+            new ForkResolution(stock, List.of(stock, other), _ -> List.of(end))
+                .carrying()
+                .grants(unit);
+
+    assertThat(resolved.apply(granting(fork, "road,note", "500MB")))
+        .isEqualTo(Grants.only(grant("road,stock,note", "500MB")));
+    assertThat(resolved.apply(granting(fork, "road:R1", "100MB")))
+        .isEqualTo(stock.grants(unit).replacedBy(grant("road:R1", "100MB"), List.of(end)));
+  }
+
+  @Test
+  void ifBothBranchesRevokedAllTokensNoneOfEitherIsLeft() {
+    Roster fork = first();
+    Roster one = sign(fork, new RosterChange.RevokeTokens(List.of(), 1));
+    Roster other = sign(fork, new RosterChange.RevokeTokens(List.of(), 1));
+
+    Roster resolved = new ForkResolution(one, List.of(one, other)).carrying();
+
+    assertThat(resolved.revokedTokens().includes(7, 1)).isTrue();
+  }
+
+  @Test
+  void aKeyThatAnAbandonedBranchGaveAwayIsReplaced() {
+    KindChanges kinds = new KindChanges(SigningKey.generate(random));
+    List<KindReader> medic = List.of(new KindReader("medic", newKey()));
+    List<KindReader> both = List.of(medic.getFirst(), new KindReader("guest", newKey()));
+    Roster start = first();
+    Roster fork = sign(start, kinds.sealed(start, "casualty", List.of(), medic, false));
+    Roster kept = after(fork, "edit");
+    Roster other = sign(fork, kinds.sealed(fork, "casualty", List.of(), both, false));
+
+    Roster resolved = sign(kept, kinds.merged(kept, List.of(kept, other)).getFirst());
+
+    assertThat(resolved.protection("casualty").key())
+        .isNotEqualTo(other.protection("casualty").key());
+  }
+
+  private Roster granting(Roster base, String writes, String quota) {
+    List<Long> unit = List.of(base.units().getFirst().id());
+    return sign(base, new RosterChange.SetGrants(unit, Grants.only(grant(writes, quota))));
+  }
+
+  private static WriteGrant grant(String writes, String quota) {
+    return new GrantWords(writes, null, null, quota).appliedTo(WriteGrant.UNLIMITED);
   }
 
   private static long cutOff(ForkResolution resolution) {

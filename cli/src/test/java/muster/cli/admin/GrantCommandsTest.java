@@ -1,5 +1,8 @@
 package muster.cli.admin;
 
+import muster.client.input.RecordJson;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.Unit;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -205,6 +208,66 @@ class GrantCommandsTest extends OnAFreshCluster {
     site.sign("revoke", "u2", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
     assertThat(site.sign("add", "--name=u2", "--request", site.keygen("next")).exitedWith(0).out())
         .contains(grant);
+  }
+
+  @Test
+  void keepBringsBackWhatAUnitWroteWhileItWasLimitedTwice() throws IOException {
+    site.add("u1", "60s", 1).exitedWith(0);
+    for (String unit : List.of("u0", "u1")) {
+      addWhileAway(site.dir(unit), 10);
+      grant(unit, "--writes=road");
+      grant(unit, "--quota=500MB");
+      muster("flush", site.dir(unit)).exitedWith(1);
+    }
+    assertThat(site.total("h0")).isEqualTo(1);
+
+    grant("u0", "--keep=1");
+    grant("u1", "--keep=2");
+
+    assertThat(site.total("h0")).isEqualTo(21);
+  }
+
+  @Test
+  void aForkedUnitHearsOfItsOwnDenialAndKeepSparesItsOtherBranch() throws IOException {
+    site.add("u0", "60s", 1).exitedWith(0);
+    Path copy = site.copy("u0", "copy");
+    site.add("u0", "60s", 10, 10, 10).exitedWith(0);
+    addWhileAway(copy, 100);
+    site.total("h0");
+    grant("u0", "--writes=road");
+
+    muster("flush", copy).exitedWith(1);
+    String id =
+        query("h0", "--unit=u0")
+            .path("results")
+            .valueStream()
+            .filter(record -> record.path("state").asText().equals("denied"))
+            .findAny()
+            .orElseThrow()
+            .path("record_id")
+            .asText();
+    grant("u0", "--keep=2", "--root=" + id.substring(id.lastIndexOf('-') + 1));
+
+    assertThat(site.total("h0")).isEqualTo(131);
+  }
+
+  @Test
+  void aProvisionalListingSetsNoCutOff() throws IOException {
+    site.add("u0", "60s", 1).exitedWith(0);
+    site.total("h0");
+    site.stop("h1", "h2");
+    Path listing = root.resolve("listing");
+    muster("query", site.dir("h0"), "--unit=u0", "--fresh=1s", "-o", listing).exitedWith(3);
+
+    assertThat(site.sign("set", "u0", "--writes=road", "--seen", listing).exitedWith(1).err())
+        .contains("The listing is not complete");
+  }
+
+  private static void addWhileAway(Path folder, int amount) throws IOException {
+    try (Unit unit = Unit.open(folder, UnitOptions.defaults().withHubs(List.of()))) {
+      String line = "{'kind':'supply','key':'water','op':'add','value':%d}".formatted(amount);
+      unit.append(RecordJson.parse(line.replace('\'', '"')));
+    }
   }
 
   private Ran grant(String unit, String... options) {

@@ -458,6 +458,26 @@ class SealedKindsTest extends OnAFreshCluster {
     assertThat(muster("roster", "show", site.authority).out()).contains("for u0 and the authority");
   }
 
+  @Test
+  void aGoOpensTheErasableReportsThatItListsAndEraseNamesIt() throws IOException {
+    protect("--erasable");
+    String line = "{'kind':'casualty','key':'%s','op':'set','value':{'state':'%s'}}";
+    site.sign("set", "u1", "--writes=note", "--hub", site.dir("h0")).exitedWith(0);
+    site.append("u1", "60s", line.formatted("C-1", "critical")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.append("u0", "60s", REPORT.formatted(""), line.formatted("C-2", "walking")).exitedWith(0);
+
+    assertThat(
+            decide("u0", "T-1", "casualty:C-1:state=stable", "--read=casualty:C-2")
+                .exitedWith(0)
+                .out())
+        .contains("critical", "walking");
+    site.total("h0");
+    assertThat(muster("erase", site.dir("h0"), "--kind=casualty", "--key=C-1", "--dry-run").out())
+        .contains("hidden fields: T-1");
+    assertThat(filesWithTheName()).isEmpty();
+  }
+
   private static FieldRecord naming(String kind, String key, Attachment file) {
     return FieldRecord.of(
         kind,

@@ -1,5 +1,7 @@
 package muster.client.decision;
 
+import muster.api.secret.ProtectedJson;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -95,6 +97,15 @@ final class OpenedReports {
       throw new UncheckedIOException(e.getMessage(), e);
     }
     return shown(series, reports);
+  }
+
+  /** Opens in place what is only shown. The decision does not rest on it, so it is not listed. */
+  void openToShow(List<JsonNode> results) {
+    try {
+      ProtectedJson.open(recorded == null ? results : List.of(), opener);
+    } catch (IOException _) {
+      // They are shown as encrypted.
+    }
   }
 
   /** The answer with what has been opened so far. */

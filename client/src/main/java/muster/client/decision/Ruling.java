@@ -62,6 +62,7 @@ public record Ruling(
       }
     }
 
+    List.of(results, overruled, denied).forEach(grounds.opened()::openToShow);
     return new Ruling(decision, occasion.timeMillis(), grounds, results, overruled, denied);
   }
 

@@ -177,7 +177,7 @@ final class Driver implements UploadRunner.RecordSide {
       if (link < 0 || !left.isPositive()) {
         return false;
       }
-      send(link, new GrantMessage.AskDenials(rosterSize, saved));
+      send(link, denials.question(rosterSize, saved));
       await(
           now ->
               denials.covers(saved.size(), rosterSize) || (now.link() >= 0 && now.link() != link),
@@ -208,7 +208,7 @@ final class Driver implements UploadRunner.RecordSide {
     lock.lock();
     try {
       if (!stopped && event instanceof UnitEvent.Received(long _, GrantMessage.TellDenials told)) {
-        denials.receive(told);
+        denials.receive(told, outbox);
       } else if (event instanceof UnitEvent.Received(long _, OwnLogMessage told)) {
         ownLog.receive(told);
       } else if (!stopped) {
@@ -236,7 +236,7 @@ final class Driver implements UploadRunner.RecordSide {
         && options.clock().get().millis() >= askDenialsAtMillis) {
       askDenialsAtMillis = options.clock().get().millis() + ASK_DENIALS_EVERY_MILLIS;
       Entry saved = new Entry(unit, progress.saved(), progress.savedRoot());
-      send(node.link(), new GrantMessage.AskDenials(roster.size(), saved));
+      send(node.link(), denials.question(roster.size(), saved));
     }
   }
 

@@ -1,5 +1,9 @@
 package muster.client.unit;
 
+import muster.protocol.wire.GrantMessage.AskDenials;
+import muster.protocol.unit.UnitLog;
+import muster.proof.tree.Peaks;
+import muster.proof.log.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import muster.io.disk.NodeOwner;
@@ -17,6 +21,11 @@ final class KnownDenials {
 
   private final UnitFolder folder;
   private volatile @Nullable TellDenials told;
+
+  /** How many of the records that were judged are known to be this unit's own. */
+  private long ownSize;
+
+  private long leastAsked = Long.MAX_VALUE;
 
   KnownDenials(UnitFolder folder) {
     this.folder = folder;
@@ -36,9 +45,14 @@ final class KnownDenials {
   }
 
   /** Whether a hub has judged so many records in this run, by a roster of at least that size. */
-  boolean covers(long size, long rosterSize) {
+  synchronized boolean covers(long size, long rosterSize) {
     TellDenials last = told;
-    return last != null && last.rosterSize() >= rosterSize && last.denials().log().size() >= size;
+    return last != null && last.rosterSize() >= rosterSize && ownSize >= size;
+  }
+
+  synchronized AskDenials question(long rosterSize, Entry saved) {
+    leastAsked = Math.min(leastAsked, saved.size());
+    return new AskDenials(rosterSize, saved);
   }
 
   Denials latest() {
@@ -46,8 +60,18 @@ final class KnownDenials {
     return last == null ? stored(folder) : last.denials();
   }
 
-  /** From one thread at a time. */
-  void receive(TellDenials answer) {
+  /** A hub answers for a whole branch, which past what was asked may be another copy's. */
+  synchronized void receive(TellDenials answer, UnitLog log) {
+    Entry judged = answer.denials().log();
+    Peaks own = log.peaksAt(judged.size());
+    if (own != null && own.root().equals(judged.root())) {
+      ownSize = judged.size();
+    } else if (leastAsked <= judged.size()) {
+      ownSize = leastAsked;
+    } else {
+      return;
+    }
+    leastAsked = Long.MAX_VALUE;
     told = answer;
     Encoder out = new Encoder();
     answer.denials().write(out);

@@ -141,6 +141,15 @@ public final class Tokens {
     return true;
   }
 
+  /** For an old copy of the folder, which knows of no later revocation. Returns the names. */
+  public List<String> revokeAllButOwn() throws IOException {
+    List<String> others = names().stream().filter(name -> !name.equals(OWN)).toList();
+    for (String name : others) {
+      boolean _ = revoke(name);
+    }
+    return others;
+  }
+
   /** Refuses a cluster token at this hub alone, for when the authority is out of reach. */
   public void block(long id) throws IOException {
     PrivateJson.replace(blockOf(id), "blocked");

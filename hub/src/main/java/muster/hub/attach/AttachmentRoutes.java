@@ -97,7 +97,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
         record == null
             ? null
             : ProtectedJson.fileIn(
-                record, coding.file().hash(), new KeyReader(loop.view().holdings()).opener(null));
+                record, coding.file().hash(), KeyReader.ofHub(loop.view()).opener(null));
     return new Reply.Streamed(
         hidden == null
             ? out -> write(coding, out)
@@ -112,7 +112,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
     Holdings held = loop.view().holdings();
     return held.branches(attached.unit()).stream()
         .map(branch ->
-            new KeyReader(held)
+            KeyReader.ofHub(loop.view())
                 .naming(
                     attached.file().hash(), branch, attached.position(), attached.position() + 1))
         .filter(Objects::nonNull)

@@ -38,17 +38,12 @@ public record ErasureRoutes(AttachmentLoop loop) {
                     .limit(RecordKeys.MAX_IDS + 1L)
                     .map(RecordId::parse)
                     .toList());
-    if (loop.view().standing().lost()) {
-      throw new ApiException(
-          503,
-          "This hub has lost data, perhaps an order to erase, so it gives no keys until it has recovered. Ask another hub.");
-    }
     if (ids.size() > RecordKeys.MAX_IDS) {
       throw ApiException.badRequest("Ask for at most " + RecordKeys.MAX_IDS + " keys at a time.");
     }
     return Reply.json(
         new RecordKeys(
-            new KeyReader(loop.view().holdings()).keysOf(ids, request.kinds()::includes)));
+            KeyReader.ofHub(loop.view()).keysOf(ids, request.kinds()::includes)));
   }
 
   private Reply reports(Request request) throws IOException {

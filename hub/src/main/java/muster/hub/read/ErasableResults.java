@@ -13,7 +13,7 @@ import muster.api.secret.ProtectedJson;
 import muster.api.secret.RecordOpener;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
-import muster.protocol.view.Holdings;
+import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +30,13 @@ final class ErasableResults {
   private final Semaphore parsing = new Semaphore(MAX_PARSED_BYTES, true);
 
   /** {@code asked} is null for a page of changes. */
-  List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, Holdings held)
+  List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, HubView view)
       throws ApiException {
-    if (held.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
+    KeyReader keys = KeyReader.ofHub(view);
+    if (!keys.givesKeys() || view.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
       return written;
     }
-    RecordOpener opener = new KeyReader(held).opener(null);
+    RecordOpener opener = keys.opener(null);
     List<JsonNode> results = new ArrayList<>();
     for (JsonNode result : written) {
       results.add(

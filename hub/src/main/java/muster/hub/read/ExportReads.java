@@ -62,7 +62,7 @@ public final class ExportReads implements AutoCloseable {
     this.name = name;
     this.held = held;
     this.gaps = gaps;
-    this.opener = new KeyReader(held).opener(null);
+    this.opener = KeyReader.ofExport(held).opener(null);
     if (held.records() > MAX_HEAP_RECORDS) {
       loadRocksDb();
       temporary = new RocksHome(Files.createTempDirectory("muster-index-"));
@@ -108,12 +108,12 @@ public final class ExportReads implements AutoCloseable {
 
   /** As {@code HubClient.recordKeys}. An order in any of the files covers the older ones too. */
   public List<KeyState> recordKeys(List<WantedKey> wanted) throws IOException {
-    return new KeyReader(held).recordKeys(wanted);
+    return KeyReader.ofExport(held).recordKeys(wanted);
   }
 
   /** As {@code HubClient.readAs}. */
   public void readAs(@Nullable SigningKey reader) {
-    opener = new KeyReader(held).opener(reader);
+    opener = KeyReader.ofExport(held).opener(reader);
   }
 
   public List<String> kinds() {

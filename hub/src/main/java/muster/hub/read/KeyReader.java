@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.protocol.view.HubView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -37,15 +38,34 @@ import org.jspecify.annotations.Nullable;
 public final class KeyReader {
   private final Holdings held;
   private final Erasures orders;
+  private final boolean mayLackOrders;
 
-  public KeyReader(Holdings held) {
+  public static KeyReader ofExport(Holdings held) {
+    return new KeyReader(held, false);
+  }
+
+  public static KeyReader ofHub(HubView view) {
+    return new KeyReader(view.holdings(), view.standing().lost());
+  }
+
+  private KeyReader(Holdings held, boolean mayLackOrders) {
     this.held = held;
+    this.mayLackOrders = mayLackOrders;
     this.orders = Erasures.onAny(held.rosterBranches());
+  }
+
+  boolean givesKeys() {
+    return !mayLackOrders;
   }
 
   /** Refuses all if one record is lacking, or is of a kind that is not allowed. */
   public List<RecordKeys.Said> keysOf(List<RecordId> ids, Predicate<String> allowedKind)
       throws ApiException {
+    if (mayLackOrders) {
+      throw new ApiException(
+          503,
+          "This hub has lost data, perhaps an order to erase, so it gives no keys until it has recovered. Ask another hub.");
+    }
     List<RecordKeys.Said> keys = new ArrayList<>();
     for (RecordId id : ids) {
       FieldRecord record = read(id);

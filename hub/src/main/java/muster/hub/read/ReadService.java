@@ -297,7 +297,7 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked) throws ApiException {
-    return erasable.opened(written, asked, state().view().holdings());
+    return erasable.opened(written, asked, state().view());
   }
 
   /** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */

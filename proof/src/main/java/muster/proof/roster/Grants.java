@@ -1,5 +1,7 @@
 package muster.proof.roster;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
@@ -76,13 +78,24 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
     return ended.stream().anyMatch(one -> from < one.cutOff.size() && one.cutOff.size() <= to);
   }
 
-  /** The ended grants of each, and what both present ones allow. */
-  public Grants and(Grants other) {
-    return new Grants(
-            present.and(other.present),
-            ended,
-            used.records >= other.used.records ? used : other.used)
-        .with(other.ended);
+  /**
+   * What two branches of the roster have made of the same grants, taken together. If one gave a
+   * right that is now lost, its grant is ended at the ends of the unit's log.
+   */
+  public Grants merged(Grants other, Grants before, Supplier<List<Entry>> logEnds) {
+    WriteGrant both = present.merged(other.present, before.present);
+    List<Ended> past = new ArrayList<>();
+    for (Grants side : List.of(this, other)) {
+      side.ended.stream()
+          .filter(one ->
+              !before.ended.contains(one) || (ended.contains(one) && other.ended.contains(one)))
+          .forEach(past::add);
+      if (!both.or(before.present).includes(side.present)) {
+        logEnds.get().forEach(end -> past.add(new Ended(side.present, end)));
+      }
+    }
+    return new Grants(both, List.of(), used.records >= other.used.records ? used : other.used)
+        .with(past);
   }
 
   public void write(Encoder out) {

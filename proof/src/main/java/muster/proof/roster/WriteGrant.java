@@ -94,15 +94,36 @@ public record WriteGrant(
     return narrower.stream().allMatch(area -> has(wider, area.kind(), area.prefix()));
   }
 
-  /** What both allow. */
-  WriteGrant and(WriteGrant other) {
-    return other.includes(this)
-        ? this
-        : new WriteGrant(
-            shared(writes, other.writes),
-            shared(supersedes, other.supersedes),
-            shared(counts, other.counts),
-            Math.min(quotaBytes, other.quotaBytes));
+  /** Each right as either has widened it since {@code before}, unless one has narrowed it. */
+  WriteGrant merged(WriteGrant other, WriteGrant before) {
+    long least = Math.min(quotaBytes, other.quotaBytes);
+    return new WriteGrant(
+        merged(writes, other.writes, before.writes),
+        merged(supersedes, other.supersedes, before.supersedes),
+        merged(counts, other.counts, before.counts),
+        least < before.quotaBytes ? least : Math.max(quotaBytes, other.quotaBytes));
+  }
+
+  private static List<KeyArea> merged(
+      List<KeyArea> some, List<KeyArea> others, List<KeyArea> before) {
+    if (some.equals(before) || others.equals(before)) {
+      return some.equals(before) ? others : some;
+    }
+    return includes(some, before) && includes(others, before)
+        ? either(some, others)
+        : shared(some, others);
+  }
+
+  WriteGrant or(WriteGrant other) {
+    return new WriteGrant(
+        either(writes, other.writes),
+        either(supersedes, other.supersedes),
+        either(counts, other.counts),
+        Math.max(quotaBytes, other.quotaBytes));
+  }
+
+  private static List<KeyArea> either(List<KeyArea> some, List<KeyArea> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
   }
 
   private static List<KeyArea> shared(List<KeyArea> some, List<KeyArea> others) {
