@@ -1,6 +1,5 @@
 package muster.hub;
 
-import muster.hub.api.Tokens;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -17,6 +16,7 @@ import muster.hub.api.ClusterTokens;
 import muster.hub.api.OverviewRoutes;
 import muster.hub.api.Route;
 import muster.hub.api.SampleRoute;
+import muster.hub.api.Tokens;
 import muster.hub.attach.AttachmentLoop;
 import muster.hub.attach.AttachmentRoutes;
 import muster.hub.attach.AttachmentSampler;
@@ -95,7 +95,9 @@ public final class Hub implements AutoCloseable {
       for (String name : new Tokens(folder.path()).revokeAllButOwn()) {
         LOG.log(
             System.Logger.Level.WARNING,
-            "The token " + name + " is revoked, as it may have been since this copy of the folder was made. Add it again if it is wanted.");
+            "The token "
+                + name
+                + " is revoked, as it may have been since this copy of the folder was made. Add it again if it is wanted.");
       }
     }
     HubSetup setup =

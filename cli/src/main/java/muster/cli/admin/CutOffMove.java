@@ -29,7 +29,8 @@ final class CutOffMove {
   }
 
   Grants moved() throws IOException {
-    boolean passesAll = grants.ended().stream().allMatch(one -> one.cutOff().size() <= cutOff.size());
+    boolean passesAll =
+        grants.ended().stream().allMatch(one -> one.cutOff().size() <= cutOff.size());
     // Sizes on two branches say nothing of each other, so there the aim must tell.
     return (isForked() ? keepsADeniedRecord() : passesAll) ? raised() : lowered();
   }
@@ -50,7 +51,10 @@ final class CutOffMove {
     long last = below.stream().mapToLong(one -> one.cutOff().size()).max().orElse(0);
     List<Ended> chosen = below.stream().filter(one -> one.cutOff().size() == last).toList();
     if (chosen.isEmpty()) {
-      chosen = isForked() && !grants.ended().isEmpty() ? List.of(grants.ended().getLast()) : endedAtNothing();
+      chosen =
+          isForked() && !grants.ended().isEmpty()
+              ? List.of(grants.ended().getLast())
+              : endedAtNothing();
     }
     List<Ended> all = new ArrayList<>(isForked() ? grants.ended() : lowered().ended());
     if (!isForked()) {

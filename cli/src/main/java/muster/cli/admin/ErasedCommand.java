@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.client.read.ApiException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -19,6 +18,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
+import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.io.transfer.SignedRoster;
 import muster.proof.claim.ErasureReport;

@@ -1,31 +1,35 @@
 package muster.cli.admin;
 
-import muster.merge.Page;
-import muster.client.read.ApiException;
-import muster.api.secret.ProtectedJson;
-import java.net.HttpURLConnection;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.api.Words;
+import muster.api.secret.ProtectedJson;
+import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecordKeys;
-import muster.merge.Spelling;
+import muster.merge.Page;
 import muster.proof.log.RecordId;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(
-    long erasable, long attachments, long erasedBefore, long plain, List<String> unseen, List<String> decisions) {
+    long erasable,
+    long attachments,
+    long erasedBefore,
+    long plain,
+    List<String> unseen,
+    List<String> decisions) {
   static ErasurePreview of(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
     List<RecordId> ids = new ArrayList<>();
     List<Integer> files = new ArrayList<>();

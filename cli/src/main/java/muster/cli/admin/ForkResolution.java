@@ -1,11 +1,12 @@
 package muster.cli.admin;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
@@ -59,7 +60,8 @@ public final class ForkResolution {
         carryGrants(tip);
       }
     }
-    if (tips.stream().anyMatch(one -> tips.stream().anyMatch(other -> bothRevokedAll(one, other)))) {
+    if (tips.stream()
+        .anyMatch(one -> tips.stream().anyMatch(other -> bothRevokedAll(one, other)))) {
       // Nothing says which came last, and so whose new tokens the other was meant to revoke.
       carry(new RosterChange.RevokeTokens(List.of(), carrying.revokedTokens().generation() + 1));
     }
@@ -108,7 +110,7 @@ public final class ForkResolution {
   }
 
   /** The record that ends the fork. It comes last, so no hub acts on it without the others. */
-  public RosterChange choice() {
+  public RosterChange.ResolveFork choice() {
     List<Entry> abandoned = new ArrayList<>();
     for (Roster tip : tips) {
       // A hub may hold any earlier end of an abandoned branch, and each must be named.
@@ -119,7 +121,9 @@ public final class ForkResolution {
     return new RosterChange.ResolveFork(abandoned);
   }
 
-  /** The units that may now do less than some branch let them, so that saved records may be denied. */
+  /**
+   * The units that may now do less than some branch let them, so that saved records may be denied.
+   */
   List<String> narrowed() {
     List<Roster> open = tips.stream().filter(tip -> !tip.isAbandonedByAny(tips)).toList();
     return carrying.units().stream()
@@ -129,6 +133,14 @@ public final class ForkResolution {
                     tip.unit(unit.id()) != null
                         && !carrying.presentGrant(unit.id()).includes(tip.presentGrant(unit.id()))))
         .map(UnitInfo::name)
+        .toList();
+  }
+
+  /** The same in as many records as its length needs. */
+  List<RosterChange> choiceInParts() {
+    return choice().abandoned().stream()
+        .gather(Gatherers.windowFixed(Roster.MAX_BRANCHES))
+        .<RosterChange>map(RosterChange.ResolveFork::new)
         .toList();
   }
 
@@ -183,7 +195,9 @@ public final class ForkResolution {
       if (theirs == null || theirs.equals(before)) {
         continue;
       }
-      Grants both = ours == null || ours.equals(before) ? theirs
+      Grants both =
+          ours == null || ours.equals(before)
+              ? theirs
               : ours.merged(
                   theirs,
                   Objects.requireNonNullElse(before, Grants.UNLIMITED),

@@ -97,7 +97,10 @@ final class GrantChange {
           "Give --hub HUB. Offline, give --seen with the file of `muster query HUB --unit %s --fresh 10s -o FILE`. To limit a unit that has written nothing, give --keep 0."
               .formatted(unit.name()));
     }
-    if (narrows && keep == null && records instanceof ListedUnit.InFile file && !file.isComplete()) {
+    if (narrows
+        && keep == null
+        && records instanceof ListedUnit.InFile file
+        && !file.isComplete()) {
       throw CommandFailure.failed(
           "The listing is not complete, so it may lack some of the unit's past. Nothing was signed.",
           "Make it again with --fresh at a hub that is complete, or choose the cut-off with --keep.");

@@ -10,6 +10,7 @@ import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.Grants;
+import muster.proof.roster.WriteGrant;
 
 /** Lists the records that a change of grants would deny, and those that it would bring to life. */
 final class GrantPreview {
@@ -43,7 +44,9 @@ final class GrantPreview {
   }
 
   private final ListedUnit records;
+  private final Grants before;
   private final Grants after;
+  private final Changed superseding = new Changed();
   private final Changed denied = new Changed();
   private final Changed revived = new Changed();
   private final long unread;
@@ -55,6 +58,7 @@ final class GrantPreview {
 
   GrantPreview(ListedUnit records, Grants before, Grants after) throws IOException {
     this.records = records;
+    this.before = before;
     this.after = after;
     long size = records.branches().stream().mapToLong(Entry::size).max().orElse(0);
     boolean pastStands =
@@ -80,6 +84,9 @@ final class GrantPreview {
     List<String> lines = new ArrayList<>();
     denied.describe("become denied", lines);
     revived.describe("be denied no longer", lines);
+    if (superseding.count > 0) {
+      superseding.describe("count as before, but may supersede more or less", lines);
+    }
     if (after.present().hasQuota()) {
       lines.add("It has used " + used.bytes() + " bytes.");
     }
@@ -98,16 +105,35 @@ final class GrantPreview {
     long position = report.id().position();
     used = position == lastPosition ? used : used.plus(record);
     lastPosition = position;
-    boolean allowed =
-        Stream.concat(
-                Stream.of(after.present()),
-                after.ended().stream()
-                    .filter(one -> position < one.cutOff().size())
-                    .map(Grants.Ended::grant))
-            .anyMatch(grant ->
-                used.bytes() <= grant.quotaBytes() && grant.allows(report.id().unit(), record));
+    long unit = report.id().unit();
+    List<WriteGrant> granted = covering(after, position);
+    boolean allowed = granted.stream().anyMatch(grant -> grant.allows(unit, record));
     if (allowed == report.isDenied()) {
       (allowed ? revived : denied).add(report);
+    } else if (allowed
+        && record.supersedes().stream().anyMatch(id -> id.unit() != unit)
+        && !endsTheSame(granted, covering(before, position))) {
+      // A record id does not show its key, so any change of that right may bear on it.
+      superseding.add(report);
     }
+  }
+
+  private List<WriteGrant> covering(Grants grants, long position) {
+    return Stream.concat(
+            Stream.of(grants.present()),
+            grants.ended().stream()
+                .filter(one -> position < one.cutOff().size())
+                .map(Grants.Ended::grant))
+        .filter(grant -> used.bytes() <= grant.quotaBytes())
+        .toList();
+  }
+
+  private static boolean endsTheSame(List<WriteGrant> some, List<WriteGrant> others) {
+    return ending(some).includes(ending(others)) && ending(others).includes(ending(some));
+  }
+
+  private static WriteGrant ending(List<WriteGrant> grants) {
+    var areas = grants.stream().flatMap(grant -> grant.supersedes().stream()).toList();
+    return new WriteGrant(List.of(), areas, List.of(), WriteGrant.NO_QUOTA);
   }
 }

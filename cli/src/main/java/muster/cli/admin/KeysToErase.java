@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.merge.Spelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,6 +15,7 @@ import java.util.Set;
 import muster.api.ApiJson;
 import muster.cli.CommandFailure;
 import muster.cli.NewFile;
+import muster.merge.Spelling;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;

@@ -121,7 +121,8 @@ public final class KindChanges {
         && all.stream()
             .flatMap(branch -> branch.protectionChanges().stream())
             .filter(change -> Objects.equals(change.key(), own.key()))
-            .allMatch(change -> change.readers().stream().map(KindReader::key).allMatch(own::hasReader))) {
+            .allMatch(change ->
+                change.readers().stream().map(KindReader::key).allMatch(own::hasReader))) {
       return null;
     }
     if (first.key() == null) {

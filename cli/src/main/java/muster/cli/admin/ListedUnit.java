@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.file.Label;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import muster.merge.Report;
 import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
+import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;

@@ -1,16 +1,16 @@
 package muster.cli.admin;
 
-import muster.api.Words;
-import muster.proof.roster.UnitInfo;
-import muster.proof.log.Entry;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import muster.api.Words;
 import muster.cli.CommandFailure;
 import muster.io.folder.NodeFolder;
+import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,7 +64,7 @@ final class RosterResolve extends SigningCommand {
     if (epoch.given()) {
       changes.addAll(changesOfHubs(resolution));
     }
-    changes.add(resolution.choice());
+    changes.addAll(resolution.choiceInParts());
     notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
     if (!resolution.narrowed().isEmpty()) {
       notes.add(

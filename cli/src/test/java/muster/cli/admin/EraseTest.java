@@ -1,16 +1,14 @@
 package muster.cli.admin;
 
-import java.io.InputStream;
-import java.net.URLConnection;
-import java.net.URI;
-import muster.client.read.ApiAccess;
-import muster.hub.HubOptions;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,10 +17,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.ApiAccess;
 import muster.client.read.HubClient;
 import muster.client.read.KeyState;
 import muster.client.read.WantedKey;
 import muster.client.unit.Unit;
+import muster.hub.HubOptions;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.NodeFolder;
 import muster.proof.log.Attachment;
@@ -218,7 +218,14 @@ class EraseTest extends OnAFreshCluster {
   void aLookAlikeThatWasSettledIsFoundAndAPlainRecordIsNotCalledErased() throws IOException {
     String line = "{'kind':'patient','key':'%s','op':'set','value':'Jane'}";
     site.append("u0", "60s", line.formatted("c-1"), line.formatted("C-1")).exitedWith(0);
-    muster("resolve", site.dir("u0"), "--hub", site.dir("h0"), "--kind=patient", "--key=C-1", "--value=true")
+    muster(
+            "resolve",
+            site.dir("u0"),
+            "--hub",
+            site.dir("h0"),
+            "--kind=patient",
+            "--key=C-1",
+            "--value=true")
         .exitedWith(0);
     site.sign("kind", "patient", "--erasable").exitedWith(0);
     site.submit("h0").exitedWith(0);
@@ -246,7 +253,8 @@ class EraseTest extends OnAFreshCluster {
     site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", restored);
 
     ApiAccess api = ApiAccess.read(site.dir("h0"));
-    URLConnection query = URI.create(api.url() + "/v1/query?kind=casualty").toURL().openConnection();
+    URLConnection query =
+        URI.create(api.url() + "/v1/query?kind=casualty").toURL().openConnection();
     query.setRequestProperty("Authorization", "Bearer " + api.token());
     try (InputStream reply = query.getInputStream()) {
       assertThat(reply).asString(StandardCharsets.UTF_8).contains("C-1").doesNotContain("Jane Doe");

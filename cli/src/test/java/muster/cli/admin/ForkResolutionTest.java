@@ -1,16 +1,18 @@
 package muster.cli.admin;
 
-import muster.proof.roster.KindReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.log.Op;
 import muster.proof.roster.Grants;
+import muster.proof.roster.KindReader;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -197,6 +199,41 @@ class ForkResolutionTest {
 
     assertThat(resolved.protection("casualty").key())
         .isNotEqualTo(other.protection("casualty").key());
+  }
+
+  @Test
+  void ofTwoCutOffsOfOneGrantTheLowerStands() {
+    Roster fork = first();
+    long unit = fork.units().getFirst().id();
+    BiFunction<WriteGrant, Long, Roster> ending =
+        (next, size) ->
+            sign(
+                fork,
+                new RosterChange.SetGrants(
+                    List.of(unit),
+                    Grants.UNLIMITED.replacedBy(next, List.of(new Entry(unit, size, Hash.ZERO)))));
+    List<Roster> tips =
+        List.of(ending.apply(grant("road", "none"), 1L), ending.apply(grant(null, "1GB"), 2L));
+
+    for (Roster kept : tips) {
+      assertThat(new ForkResolution(kept, tips).carrying().grants(unit).ended())
+          .filteredOn(one -> one.grant().allows(Op.ADD, "stock", "water", false))
+          .extracting(one -> one.cutOff().size())
+          .containsOnly(1L);
+    }
+  }
+
+  @Test
+  void aLongBranchCanBeAbandoned() {
+    Roster fork = first();
+    Roster kept = after(fork, "edit");
+    Roster other = after(fork, "edit ".repeat(300).strip());
+
+    for (RosterChange part : new ForkResolution(kept, List.of(kept, other)).choiceInParts()) {
+      kept = sign(kept, part);
+    }
+
+    assertThat(Roster.choose(List.of(kept, other))).isEqualTo(kept);
   }
 
   private Roster granting(Roster base, String writes, String quota) {

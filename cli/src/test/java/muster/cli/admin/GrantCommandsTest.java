@@ -1,8 +1,5 @@
 package muster.cli.admin;
 
-import muster.client.input.RecordJson;
-import muster.client.unit.UnitOptions;
-import muster.client.unit.Unit;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +11,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.input.RecordJson;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +222,7 @@ class GrantCommandsTest extends OnAFreshCluster {
     assertThat(site.total("h0")).isEqualTo(1);
 
     grant("u0", "--keep=1");
+    site.total("h0");
     grant("u1", "--keep=2");
 
     assertThat(site.total("h0")).isEqualTo(21);
@@ -261,6 +262,22 @@ class GrantCommandsTest extends OnAFreshCluster {
 
     assertThat(site.sign("set", "u0", "--writes=road", "--seen", listing).exitedWith(1).err())
         .contains("The listing is not complete");
+  }
+
+  @Test
+  void wideningListsARecordThatWouldSupersedeMore() throws IOException {
+    site.append("u1", "60s", ROAD.formatted("mined", "")).exitedWith(0);
+    String mined = query("h0", "--unit=u1").at("/results/0/record_id").asText();
+    site.append(
+            "u0",
+            "60s",
+            ROAD.formatted("open", ",'supersedes':['" + mined + "']").replace("R1", "N1"))
+        .exitedWith(0);
+    site.total("h0");
+    grant("u0", "--writes=road", "--supersedes=road:N", "--keep=0");
+    site.total("h0");
+
+    assertThat(grant("u0", "--supersedes=road").out()).contains("#0 set road:N1");
   }
 
   private static void addWhileAway(Path folder, int amount) throws IOException {

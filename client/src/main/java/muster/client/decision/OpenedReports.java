@@ -1,6 +1,5 @@
 package muster.client.decision;
 
-import muster.api.secret.ProtectedJson;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.util.Set;
 import muster.api.secret.LockedRecord;
 import muster.api.secret.Opening;
 import muster.api.secret.Plaintext;
+import muster.api.secret.ProtectedJson;
 import muster.api.secret.RecordOpener;
 import muster.merge.Answer;
 import muster.merge.Candidate;

@@ -1,16 +1,16 @@
 package muster.client.unit;
 
-import muster.protocol.wire.GrantMessage.AskDenials;
-import muster.protocol.unit.UnitLog;
-import muster.proof.tree.Peaks;
-import muster.proof.log.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import muster.io.disk.NodeOwner;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Entry;
+import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
+import muster.protocol.unit.UnitLog;
+import muster.protocol.wire.GrantMessage.AskDenials;
 import muster.protocol.wire.GrantMessage.TellDenials;
 import org.jspecify.annotations.Nullable;
 

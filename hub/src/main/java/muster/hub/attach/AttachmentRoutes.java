@@ -117,7 +117,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
                     attached.file().hash(), branch, attached.position(), attached.position() + 1))
         .filter(Objects::nonNull)
         .findFirst()
-        .or(() -> new KeyReader(held).copyNaming(attached))
+        .or(() -> KeyReader.ofHub(loop.view()).copyNaming(attached))
         .orElseThrow(() ->
             new ApiException(
                 503,

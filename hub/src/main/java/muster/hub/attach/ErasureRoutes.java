@@ -42,8 +42,7 @@ public record ErasureRoutes(AttachmentLoop loop) {
       throw ApiException.badRequest("Ask for at most " + RecordKeys.MAX_IDS + " keys at a time.");
     }
     return Reply.json(
-        new RecordKeys(
-            KeyReader.ofHub(loop.view()).keysOf(ids, request.kinds()::includes)));
+        new RecordKeys(KeyReader.ofHub(loop.view()).keysOf(ids, request.kinds()::includes)));
   }
 
   private Reply reports(Request request) throws IOException {

@@ -33,7 +33,8 @@ final class ErasableResults {
   List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, HubView view)
       throws ApiException {
     KeyReader keys = KeyReader.ofHub(view);
-    if (!keys.givesKeys() || view.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
+    if (!keys.givesKeys()
+        || view.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
       return written;
     }
     RecordOpener opener = keys.opener(null);

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.protocol.view.HubView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.share.Attached;
 import muster.protocol.view.Holdings;
+import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package muster.proof.roster;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -85,17 +85,41 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
   public Grants merged(Grants other, Grants before, Supplier<List<Entry>> logEnds) {
     WriteGrant both = present.merged(other.present, before.present);
     List<Ended> past = new ArrayList<>();
+    past.addAll(endedBeside(other, before));
+    past.addAll(other.endedBeside(this, before));
     for (Grants side : List.of(this, other)) {
-      side.ended.stream()
-          .filter(one ->
-              !before.ended.contains(one) || (ended.contains(one) && other.ended.contains(one)))
-          .forEach(past::add);
       if (!both.or(before.present).includes(side.present)) {
         logEnds.get().forEach(end -> past.add(new Ended(side.present, end)));
       }
     }
     return new Grants(both, List.of(), used.records >= other.used.records ? used : other.used)
         .with(past);
+  }
+
+  /** Its ended grants, less what the other branch has taken away since {@code before}. */
+  private List<Ended> endedBeside(Grants other, Grants before) {
+    List<Ended> left = new ArrayList<>();
+    for (Ended own : ended) {
+      if (before.ended.contains(own)) {
+        left.addAll(other.ended.contains(own) ? List.of(own) : List.of());
+      } else if (other.present.includes(before.present) || isMoved(own, before)) {
+        left.add(own);
+      } else {
+        left.add(new Ended(own.grant.merged(other.present, before.present), own.cutOff));
+        for (Ended theirs : other.ended) {
+          if (!before.ended.contains(theirs) && !other.isMoved(theirs, before)) {
+            Entry lower = own.cutOff.size() <= theirs.cutOff.size() ? own.cutOff : theirs.cutOff;
+            left.add(new Ended(own.grant.merged(theirs.grant, before.present), lower));
+          }
+        }
+      }
+    }
+    return left;
+  }
+
+  private boolean isMoved(Ended one, Grants before) {
+    return before.ended.stream()
+        .anyMatch(old -> old.grant.equals(one.grant) && !ended.contains(old));
   }
 
   public void write(Encoder out) {
