@@ -23,7 +23,7 @@ export function check(data, cluster, challenge = null, pin = null, recompute = n
 }
 
 /** The second byte of a query is its type, and that of an answer starts its number of rows, or of keys in doubt. */
-const showsDoubt = ({ query, answer }) => /doubts$|select/.test(QUERY_TYPES[query[1]]) && answer[1] > 0;
+const showsDoubt = ({ query, answer }) => (/doubts$/.test(QUERY_TYPES[query[1]]) || answer[0] === 2) && answer[1] > 0;
 
 const shortVerdict = ({ reads, ...shown }, pin, recompute) => ({
   valid: true,

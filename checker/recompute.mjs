@@ -4,7 +4,7 @@ import { Invalid, demand, hex, parse } from './codec.mjs';
 import { withFile } from './input.mjs';
 import { answerBytes, parseQuery } from './merge/answer.mjs';
 import { Records } from './merge/records.mjs';
-import { entry, record } from './record.mjs';
+import { entry, keyedRecord } from './record.mjs';
 import { EMPTY_ROOT, rootOfPeaks, tileWidths, withTile } from './trees.mjs';
 
 const MAX_FRAME_BYTES = 16 * 2 ** 20;
@@ -19,7 +19,7 @@ function run(r) {
   demand(size >= 0n, 'a seal is longer than its head');
   tileWidths(size, head.size).forEach(() => r.hash());
   const start = r.optional(() => tileWidths(0n, r.varint()).map((width) => ({ width, hash: r.hash() })));
-  const records = r.list(Infinity, record);
+  const records = r.list(Infinity, keyedRecord);
   return { unit: head.unit, from: size - BigInt(records.length), start, records };
 }
 
@@ -83,10 +83,11 @@ export function recompute(path, entries, roster, reads) {
     if (error instanceof Invalid) return { answer_recomputed: false, could_not_check: `the answers with that export: ${error.message}` };
     throw error;
   }
-  const records = new Records(logs, roster);
+  const merged = [];
+  const recordsFor = ({ version }) => (merged[version] ??= new Records(logs, roster, version));
   const asked = reads.filter(({ query }) => query.length > 0).map(({ query, answer }) => ({ query: parseQuery(query), answer }));
   const current = asked.filter(({ query }) => query.type !== 'old doubts');
-  for (const { query, answer } of current) demand(answerBytes(records, query).equals(answer), 'the records give another answer');
+  for (const { query, answer } of current) demand(answerBytes(recordsFor(query), query).equals(answer), 'the records give another answer');
   return current.length < asked.length
     ? { answer_recomputed: false, could_not_check: 'its doubts, which follow the rules of an earlier release' }
     : { answer_recomputed: asked.length > 0 };

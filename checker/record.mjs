@@ -68,14 +68,12 @@ function device(r) {
   return found;
 }
 
-/** The merge opens nothing. It needs only these bytes, the digest that retries share, and whether the value is a whole number. */
+/** The merge opens nothing. It needs only these bytes, and the digest that retries share. */
 const protection = (r) => r.keeping(() => {
   r.hash();
   r.optional(() => r.raw(8 + 32));
-  const flags = r.u8();
-  demand(flags <= 3, 'a protection has unknown flags');
-  const retryDigest = flags & 1 ? hex(r.raw(8)) : null;
-  return { retryDigest, isWhole: Boolean(flags & 2), length: r.bytes().length };
+  const retryDigest = r.optional(() => hex(r.raw(8)));
+  return { retryDigest, length: r.bytes().length };
 });
 
 /** By tag. */
@@ -131,3 +129,12 @@ function whole(r) {
 
 /** A record inside another structure. Its optional fields are absent, or are properties of its own. */
 export const record = (r) => parse(r.bytes(MIB + 64), whole);
+
+const KEY_SLOT_BYTES = 20;
+
+/** As an export has it. No rule needs the key that follows a protected record. */
+export function keyedRecord(r) {
+  const found = record(r);
+  if (found.protection) r.raw(KEY_SLOT_BYTES);
+  return found;
+}

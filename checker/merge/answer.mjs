@@ -20,7 +20,7 @@ function selectionOf(r) {
 }
 
 function queryOf(r) {
-  r.version();
+  const version = r.version(2);
   const type = QUERY_TYPES[r.u8()];
   demand(type, 'unknown type of query');
   const about = type === 'unit' ? { unit: r.unit(), from: r.varint() } : { keys: { kind: r.text(128), key: r.text(1024), exact: r.bool() } };
@@ -31,7 +31,7 @@ function queryOf(r) {
   demand(limit > 0 && flags <= 3, 'a page has no rows, or unknown flags');
   const series = () => ({ kind: r.text(128), key: r.text(1024), op: OPS[r.u8()] });
   const after = r.optional(() => ({ series: r.optional(series), id: r.optional(recordId) }));
-  return { type, ...about, limit, blobs: flags % 2 === 1, abridged: flags >= 2, after };
+  return { version, type, ...about, limit, blobs: flags % 2 === 1, abridged: flags >= 2, after };
 }
 
 export const parseQuery = (data) => parse(data, queryOf);
@@ -70,15 +70,14 @@ function setBytes({ series, candidates }, { blobs, abridged }) {
   return omitted.size > 0 ? join([2], seriesBytes(series), shown, list([...omitted].map(mentionBytes))) : join([0], seriesBytes(series), shown);
 }
 
+const recordBytes = (series, record, blobs) => join([1], seriesBytes(series), reportBytes(record, blobs));
+const isTooLong = ({ series, record }, { type, blobs }) => type === 'overruled' && record && recordBytes(series, record, blobs).length > MAX_DENIED_BYTES;
+
 /** As a result of its own. */
 function rowBytes(row, query) {
   const { cause, series, record, parts } = row;
   const start = cause === undefined ? [] : [3, cause];
-  if (record) {
-    const whole = join(start, [1], seriesBytes(series), reportBytes(record, query.blobs));
-    const isTooLong = query.type === 'overruled' && whole.length > MAX_DENIED_BYTES;
-    return isTooLong ? join([1], seriesBytes(series), reportBytes(placeholder(record), false)) : whole;
-  }
+  if (record) return join(start, recordBytes(series, isTooLong(row, query) ? placeholder(record) : record, query.blobs && !isTooLong(row, query)));
   return join(start, parts ? join([0], seriesBytes(series), list(parts.map(partBytes))) : setBytes(row, query));
 }
 
@@ -92,6 +91,7 @@ export function pageOf(records, query) {
   const selected = query.type === 'select' ? select(records, query) : null;
   const rows = (query.grouping ? [] : selected?.rows ?? rowsOf(records, query))
     .map((row) => ({ ...row, place: { series: query.type === 'unit' ? null : row.series, id: row.record?.id } }))
+    .filter((row) => query.version > 1 || !isTooLong(row, query))
     .filter(({ place }) => !query.after || placeOrder(place, query.after) > 0)
     .sort((a, b) => placeOrder(a.place, b.place));
   let taken = 0;
@@ -114,6 +114,13 @@ function summaryBytes(selected, onPage, { after, grouping }) {
   return join(list([...keys].sort(textOrder).slice(0, 101).map(bytes)), list(lacking.map(varint)), list(groups.sort(groupOrder).map(groupBytes)));
 }
 
+/** The key of the first doubt on a page of values, if it has one. */
+function firstDoubted(records, { keys, after }, next) {
+  const isOnPage = (series) => (!after?.series || seriesOrder(series, after.series) > 0) && (!next || seriesOrder(series, next.series) <= 0);
+  const doubted = rowsOf(records, { type: 'doubts', keys }).map(({ series }) => series);
+  return doubted.filter((series) => keys.exact || isOnPage(series)).sort(seriesOrder).slice(0, 1).map(({ key }) => key);
+}
+
 export function answerBytes(records, query) {
   const { rows, next, selected } = pageOf(records, query);
   const results = rows.flatMap((row, i) => {
@@ -123,5 +130,7 @@ export function answerBytes(records, query) {
     return [join([0], seriesBytes(row.series), list(entries.map(({ record }) => reportBytes(record, query.blobs))))];
   });
   const page = join(list(results), optional(next, placeBytes));
+  const doubted = query.type === 'values' && query.version > 1 ? firstDoubted(records, query, next) : [];
+  if (doubted.length > 0) return join([2], list(doubted.map(bytes)), list([]), list([]), page);
   return selected ? join([2], summaryBytes(selected, rows, query), page) : join([1], page);
 }

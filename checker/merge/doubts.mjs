@@ -45,8 +45,10 @@ function reusedId({ series, sum }) {
     .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded && outlives(repeat.uses)));
 }
 
-const nameConflict = ({ series, sum }) =>
-  series.standing.filter((record) => record.namesake && !sameContent(record, record.namesake) && !sum.takesIn(record));
+function nameConflict({ records, series, sum }) {
+  const compared = (record) => (records.version > 1 && isAdd(record) ? { ...record, protection: undefined } : record);
+  return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record));
+}
 
 function enteredTwice({ series, sum }) {
   const counted = series.counted.filter(isAdd);
@@ -163,7 +165,8 @@ const overdrawn = ({ series, sum }) => (sum.total < 0n && series.standing.some((
 function twoOps({ records, series, set }) {
   const beside = records.series.get(seriesName(series.kind, series.key, 'add'));
   const winner = highest(set.candidates);
-  const isWhole = winner?.protection?.isWhole ?? /^-?[0-9]+$/.test(winner?.value.toString('latin1'));
+  const text = winner?.value.toString('latin1');
+  const isWhole = /^-?[0-9]+$/.test(text) || (records.version > 1 && winner?.protection && text === '{}');
   return isWhole && beside && sumOf(records, beside).total !== 0n ? [VALUE] : [];
 }
 
@@ -182,11 +185,11 @@ function lackedCutOff({ records, series }) {
 }
 
 function hiddenReport({ records, series, set, isTheKey }) {
-  if (!isTheKey || series.op !== 'set') return [];
+  if ((!isTheKey && records.version === 1) || series.op !== 'set') return [];
   const winner = highest(set.candidates);
   const isRevivedFrom = (settled) =>
     settled && winner?.id.unit === settled.id.unit && winner.requestId === '' && winner.supersedes.length === 0 &&
-    winner.time === settled.time && (winner.protection || settled.protection || sameContent(winner, settled));
+    winner.time === settled.time && ((records.version > 1 && (winner.protection || settled.protection)) || sameContent(winner, settled));
   return records.branches.flatMap((branch) => {
     const own = series.counted.filter(({ branches, device }) => branches.has(branch) && !device);
     const isSettled = (record) => records.isSettled(record);
@@ -228,6 +231,8 @@ function excludedRow({ records, series, sum }) {
 const deniedTake = ({ series, sum }) =>
   series.records.filter((record) => record.status === 'denied' && record.isTake && record.branches.size > 0 && !sum.isCovered(record));
 
+const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
+
 /** By the number of each. */
 export const CAUSES = [
   ['reused_id', reusedId],
@@ -246,7 +251,7 @@ export const CAUSES = [
   ['look_alike'],
   ['still_counted', either(addStillCounted, reportStillCounted, sheetStillCounted)],
   ['excluded_row', excludedRow],
-  ['denied_take', deniedTake],
+  ['denied_take', fromVersion2(deniedTake)],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 

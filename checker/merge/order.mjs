@@ -5,7 +5,8 @@ export const idOrder = (a, b) => compare(a.unit, b.unit) || compare(a.position, 
 export const byId = (a, b) => idOrder(a.id, b.id);
 export const byRank = (a, b) => compare(a.time, b.time) || byId(a, b);
 export const highest = (records) => records.toSorted(byRank).at(-1);
-const hidden = ({ op, protection }) => (op === 'add' ? null : protection?.encoded.toString('hex'));
+const hidden = ({ protection }) => protection?.encoded.toString('hex');
+
 export const agree = (a, b) => a.value.equals(b.value) && a.blob.equals(b.blob) && hidden(a) === hidden(b);
 export const sameContent = (a, b) =>
   agree(a, b) && !a.device === !b.device && a.attachments?.encoded.toString('hex') === b.attachments?.encoded.toString('hex');

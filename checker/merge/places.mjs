@@ -25,10 +25,12 @@ const minus = (a, b) => a.map((each, i) => each - b[i]);
 const dot = (a, b) => a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
 const cross = (a, b) => [a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]];
 
-function touchesPoint(position, { centre, angle }) {
-  const [gap, chord] = [minus(vectorAt(doubles(position)), centre), 2 * sine(angle / 2)];
-  return dot(gap, gap) <= chord * chord;
+function isWithin(position, margin, { centre, angle }) {
+  const [gap, reach] = [minus(vectorAt(position), centre), 2 * sine(angle / 2) + margin];
+  return dot(gap, gap) <= reach * reach;
 }
+
+const touchesPoint = (position, circle) => isWithin(doubles(position), 0, circle);
 
 function passesThrough([from, to], { centre, angle }) {
   const pole = cross(from, minus(to, from));
@@ -36,10 +38,18 @@ function passesThrough([from, to], { centre, angle }) {
   return dot(centre, cross(pole, from)) > 0 && dot(centre, cross(to, pole)) > 0 && height * height <= reach * reach * dot(pole, pole);
 }
 
-function touchesLine(line, circle) {
-  const points = line.map(doubles).map(vectorAt);
-  return line.some((position, i) => touchesPoint(position, circle) || (i > 0 && passesThrough(points.slice(i - 1, i + 1), circle)));
+function touchesStraight([from, to], circle) {
+  const half = ((Math.abs(to[1] - from[1]) + Math.abs(to[0] - from[0])) / 2) * RADIANS;
+  if (half < 1e-4) return passesThrough([from, to].map(vectorAt), circle);
+  const middle = [(from[0] + to[0]) / 2, (from[1] + to[1]) / 2];
+  return isWithin(middle, half, circle) && (isWithin(middle, 0, circle) || touchesStraight([from, middle], circle) || touchesStraight([middle, to], circle));
 }
+
+const touchesEdge = (ends, circle) =>
+  circle.version > 1 && Math.abs(ends[1][0] - ends[0][0]) <= 180 ? touchesStraight(ends, circle) : passesThrough(ends.map(vectorAt), circle);
+
+const touchesLine = (line, circle) =>
+  line.some((position, i) => touchesPoint(position, circle) || (i > 0 && touchesEdge(line.slice(i - 1, i + 1).map(doubles), circle)));
 
 function touchesPolygon(rings, circle) {
   const { lon, lat } = circle;
@@ -76,8 +86,8 @@ function pointIn(value) {
 }
 
 /** True, false, or undefined if the value has no place. */
-export function isNear(value, { latitude, longitude, metres }) {
+export function isNear(value, { latitude, longitude, metres }, version) {
   const geometry = value instanceof Map ? [value.get('geometry'), value, pointIn(value)].find(isGeometry) : undefined;
   const [lon, lat] = [Number(longitude) / 1e7, Number(latitude) / 1e7];
-  return geometry && touches(geometry, { lon, lat, centre: vectorAt([lon, lat]), angle: metres / 6_371_008.8 });
+  return geometry && touches(geometry, { version, lon, lat, centre: vectorAt([lon, lat]), angle: metres / 6_371_008.8 });
 }

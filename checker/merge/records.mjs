@@ -24,9 +24,10 @@ export class Records {
 
   /**
    * `logs` has the records of each of the frontier's entries but the roster's, each with its `id`.
-   * `roster` has `units`, and `hasSecondCutOffRule`.
+   * `roster` has `units`, and `hasSecondCutOffRule`. `version` is that of the queries that it is to answer.
    */
-  constructor(logs, roster) {
+  constructor(logs, roster, version) {
+    this.version = version;
     this.roster = roster;
     const entries = logs.filter((log) => log.length > 0).map((log) => log.map((record) => this.#take(record)));
     entries.forEach(markOldTakes);

@@ -15,15 +15,16 @@ const liveCounts = ({ counted }) => counted.filter(({ op, superseded }) => op ==
 export function sumBy(records, series, winner) {
   const covers = winner?.count.covers ?? [];
   const isCovered = (record) => records.isWithin(record, covers);
-  const sheetsThen = winner && new Sheets(records, isCovered);
+  const copyOf = ({ seriesName, identity }) => seriesName + identity;
+  const copied = new Set(records.all.filter((each) => each.origin && each.status !== 'denied' && isCovered(each)).map(copyOf));
+  const sheetsThen = winner && new Sheets(records, (each) => isCovered(each) || (records.version > 1 && copied.has(copyOf(each))));
   const wasThere = (add) => isCovered(add) && !sheetsThen.leavesOut(add);
   const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
-  const copied = new Set(series.records.filter((each) => each.origin && each.status !== 'denied' && isCovered(each)).map(({ identity }) => identity));
   const isTakenIn = (add) =>
     wasThere(add) ||
-    (copied.has(add.identity) && !sheetsThen.leavesOut(add)) ||
+    (copied.has(copyOf(add)) && !sheetsThen.leavesOut(add)) ||
     add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use)) ||
     ids.has(add.text) ||
     ids.has(add.identity) ||

@@ -106,7 +106,7 @@ function queriesOn({ story, below, selections }, records) {
     ...Array.from({ length: selections }, (_, i) => ['select', keys(i > 0 ? '' : KEYS[0], i === 0), randomSelection((choices) => choices[below(choices.length)])]),
   ];
   return subjects.flatMap(([type, ...fields]) => {
-    const page = (limit, flags, after) => join([1, QUERY_TYPES.indexOf(type)], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
+    const page = (limit, flags, after) => join([records.version, QUERY_TYPES.indexOf(type)], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
     const short = page(1 + below(3), below(4));
     const { next } = pageOf(records, parseQuery(short));
     return [page(100, 2), ...(next ? [short, page(2, 1, next)] : [])];
@@ -126,9 +126,8 @@ test('both merges give the same bytes', () => {
   execFileSync(here('../../muster'), ['--version'], HANG_GUARD);
   const cases = Array.from({ length: 1.5 * SEEDS }, (_, seed) => {
     const made = history(seed);
-    const records = made.story.merged();
-    return { ...made, records, queries: queriesOn(made, records) };
-  });
+    return [made.story.merged(1), made.story.merged(2)].map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
+  }).flat();
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
   const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/merge/JavaMerge.java')];
   const answers = execFileSync(JAVA, command, { ...HANG_GUARD, input, maxBuffer: 2 ** 30 }).toString().split('\n').values();

@@ -42,8 +42,8 @@ export class Story {
     return held.filter((log, i) => log.length > 0 && !held.some(goesOn(log, i)));
   }
 
-  merged() {
-    return new Records(this.entries(), new Roster(this.changes.map(({ encoded }) => parseRecord(encoded))));
+  merged(version = 2) {
+    return new Records(this.entries(), new Roster(this.changes.map(({ encoded }) => parseRecord(encoded))), version);
   }
 
   #fork(name, label) {
@@ -105,7 +105,7 @@ export class Story {
       op === 'count' && ofCount(),
       null,
       device && join(varint(device), i64(clock), edited ? join([1], i64(edited)) : [0]),
-      cipher && join(sha256(cipher), [1], i64(7), sha256(cipher), [(digest ? 1 : 0) + ('number' in more ? 2 : 0)], digest ? i64(digest) : [], bytes(cipher)),
+      cipher && join(sha256(cipher), [1], i64(7), sha256(cipher), [digest ? 1 : 0], digest ? i64(digest) : [], bytes(cipher)),
     ];
     return join(...byTag.flatMap((content, i) => (content ? [[i + 1], content] : [])), [0]);
   }

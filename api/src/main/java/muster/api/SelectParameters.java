@@ -39,7 +39,7 @@ public final class SelectParameters {
         "where",
         Stream.concat(
                 Stream.of(CONTESTED).filter(_ -> filter.contested()),
-                filter.where().stream().map(Comparison::text))
+                filter.where().stream().map(SelectParameters::text))
             .toList());
     all.put("after", Stream.ofNullable(filter.afterMillis()).map(SelectParameters::time).toList());
     all.put(
@@ -60,7 +60,13 @@ public final class SelectParameters {
     return all;
   }
 
-  private static String time(long millis) {
+  /** Whether its value would otherwise be read as part of the operator. */
+public static boolean needsQuotes(Comparison one) { return one.expected().matches("\"*[=!<>~].*"); }
+
+private static String text(Comparison one) {
+return (needsQuotes(one) ? new Comparison(one.field(), one.operator(), '"' + one.expected() + '"') : one).text(); }
+
+private static String time(long millis) {
     return millis >= 0 && millis < LAST_DATED_MILLIS
         ? Instant.ofEpochMilli(millis).toString()
         : String.format(Locale.ROOT, "%013d", millis);

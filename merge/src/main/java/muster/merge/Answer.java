@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One page of the answer to a query. It depends on the query and the frontier alone.
  *
  * @param next where the following page resumes; null on the last page
- * @param summary null unless the query is a {@link Query.Select}
+ * @param summary null unless the query is a {@link Query.Select}, or its values are in doubt
  */
 public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSummary summary) {
   public static final int VERSION = 1;
@@ -25,7 +25,13 @@ public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSu
     this(results, next, null);
   }
 
-  /** The canonical bytes. */
+  /** These values with notice of their doubts, so that nobody can cut those from a proof unseen. */
+public Answer noting(Answer doubts) {
+List<String> keys = doubts.results.stream().map(row -> row.series().key()).toList();
+return keys.isEmpty() ? this : new Answer(results, next, new RowSummary(List.of(), List.of(), keys));
+}
+
+/** The canonical bytes. */
   public byte[] encode() {
     Encoder out = new Encoder();
     write(out);

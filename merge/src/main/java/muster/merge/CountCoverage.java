@@ -22,7 +22,7 @@ final class CountCoverage {
     this.count = count;
     FrontierRecords records = sum.frontier();
     covers = new ListedEntries(records, countOf(count).covers());
-    sheetsThen = new CurrentSheets(records, covers::has);
+    sheetsThen = new CurrentSheets(records, sum.version(), sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
     facts = records.newTable();
@@ -68,9 +68,9 @@ final class CountCoverage {
   }
 
   private boolean wasThereOrACopy(PlacedRecord add) {
-    return Stream.concat(Stream.of(add), sum.frontier().allCopiesOf(add)).anyMatch(covers::has)
-        && !sheetsThen.leaveOut(add);
-  }
+    return coversItOrACopy(add) && !sheetsThen.leaveOut(add); }
+
+private boolean coversItOrACopy(PlacedRecord record) { return covers.has(record) || sum.frontier().allCopiesOf(record).anyMatch(covers::has); }
 
   /** Notes what counts include, and the request ids of the repeats that are covered. */
   private void noteListed(PlacedRecord record) {

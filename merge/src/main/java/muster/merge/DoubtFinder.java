@@ -51,7 +51,7 @@ public final class DoubtFinder {
     if (!own) {
       return new Result.Doubt(Cause.LOOK_ALIKE, value);
     }
-    return value.winner().content().isWholeNumber() && hasSum()
+    return value.winner().content().mayBeWholeNumber(query.version()) && hasSum()
         ? new Result.Doubt(Cause.TWO_OPS, value)
         : null;
   }
@@ -101,7 +101,7 @@ public final class DoubtFinder {
     if (op == Op.SET) {
       withdrawnElsewhere().forEach(one -> found.accept(Cause.STILL_COUNTED, one));
     }
-    if (op == Op.SET && query.keys().exact()) {
+    if (op == Op.SET && query.findsHiddenReports()) {
       HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
   }
@@ -160,7 +160,7 @@ public final class DoubtFinder {
 
   private boolean mayHaveTakenStock(PlacedRecord denied) {
     UnitBranches unit = records.unit(denied.unit());
-    return SumDoubtFinder.isTake(denied)
+    return query.version() != QueryVersion.V1 && SumDoubtFinder.isTake(denied)
         && !unit.branchesOf(denied).isEmpty()
         && !isCovered(denied);
   }

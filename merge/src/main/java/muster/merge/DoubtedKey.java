@@ -1,5 +1,8 @@
 package muster.merge;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -10,14 +13,16 @@ import muster.proof.log.Op;
  * record may be the true report, so the row that stands in its place matches too.
  */
 public final class DoubtedKey {
-  private static final Page FIRST_ROWS = Page.first(100).abridging();
+  /** A look-alike log with more entries is taken to have a match, since it may have millions. */
+private static final int MAX_ALIKE_ENTRIES = 100;
 
   private record Request(long unit, String id) {}
 
   private final Set<Op> ops = EnumSet.noneOf(Op.class);
   private final Set<String> logNames = new HashSet<>();
   private final Set<Request> logRequests = new HashSet<>();
-  private final Query.Select query;
+  private final Map<Series, Integer> alikeEntries = new HashMap<>();
+private final Query.Select query;
   private final Keys key;
   private final boolean inDoubt;
   private boolean hasOwnMatch;
@@ -26,32 +31,41 @@ public final class DoubtedKey {
   public DoubtedKey(Query.Select query, Series series, RowSource.Rows rows, RowSource source) {
     this.query = query;
     key = Keys.one(series.kind(), series.key());
-    inDoubt = !rows.doubts(new Query.Doubts(key, Page.first(1).abridging())).results().isEmpty();
-    for (Page wanted = inDoubt ? FIRST_ROWS : null; wanted != null; ) {
-      Answer page = rows.doubts(new Query.Doubts(key, wanted));
-      for (Result row : page.results()) {
-        if (row instanceof Result.Doubt(_, Result subject) && matches(subject, source)) {
-          note(subject);
-        }
-      }
-      wanted = page.next() == null ? null : FIRST_ROWS.startingAfter(page.next());
-    }
-  }
+    Page first = Page.first(1).abridging().in(query.version());
+inDoubt = !rows.doubts(new Query.Doubts(key, first)).results().isEmpty();
+Page some = Page.first(MAX_ALIKE_ENTRIES + 1).abridging().in(query.version());
+for (Page wanted = inDoubt ? some : null; wanted != null; ) {
+Place next = take(rows.doubts(new Query.Doubts(key, wanted)), source);
+wanted = next == null ? null : some.startingAfter(next); } }
+
+/** Returns the place after which to go on, if there may be more. */
+private @Nullable Place take(Answer doubts, RowSource source) {
+for (Result row : doubts.results()) {
+Series series = row.series();
+if (query.version() != QueryVersion.V1 && series.op() == Op.LOG && !key.contains(series) && alikeEntries.merge(series, 1, Integer::sum) > MAX_ALIKE_ENTRIES) {
+ops.add(Op.LOG);
+return new Place(new Series(series.kind(), series.key(), Op.SHEET), null); }
+if (row instanceof Result.Doubt(_, Result subject) && matches(subject, source)) { note(subject); } }
+return doubts.next(); }
 
   public boolean inDoubt() {
     return inDoubt;
   }
 
-  /** Whether a record of the key itself matches, and not just one of a look-alike. */
-  boolean hasOwnMatch() {
-    return hasOwnMatch;
-  }
+  /** Whether a match puts the key among the doubted. A look-alike's does if the series has a value. */
+public boolean hasMatchBehind(Series series, RowSource.Rows rows) { return hasOwnMatch || (hasMatch() && hasValue(series, rows)); }
+
+private static boolean hasValue(Series series, RowSource.Rows rows) {
+return series.op() == Op.ADD ? !rows.sum().parts().isEmpty() : (series.op() == Op.SET ? rows.candidates() : rows.records()).findAny().isPresent(); }
+
+/** Whether some log entry may match for another's sake. */
+public boolean hasMatchForAnEntry() { return !logNames.isEmpty() || !logRequests.isEmpty(); }
 
   boolean hasMatch() {
     return !ops.isEmpty();
   }
 
-  public boolean hasMatch(Op op) {
+  boolean hasMatch(Op op) {
     return ops.contains(op);
   }
 
@@ -71,7 +85,7 @@ public final class DoubtedKey {
       return false;
     }
     return subject instanceof Result.Sum sum
-        ? matches(RowReport.of(sum))
+        ? source.test(query, series, rows -> matches(RowReport.of(sum, query, rows)))
         : source.test(
             query,
             series,
@@ -83,13 +97,13 @@ public final class DoubtedKey {
 
   /** A look-alike's report is judged as if it had been made on this key. */
   private boolean matches(RowReport report) {
-    return query.filter().matches(new RowReport(key.text(), report.timeMillis(), report.value()));
+    return query.matches(new RowReport(key.text(), report.timeMillis(), report.value()));
   }
 
   private void note(Result subject) {
     ops.add(subject.series().op());
     hasOwnMatch |= key.contains(subject.series());
-    if (subject instanceof Report record && record.series().op() == Op.LOG) {
+    if (subject instanceof Report record && record.series().op() == Op.LOG && (query.version() == QueryVersion.V1 || key.contains(record.series()))) {
       if (!record.details().name().isEmpty()) {
         logNames.add(record.details().name());
       }

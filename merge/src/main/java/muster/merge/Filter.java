@@ -78,12 +78,11 @@ public record Filter(
         && (beforeMillis == null || timeMillis < beforeMillis);
   }
 
-  public boolean matches(RowReport report) {
-    return lacked(report) == 0;
+  public boolean matches(RowReport report, QueryVersion version) { return lacked(report, version) == 0;
   }
 
   /** {@link #FAILS}, or else a bit for each of {@link #fields} by which it cannot be judged. */
-  public int lacked(RowReport report) {
+  public int lacked(RowReport report, QueryVersion version) {
     int lacked = hasTime(report.timeMillis()) ? 0 : FAILS;
     for (int i = 0; i < where.size() && lacked != FAILS; i++) {
       lacked |=
@@ -92,7 +91,7 @@ public record Filter(
     if (near != null && lacked != FAILS) {
       JsonNode geometry = report.geometry();
       lacked |=
-          bits(geometry == null ? Match.LACKING : Match.of(near.touches(geometry)), where.size());
+          bits(geometry == null ? Match.LACKING : Match.of(near.touches(geometry, version == QueryVersion.V1 ? Circle.Edges.GREAT_CIRCLES : Circle.Edges.STRAIGHT)), where.size());
     }
     return lacked;
   }

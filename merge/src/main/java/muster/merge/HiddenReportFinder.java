@@ -30,7 +30,7 @@ final class HiddenReportFinder {
                   .max(RANK)
                   .filter(newest ->
                       hiding.stream()
-                          .anyMatch(other -> !Content.isSame(other.record(), newest.record())))
+                          .anyMatch(other -> !Content.isSame(other.record(), newest.record(), set.version())))
                   .stream();
             });
     return Stream.concat(
@@ -50,7 +50,7 @@ final class HiddenReportFinder {
             .stream()
             .anyMatch(one ->
                 one.record().timeMillis() == winner.record().timeMillis()
-                    && Content.mayBeSame(one.record(), winner.record()));
+                    && Content.mayBeSame(one.record(), winner.record(), set.version()));
   }
 
   /** The unit's own counted records on the branch that ends with {@code last}. */

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param blobs whether to carry each blob's bytes, and not only its hash and length
  * @param abridged whether a {@code set} value past {@link #WHOLE_ROW_BYTES} leaves contents out
  * @param after {@link Answer#next()} of the page before; null for the first page
+ * @param version the rules by which the rows are worked out
  */
-public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place after) {
+public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place after, QueryVersion version) {
   public static final int MAX_LIMIT = 10_000;
 
   /** A page also ends with the row that takes it to this many bytes. */
@@ -34,7 +35,11 @@ public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place a
     }
   }
 
-  public Page(int limit, boolean blobs, @Nullable Place after) {
+  public Page(int limit, boolean blobs, boolean abridged, @Nullable Place after) {
+this(limit, blobs, abridged, after, QueryVersion.LATEST);
+}
+
+public Page(int limit, boolean blobs, @Nullable Place after) {
     this(limit, blobs, false, after);
   }
 
@@ -43,16 +48,17 @@ public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place a
   }
 
   public Page withBlobs() {
-    return new Page(limit, true, abridged, after);
+    return new Page(limit, true, abridged, after, version);
   }
 
   public Page abridging() {
-    return new Page(limit, blobs, true, after);
+    return new Page(limit, blobs, true, after, version);
   }
 
   public Page startingAfter(Place place) {
-    return new Page(limit, blobs, abridged, place);
-  }
+    return new Page(limit, blobs, abridged, place, version); }
+
+public Page in(QueryVersion other) { return new Page(limit, blobs, abridged, after, other); }
 
   void write(Encoder out) {
     out.varint(limit)
@@ -60,11 +66,11 @@ public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place a
         .optional(after, Place::write);
   }
 
-  static Page read(Decoder in) {
+  static Page read(Decoder in, QueryVersion version) {
     int limit = in.count(MAX_LIMIT);
     MalformedException.require(limit > 0, "a page must have room for a row");
     int flags = in.u8();
     MalformedException.require(flags <= (BLOBS | ABRIDGED), "a page has unknown flags");
-    return new Page(limit, (flags & BLOBS) != 0, (flags & ABRIDGED) != 0, in.optional(Place::read));
+    return new Page(limit, (flags & BLOBS) != 0, (flags & ABRIDGED) != 0, in.optional(Place::read), version);
   }
 }

@@ -1,5 +1,6 @@
 package muster.merge;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,7 +26,7 @@ final class PageFiller implements RowSource {
   private final PageBuilder page;
 
   PageFiller(Query query, FrontierRecords records) {
-    this(query, records, new CurrentSheets(records, _ -> true));
+    this(query, records, new CurrentSheets(records, query.version(), _ -> true));
   }
 
   PageFiller(Query query, FrontierRecords records, CurrentSheets sheets) {
@@ -44,8 +45,18 @@ final class PageFiller implements RowSource {
     } else {
       records.seriesFor(query).takeWhile(_ -> !page.closed()).forEach(this::add);
     }
-    return page.build();
-  }
+    Answer rows = page.build();
+return query instanceof Query.Values values && values.version() != QueryVersion.V1 ? rows.noting(firstDoubt(values, rows.next())) : rows; }
+
+/** One key has its doubts on every page. Otherwise a page has those of its own series. */
+private Answer firstDoubt(Query.Values values, @Nullable Place next) {
+PageFiller doubts = new PageFiller(values.firstDoubt(), records, sheets);
+Series past = Place.seriesOf(values.page().after());
+Series last = Place.seriesOf(next);
+records.seriesFor(doubts.query)
+.filter(one -> values.keys().exact() || ((past == null || one.compareTo(past) > 0) && (last == null || one.compareTo(last) <= 0)))
+.takeWhile(_ -> doubts.page.rows() == 0).forEach(doubts::add);
+return doubts.page.build(); }
 
   @Override
   public void visit(Query.Select select, BiPredicate<Series, Rows> visitor) {

@@ -17,7 +17,9 @@ public record Place(@Nullable Series series, @Nullable RecordId record)
       Comparator.comparing(Place::series, Comparator.nullsFirst(Comparator.<Series>naturalOrder()))
           .thenComparing(Place::record, Comparator.nullsFirst(Comparator.<RecordId>naturalOrder()));
 
-  @Override
+  public static @Nullable Series seriesOf(@Nullable Place place) { return place == null ? null : place.series; }
+
+@Override
   public int compareTo(Place other) {
     return ORDER.compare(this, other);
   }

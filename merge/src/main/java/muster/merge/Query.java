@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A question about the records at or below a frontier, and which page of its answer is wanted. */
 public sealed interface Query {
-  int VERSION = 1;
-
   Page page();
+
+default QueryVersion version() { return page().version(); }
 
   /** Null unless all that it selects is of these keys, or looks like it. */
   default @Nullable Keys keys() {
@@ -41,6 +41,9 @@ public sealed interface Query {
     public Values with(Page other) {
       return new Values(keys, other);
     }
+
+/** Finds the first doubt on these keys, of which an answer of version 2 gives notice. */
+public Doubts firstDoubt() { return new Doubts(keys, Page.first(1).abridging().in(version())); }
   }
 
   /** Every record of each key, counted or not, as a {@link Report}. */
@@ -76,6 +79,8 @@ public sealed interface Query {
     public Doubts with(Page other) {
       return new Doubts(keys, other, rules);
     }
+
+public boolean findsHiddenReports() { return keys.exact() || version() != QueryVersion.V1; }
   }
 
   /**
@@ -187,7 +192,12 @@ public sealed interface Query {
       return new Select(keys, history, filter, grouping, other);
     }
 
-    /** Whether a series with that op can have a row in its answer. */
+    public boolean matches(RowReport report) { return filter.matches(report, version()); }
+
+/** See {@link Filter#lacked}. */
+public int lacked(RowReport report) { return filter.lacked(report, version()); }
+
+/** Whether a series with that op can have a row in its answer. */
     public boolean reads(Op op) {
       return filter.contested() ? op == Op.SET : history || op != Op.SHEET;
     }
@@ -219,7 +229,7 @@ public sealed interface Query {
   }
 
   default void write(Encoder out) {
-    out.u8(VERSION);
+    out.u8(version().number());
     switch (this) {
       case Values values -> values.keys().write(out.u8(0));
       case History history -> history.keys().write(out.u8(1));
@@ -256,29 +266,29 @@ public sealed interface Query {
   }
 
   static Query read(Decoder in) {
-    in.version(VERSION, "a query");
+    QueryVersion version = QueryVersion.of(in.u8());
     return switch (in.u8()) {
-      case 0 -> new Values(Keys.read(in), Page.read(in));
-      case 1 -> new History(Keys.read(in), Page.read(in));
-      case 2 -> new Unit(in.i64(), in.varint(), Page.read(in));
-      case 3 -> new Overruled(Keys.read(in), Page.read(in));
-      case 4 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.FIRST);
-      case 5 -> new Contested(Keys.read(in), Page.read(in));
-      case 6 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.SECOND);
-      case 7 -> new Newest(Keys.read(in), in.i64(), in.bool(), Page.read(in));
+      case 0 -> new Values(Keys.read(in), Page.read(in, version));
+      case 1 -> new History(Keys.read(in), Page.read(in, version));
+      case 2 -> new Unit(in.i64(), in.varint(), Page.read(in, version));
+      case 3 -> new Overruled(Keys.read(in), Page.read(in, version));
+      case 4 -> new Doubts(Keys.read(in), Page.read(in, version), DoubtRules.FIRST);
+      case 5 -> new Contested(Keys.read(in), Page.read(in, version));
+      case 6 -> new Doubts(Keys.read(in), Page.read(in, version), DoubtRules.SECOND);
+      case 7 -> new Newest(Keys.read(in), in.i64(), in.bool(), Page.read(in, version));
       case 8 ->
           new Requested(
-              Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in));
-      case 9 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.THIRD);
-      case 10 -> new Sheets(Keys.read(in), Page.read(in));
-      case 11 -> new Counts(Keys.read(in), Page.read(in));
+              Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in, version));
+      case 9 -> new Doubts(Keys.read(in), Page.read(in, version), DoubtRules.THIRD);
+      case 10 -> new Sheets(Keys.read(in), Page.read(in, version));
+      case 11 -> new Counts(Keys.read(in), Page.read(in, version));
       case 12 ->
           new Select(
               Keys.read(in),
               in.bool(),
               Filter.read(in),
               in.optional(Grouping::read),
-              Page.read(in));
+              Page.read(in, version));
       default -> throw new MalformedException("unknown type of query");
     };
   }

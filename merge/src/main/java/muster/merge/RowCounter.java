@@ -65,12 +65,19 @@ public final class RowCounter {
   private final Grouping grouping;
   private final Map<List<Optional<String>>, Figures> groups = new TreeMap<>(RowCounter::compare);
   private final long[] lacking;
+
+/** For each condition, the bits of those whose unjudged rows it counts. */
+private final int[] standsFor;
+
   private final NavigableSet<String> doubted = new TreeSet<>(Series::compareAsUtf8);
   private long labelBytes;
 
   public RowCounter(Query.Select query) {
     grouping = Objects.requireNonNullElse(query.grouping(), Grouping.COUNT);
-    lacking = new long[query.filter().fields().size()];
+    List<String> fields = query.filter().fields();
+lacking = new long[fields.size()];
+standsFor = new int[fields.size()];
+for (int i = 0; i < fields.size(); i++) { standsFor[query.version() == QueryVersion.V1 ? i : fields.indexOf(fields.get(i))] |= 1 << i; }
     if (grouping.by().isEmpty()) {
       groups.put(List.of(), new Figures());
     }
@@ -107,7 +114,7 @@ public final class RowCounter {
   /** Counts a row that does not match, by what {@link Filter#lacked} gave. */
   public void leaveOut(int lacked) {
     for (int i = 0; i < lacking.length && lacked != Filter.FAILS; i++) {
-      lacking[i] += (lacked >> i) & 1;
+      lacking[i] += (lacked & standsFor[i]) == 0 ? 0 : 1;
     }
   }
 

@@ -24,13 +24,14 @@ public record RowReport(String key, long timeMillis, JsonNode value) {
     return of(report.series(), report.timeMillis(), report.content());
   }
 
-  /** Its time is the highest of its parts'. */
-  public static RowReport of(Result.Sum sum) {
-    return new RowReport(
-        sum.series().key(),
-        sum.parts().stream().mapToLong(Part::timeMillis).max().orElseThrow(),
-        new BigIntegerNode(sum.total()));
-  }
+  /** A part has the time of its unit's last record, which may be a late entry. */
+static RowReport of(Result.Sum sum, Query.Select query, RowSource.Rows rows) {
+boolean timed = query.filter().afterMillis() != null || query.filter().beforeMillis() != null;
+return of(sum, timed && query.version() != QueryVersion.V1 ? rows.newestMillis() : Long.MIN_VALUE); }
+
+/** Its time is the highest of that one and its parts'. */
+public static RowReport of(Result.Sum sum, long newestMillis) {
+return new RowReport(sum.series().key(), sum.parts().stream().mapToLong(Part::timeMillis).reduce(newestMillis, Math::max), new BigIntegerNode(sum.total())); }
 
   public JsonNode field(String name) {
     return FieldName.isOfKey(name) ? FieldName.inKey(key, name) : ValueFields.find(value, name);

@@ -34,7 +34,7 @@ final class SelectedSeries {
     }
     if (!filter.contested()
         && inDoubt()
-        && (doubts().hasOwnMatch() || (doubts().hasMatch() && hasValue()))) {
+        && doubts().hasMatchBehind(series, rows)) {
       counter.noteDoubted(series.key());
     }
     if (query.history() || series.op() == Op.LOG) {
@@ -46,7 +46,7 @@ final class SelectedSeries {
     } else {
       Result.Sum sum = rows.sum();
       if (!sum.parts().isEmpty()) {
-        count(RowReport.of(sum), hasDoubtedMatch(), counter);
+        count(RowReport.of(sum, query, rows), hasDoubtedMatch(), counter);
       }
     }
   }
@@ -58,22 +58,22 @@ final class SelectedSeries {
     if (query.history() || series.op() == Op.LOG) {
       rows.list(
           record ->
-              isRow(record) && (standsForAMatch(record) || filter.matches(RowReport.of(record))),
+              isRow(record) && (standsForAMatch(record) || query.matches(RowReport.of(record))),
           page);
     } else if (series.op() == Op.SET) {
-      if (rows.candidates().anyMatch(one -> hasDoubtedMatch() || filter.matches(reportOf(one)))) {
+      if (rows.candidates().anyMatch(one -> hasDoubtedMatch() || query.matches(reportOf(one)))) {
         page.add(rows.latest());
       }
     } else {
       Result.Sum sum = rows.sum();
-      if (!sum.parts().isEmpty() && (hasDoubtedMatch() || filter.matches(RowReport.of(sum)))) {
+      if (!sum.parts().isEmpty() && (hasDoubtedMatch() || query.matches(RowReport.of(sum, query, rows)))) {
         page.add(sum);
       }
     }
   }
 
   private void count(RowReport row, boolean matchesAnyway, RowCounter counter) {
-    int lacked = matchesAnyway ? 0 : filter.lacked(row);
+    int lacked = matchesAnyway ? 0 : query.lacked(row);
     if (lacked == 0) {
       counter.add(row, false, inDoubt());
     } else {
@@ -91,7 +91,7 @@ final class SelectedSeries {
       Candidate one = all.next();
       winner = higher(winner, one);
       RowReport report = reportOf(one);
-      int lacked = filter.lacked(report);
+      int lacked = query.lacked(report);
       if (lacked == 0) {
         best = higher(best, one);
         reported.add(counter.group(counter.grouping().groupOf(report)));
@@ -107,11 +107,7 @@ final class SelectedSeries {
     }
   }
 
-  private boolean hasValue() {
-    return series.op() == Op.ADD
-        ? !rows.sum().parts().isEmpty()
-        : (series.op() == Op.SET ? rows.candidates() : rows.records()).findAny().isPresent();
-  }
+  
 
   private boolean isContested() {
     Candidate first = series.op() == Op.SET ? rows.candidates().findFirst().orElse(null) : null;

@@ -44,7 +44,9 @@ final class SeriesRecords {
     return series;
   }
 
-  FrontierRecords frontier() {
+  QueryVersion version() { return sheets.version(); }
+
+FrontierRecords frontier() {
     return records;
   }
 
@@ -85,7 +87,7 @@ final class SeriesRecords {
   boolean conflictsByName(PlacedRecord record) {
     return statusByItself(record) == Status.COUNTED
         && losesItsName(record)
-        && !Content.isSame(countedFor(record).record(), record.record());
+        && !Content.isSame(countedFor(record).record(), record.record(), version());
   }
 
   /** The record that counts for the name of this one, which must have one. */

@@ -39,7 +39,8 @@ final class WantedKeys {
       } else {
         prefixes.add(keys);
       }
-      if (keys.exact() && query instanceof Query.Doubts doubts) {
+      Query implied = query instanceof Query.Values values ? values.firstDoubt() : query;
+if (keys.exact() && implied instanceof Query.Doubts doubts) {
         alike
             .computeIfAbsent(doubts.rules(), _ -> new HashMap<>())
             .put(folded(keys.kind(), keys.text(), doubts.rules()), new TreeSet<>());

@@ -193,17 +193,16 @@ final class Transcript {
                 each(fields.get("checked"), entry)),
         List.of(),
         device(each(fields.get("device"), Long::valueOf)),
-        protection(each(fields.get("sealed"), word -> word), fields.containsKey("number")));
+        protection(each(fields.get("sealed"), word -> word)));
   }
 
-  private static @Nullable RecordProtection protection(List<String> given, boolean number) {
+  private static @Nullable RecordProtection protection(List<String> given) {
     return given.isEmpty()
         ? null
         : new RecordProtection(
             hash(given.getFirst()),
             null,
             given.size() > 1 ? Long.valueOf(given.get(1)) : null,
-            number,
             Bytes.utf8(given.getFirst()));
   }
 

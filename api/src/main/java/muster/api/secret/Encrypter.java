@@ -89,7 +89,7 @@ public final class Encrypter {
             key.hash(),
             agreed == null ? null : agreed.sealing,
             retryDigest,
-            record.op() == Op.SET && Content.of(record, false).isWholeNumber(),
+            
             Bytes.of(hidden));
     return FieldRecord.of(
             kind,

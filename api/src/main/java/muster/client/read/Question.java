@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import muster.merge.QueryVersion;
 import java.util.Map;
 import muster.api.SelectParameters;
 import muster.merge.Filter;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param blobs whether results carry each blob, and not only its hash
  * @param rendered whether to fill in {@link Reading#results()} beside the canonical answer
  * @param cursor the {@link Reading#cursor()} of the page before
+ * @param version the rules by which to answer
  */
 public record Question(
-    Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor) {
+    Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor, QueryVersion version) {
 
   /** The kind in which decisions are recorded. */
   public static final String DECISION_KIND = NewestReport.DECISION_KIND;
@@ -89,7 +91,9 @@ public record Question(
   /** A unit's last records. */
   public record UnitTail(String unit, long last) implements Subject {}
 
-  public static Question of(Subject subject) {
+  public Question(Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor) { this(subject, limit, blobs, rendered, cursor, QueryVersion.LATEST); }
+
+public static Question of(Subject subject) {
     return new Question(subject, 0, false, true, null);
   }
 
@@ -140,25 +144,27 @@ public record Question(
   }
 
   private Question about(Subject other) {
-    return new Question(other, limit, blobs, rendered, cursor);
+    return new Question(other, limit, blobs, rendered, cursor, version);
   }
 
   public Question withLimit(int rows) {
-    return new Question(subject, rows, blobs, rendered, cursor);
+    return new Question(subject, rows, blobs, rendered, cursor, version);
   }
 
   public Question withBlobs() {
-    return new Question(subject, limit, true, rendered, cursor);
+    return new Question(subject, limit, true, rendered, cursor, version);
   }
 
   /** For a reader that decodes the signed answer itself, and would ignore its JSON. */
   public Question canonicalOnly() {
-    return new Question(subject, limit, blobs, false, cursor);
+    return new Question(subject, limit, blobs, false, cursor, version);
   }
 
   public Question withCursor(String next) {
-    return new Question(subject, limit, blobs, rendered, next);
-  }
+    return new Question(subject, limit, blobs, rendered, next, version); }
+
+/** For a checker, or for hubs, that know no later version. */
+public Question in(QueryVersion other) { return new Question(subject, limit, blobs, rendered, cursor, other); }
 
   void addTo(Map<String, @Nullable Object> parameters) {
     switch (subject) {

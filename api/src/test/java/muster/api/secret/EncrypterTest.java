@@ -115,13 +115,7 @@ class EncrypterTest {
         .doesNotHaveDuplicates();
   }
 
-  @Test
-  void aHiddenValueSaysWhetherItIsAWholeNumber() {
-    assertThat(
-            Stream.of("5", "-5", "5.5", "\"5\"", "{}")
-                .filter(value -> Content.of(encrypted(value, ""), false).isWholeNumber()))
-        .containsExactly("5", "-5");
-  }
+  
 
   @Test
   void aFileKeyGivesTheSameBytesHoweverTheFileIsCut() throws Exception {

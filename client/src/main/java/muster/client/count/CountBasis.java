@@ -1,5 +1,6 @@
 package muster.client.count;
 
+import muster.merge.QueryVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ public final class CountBasis {
       if (read.attestation().hasQuery()
           && Query.decode(read.attestation().query().toArray()) instanceof Query.Values) {
         for (Result row : Answer.decode(read.answer().toArray()).results()) {
-          if (row instanceof Result.Latest set && set.winner().content().isWholeNumber()) {
+          if (row instanceof Result.Latest set && set.winner().content().mayBeWholeNumber(QueryVersion.LATEST)) {
             setAmounts.put(Keys.one(set.series().kind(), set.series().key()), set.ids().toList());
           }
         }

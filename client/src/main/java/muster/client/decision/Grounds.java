@@ -1,5 +1,8 @@
 package muster.client.decision;
 
+import java.util.EnumSet;
+import muster.merge.QueryVersion;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,8 @@ public final class Grounds {
   /** The first page of each answer, by its question with {@link Page#FIRST}. */
   private final Map<Query, Bytes> firstPages = new LinkedHashMap<>();
 
-  private final LaterRecords later;
+  private final Set<QueryVersion> versions = EnumSet.noneOf(QueryVersion.class);
+private final LaterRecords later;
   private final OpenedReports opened;
 
   Grounds(ProofFile file, Verdict.Valid verdict) {
@@ -54,7 +58,8 @@ public final class Grounds {
     MalformedException.require(queries.size() == answers.size(), "a query has no answer");
     for (int i = 0; i < queries.size(); i++) {
       Query query = Query.decode(queries.get(i).toArray());
-      if (query.page().after() == null) {
+      versions.add(query.version());
+if (query.page().after() == null) {
         firstPages.putIfAbsent(query.with(Page.FIRST), answers.get(i));
       }
     }
@@ -246,7 +251,9 @@ public final class Grounds {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
       return doubts.getFirst().text() + more + " To go ahead all the same, give --override REASON";
     }
-    // A thief may also have brought a look-alike sum to zero.
+    if (versions.contains(QueryVersion.V1) && !occasion.isBeforeFifthVersion() && verdict.roster().allows(ReleaseLevel.V0_4)) {
+return "this hub answers by the rules of release 0.4.0, which miss some doubts; upgrade it, or ask another hub"; }
+// A thief may also have brought a look-alike sum to zero.
     Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);
     return answer.next() == null
         ? theft(Stream.concat(authors(item), others))

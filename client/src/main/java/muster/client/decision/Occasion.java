@@ -9,7 +9,7 @@ import muster.merge.DoubtRules;
  * @param timeMillis the dispatcher's clock
  */
 record Occasion(int version, long timeMillis) {
-  static final int LATEST_VERSION = 4;
+  static final int LATEST_VERSION = 5;
 
   /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
   boolean isFirstVersion() {
@@ -29,4 +29,7 @@ record Occasion(int version, long timeMillis) {
   boolean isBeforeFourthVersion() {
     return version < 4;
   }
+
+/** Whether it was made by 0.4.0 or an earlier release, whose queries have version 1. */
+boolean isBeforeFifthVersion() { return version < 5; }
 }

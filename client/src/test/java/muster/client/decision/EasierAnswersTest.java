@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import muster.merge.QueryVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +106,16 @@ class EasierAnswersTest {
   }
 
   @Test
+void theFirstVersionOfAQueryWillDoOnlyUntilTheUpgrade() throws IOException {
+HubReads hub = new ChoosingHub(cluster.hub, asked -> asked.subject() instanceof Question.DoubtsOn ? asked.in(QueryVersion.V1) : asked);
+assertThat(take("T1", hub).unmet()).isEmpty();
+upgrade();
+
+assertThat(take("T2", hub).unmet().getFirst().why()).contains("rules of release 0.4.0");
+assertThat(take("T3", cluster.hub).unmet()).isEmpty();
+}
+
+@Test
   void aShortPageCannotBeGivenInAnotherQuestionsPlace() throws IOException {
     desk.save("{'kind':'supply','key':'water','op':'log','value':'spoiled'}");
     assertThat(take("T1", cluster.hub).tookStock()).isFalse();

@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.merge.QueryVersion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -22,7 +23,7 @@ final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts causes sheets counts candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof"
-          + " where after before near count total sum by";
+          + " query_version where after before near count total sum by";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   private static final String REPLY = "format have";
@@ -41,8 +42,16 @@ final class ReadParameters {
         limit(request),
         request.flag("blobs"),
         !request.flag("canonical_only"),
-        request.text("cursor"));
-  }
+        request.text("cursor"), version(request)); }
+
+/** A program that decodes the signed bytes, and names no version, was written for the first. */
+private static QueryVersion version(Request request) throws ApiException {
+Long asked = request.number("query_version", QueryVersion.LATEST.number());
+if (asked == null) {
+boolean decodes = request.flag("canonical_only") || "split".equals(request.text("format"));
+return decodes ? QueryVersion.V1 : QueryVersion.LATEST; }
+if (asked == 0) { throw ApiException.badRequest("query_version must be at least 1."); }
+return QueryVersion.of(asked.intValue()); }
 
   /** 0 if the request leaves it to the hub. */
   static int limit(Request request) throws ApiException {

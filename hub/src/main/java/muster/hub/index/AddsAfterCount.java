@@ -93,13 +93,7 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
   }
 
   private static boolean has(Posting add, ListedLogs covers, Verdicts verdicts) {
-    boolean within =
-        covers.has(add, verdicts)
-            || verdicts
-                .tracer()
-                .anyCopyAtAll(
-                    add.series(), verdicts.identityOf(add), copy -> covers.has(copy, verdicts));
-    return (within && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
+    return (covers.hasItOrACopy(add, verdicts) && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
         || isListed(add, covers, verdicts);
   }
 

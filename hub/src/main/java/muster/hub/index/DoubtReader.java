@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.QueryVersion;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -93,7 +94,7 @@ final class DoubtReader {
           .filter(one -> DeviceReportReader.isWithdrawn(one, source.verdicts()))
           .forEach(one -> note(Cause.STILL_COUNTED, one.address()));
     }
-    if (own && query.keys().exact()) {
+    if (own && query.findsHiddenReports()) {
       HiddenReportReader.in(set).forEach(address -> note(Cause.HIDDEN_REPORT, address));
       if (!candidates.isEmpty()
           && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries())) {
@@ -113,7 +114,7 @@ final class DoubtReader {
             .stream()
             .map(source::read)
             .anyMatch(settled ->
-                settled.timeMillis() == again.timeMillis() && Content.mayBeSame(settled, again))) {
+                settled.timeMillis() == again.timeMillis() && Content.mayBeSame(settled, again, source.version()))) {
       note(Cause.HIDDEN_REPORT, winner);
     }
   }
@@ -122,8 +123,8 @@ final class DoubtReader {
     return Collections.max(candidates, Comparator.comparing(SetReader.Tip::mention, Mention.RANK));
   }
 
-  private static boolean isWholeNumber(SetReader set, List<SetReader.Tip> candidates) {
-    return set.contentOf(winnerOf(candidates), false).isWholeNumber();
+  private boolean isWholeNumber(SetReader set, List<SetReader.Tip> candidates) {
+    return set.contentOf(winnerOf(candidates), false).mayBeWholeNumber(source.version());
   }
 
   private boolean hasSum() {
@@ -153,7 +154,7 @@ final class DoubtReader {
     if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
       findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
     }
-    if (source.scope().hasGrants()) {
+    if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) {
       findDeniedTakes(onTop);
     }
     if (series.hasAny(Trait.OLD_CORRECTION)) {

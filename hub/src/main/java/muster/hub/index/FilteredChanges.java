@@ -46,13 +46,13 @@ public record FilteredChanges(List<Report> listed, Set<RecordId> unmatched, int 
     for (Report record : records) {
       RowReport report = RowReport.of(record);
       Op op = record.series().op();
-      int lacked = op == Op.SET || op == Op.LOG ? filter.lacked(report) : Filter.FAILS;
+      int lacked = op == Op.SET || op == Op.LOG ? filter.lacked(report, source.version()) : Filter.FAILS;
       if (lacked == 0) {
         listed.add(record);
       } else if (!record.supersedes().isEmpty()
-          || (op == Op.ADD && onKeys.matches(report))
+          || (op == Op.ADD && onKeys.matches(report, source.version()))
           || (op == Op.SET
-              && onKeys.matches(report)
+              && onKeys.matches(report, source.version())
               && (shown.computeIfAbsent(record.series(), set -> isShown(set, filter, source))
                   || overtakesAMatch(record, filter, source)))) {
         listed.add(record);
@@ -96,6 +96,6 @@ public record FilteredChanges(List<Report> listed, Set<RecordId> unmatched, int 
             Stream.of(
                 new RecordAddress(some.segment(), some.last()),
                 new RecordAddress(some.segment(), some.newest())))
-        .anyMatch(address -> filter.matches(RowReport.of(source.read(address))));
+        .anyMatch(address -> filter.matches(RowReport.of(source.read(address)), source.version()));
   }
 }

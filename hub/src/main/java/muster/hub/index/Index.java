@@ -80,7 +80,7 @@ public final class Index implements AutoCloseable {
    * @throws StoreException if the store cannot be read just now
    */
   public @Nullable Answer answer(Query query, Frontier frontier, Roster roster) {
-    return read(frontier, roster, source -> new Lookup(query, source).answer());
+    return read(frontier, roster, source -> new Lookup(query, source.answering(query)).answer());
   }
 
   <T> @Nullable T read(Frontier frontier, Roster roster, Function<QuerySource, T> reader) {

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.QueryVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,14 @@ record ListedLogs(RecordAddress count, boolean checked) {
         || mayHave(record, verdicts);
   }
 
-  /** Whether the record or its origin is in an entry that the frontier has. */
+  /** The same for the record or any copy of it that is not denied. */
+boolean hasItOrACopy(Posting record, Verdicts verdicts) {
+return has(record, verdicts) || verdicts.tracer().anyCopyAtAll(record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts)); }
+
+boolean hasSheetRecord(Posting record, Verdicts verdicts) {
+return verdicts.source().version() == QueryVersion.V1 ? has(record, verdicts) : hasItOrACopy(record, verdicts); }
+
+/** Whether the record or its origin is in an entry that the frontier has. */
   boolean surelyHas(RecordAddress address, @Nullable RecordId origin, Verdicts verdicts) {
     return surelyHas(address, verdicts) || (origin != null && surelyHas(origin, verdicts));
   }

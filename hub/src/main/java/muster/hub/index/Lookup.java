@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.QueryVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -68,10 +69,13 @@ final class Lookup {
         }
       }
     }
-    return page.build();
-  }
+    Answer rows = page.build();
+return query instanceof Query.Values values && values.version() != QueryVersion.V1 ? rows.noting(firstDoubt(values, rows.next())) : rows; }
 
-  /** See {@link QueryIndex#doubtsBetween}. */
+private Answer firstDoubt(Query.Values values, @Nullable Place next) {
+return values.keys().exact() ? new Lookup(values.firstDoubt(), source).answer() : doubtsBetween(values.firstDoubt(), after.series(), Place.seriesOf(next), source); }
+
+/** See {@link QueryIndex#doubtsBetween}. */
   static Answer doubtsBetween(
       Query.Doubts query, @Nullable Series after, @Nullable Series last, QuerySource source) {
     Lookup lookup = new Lookup(query, source);
@@ -152,7 +156,8 @@ final class Lookup {
         boolean twoOps = series.op() == Op.SET && Arrays.equals(next, IndexKeys.pastSeries(key));
         boolean maybeSuperseded =
             series.op() == Op.ADD && source.relations().hasFlagsOfUnknownSeries();
-        if (twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
+        boolean mayHide = series.op() == Op.SET && asked.findsHiddenReports();
+if (mayHide || twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
           visit(scan.view(), series);
         }
       }

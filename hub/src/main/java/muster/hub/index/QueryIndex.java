@@ -189,7 +189,7 @@ public final class QueryIndex implements AutoCloseable {
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {
     Function<QuerySource, Answer> reader =
-        source -> PagePrefetch.answer(query, source, prefetchers);
+        source -> PagePrefetch.answer(query, source.answering(query), prefetchers);
     return query instanceof Query.Select || query instanceof Query.Contested
         ? readAside(frontier, roster, wait, reader)
         : read(frontier, roster, wait, reader);
@@ -233,7 +233,7 @@ public final class QueryIndex implements AutoCloseable {
         frontier,
         roster,
         Duration.ZERO,
-        source -> Lookup.doubtsBetween(query, after, last, source));
+        source -> Lookup.doubtsBetween(query, after, last, source.answering(query)));
   }
 
   /**

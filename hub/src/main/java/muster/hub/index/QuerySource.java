@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import muster.merge.Query;
+import muster.merge.QueryVersion;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +45,8 @@ final class QuerySource implements AutoCloseable {
       new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
-  private long workLeft = Long.MAX_VALUE;
+  private QueryVersion version = QueryVersion.LATEST;
+private long workLeft = Long.MAX_VALUE;
   private @Nullable Prefetch prefetch;
   private Runnable pace = () -> {};
 
@@ -93,7 +96,12 @@ final class QuerySource implements AutoCloseable {
     return this;
   }
 
-  /** See {@link QuestionThreads#run}. */
+  /** It must come before any read, since all that is judged depends on it. */
+QuerySource answering(Query query) { version = query.version(); return this; }
+
+QueryVersion version() { return version; }
+
+/** See {@link QuestionThreads#run}. */
   QuerySource pacedBy(Runnable check) {
     pace = check;
     return this;

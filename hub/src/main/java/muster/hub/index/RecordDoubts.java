@@ -88,7 +88,7 @@ final class RecordDoubts {
       QuerySource source = verdicts.source();
       RecordAddress holder = verdicts.holderOfNameOf(record);
       return !holder.equals(record.address())
-          && !Content.isSame(source.read(holder), source.read(record.address()))
+          && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
           && !onTop.takesIn(record, verdicts);
     }
   }

@@ -71,7 +71,7 @@ final class SheetReader {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      return ByStatus.STANDING_ONCE.includes(record, verdicts) && logs.has(record, verdicts);
+      return ByStatus.STANDING_ONCE.includes(record, verdicts) && logs.hasSheetRecord(record, verdicts);
     }
   }
 
@@ -148,7 +148,7 @@ final class SheetReader {
 
   private static boolean isKnown(
       QuerySource source, RecordAddress address, @Nullable ListedLogs within) {
-    return within == null || within.has(source.postingAt(address), source.verdicts());
+    return within == null || within.hasSheetRecord(source.postingAt(address), source.verdicts());
   }
 
   private static long heldBytes(SheetChoice choice) {

@@ -50,7 +50,7 @@ final class TableScan {
     this.states = states;
     this.source = source;
     this.counter = counter;
-    filter = new ColumnFilter(query.filter(), table);
+    filter = new ColumnFilter(query, table);
     columns = new ColumnCounter(counter, table);
     byte[] start = IndexKeys.prefix(query.keys());
     prefix = query.keys().exact() ? Arrays.copyOf(start, start.length + 1) : start;
@@ -59,12 +59,12 @@ final class TableScan {
   }
 
   void run() {
-    IntStream.concat(
-            states.opaque(query.history()).stream(),
+    BitSet opaque = states.opaque(query.history());
+IntStream.concat(opaque.stream(),
             query.history() ? IntStream.empty() : states.withLookAlikes())
         .filter(this::isWanted)
         .filter(series -> query.reads(IndexKeys.opOf(table.name(series))))
-        .forEach(undecided::set);
+        .forEach(series -> (IndexKeys.opOf(table.name(series)) == Op.LOG && !opaque.get(series) ? whole : undecided).set(series));
     for (int start = 0; start < states.rows(); start += KindTable.ZONE_ROWS) {
       if (table.newestIn(start / KindTable.ZONE_ROWS) >= afterMillis) {
         source.pace();
@@ -151,11 +151,11 @@ final class TableScan {
     IndexedRows index = new IndexedRows(source);
     RowSource.Rows rows = index.rowsOf(query, name, view, table.doubtSearch(series), null);
     DoubtedKey doubts = new DoubtedKey(query, name, rows, index);
-    if (doubts.hasMatch(Op.LOG)) {
+    if (doubts.hasMatchForAnEntry()) {
       return false;
     }
     states.rowsOf(series).forEach(row -> count(row, filter.lacked(row), doubts.inDoubt()));
-    if (doubts.inDoubt() && matching.get(series)) {
+    if (doubts.inDoubt() && (matching.get(series) || doubts.hasMatchBehind(name, rows))) {
       counter.noteDoubted(name.key());
     }
     return true;

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.QueryVersion;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
@@ -20,7 +21,7 @@ final class VerdictCache {
   private static final int BYTES_PER_ITEM = 250;
 
   /** All that a judgement depends on, beside its stretch and its dependencies. */
-  record Question(Bytes series, Selection selection) {}
+  record Question(Bytes series, Selection selection, QueryVersion version) {}
 
   /**
    * @param selected null if no record is

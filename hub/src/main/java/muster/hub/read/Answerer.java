@@ -99,9 +99,9 @@ final class Answerer {
     List<KeyDoubt> doubts =
         switch (query) {
           case Query.Values values when rendered ->
-              new PageDoubts(index, proof).ofValues(values, answer);
+              new PageDoubts(index, proof, query.version()).ofValues(values, answer);
           case Query.Select select when rendered ->
-              new PageDoubts(index, proof).ofSelected(select, answer);
+              new PageDoubts(index, proof, query.version()).ofSelected(select, answer);
           default -> List.of();
         };
     ResultJson json =

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.merge.QueryVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Duration;
@@ -186,7 +187,7 @@ final class FeedPages {
                 changes.unmatched().contains(one.id()) ? json.unmatched(one) : json.utf8(one))
             .toList();
     List<KeyDoubt> doubts =
-        reports.isEmpty() ? List.of() : new PageDoubts(index, proof).ofChanges(reports);
+        reports.isEmpty() ? List.of() : new PageDoubts(index, proof, QueryVersion.LATEST).ofChanges(reports);
     return new Made(
         rows.stream().<JsonNode>map(row -> new POJONode(new WrittenJson(row))).toList(),
         doubts,

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.merge.QueryVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -28,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  * saying so.
  */
 final class PageDoubts {
-  private static final Page FIRST_ROWS = Page.first(KeyDoubt.ROWS).abridging();
+  private final Page firstRows;
 
   private final QueryIndex index;
   private final Frontier frontier;
   private final Roster roster;
   private final Names names;
 
-  PageDoubts(QueryIndex index, ReadPoint proof) {
+  PageDoubts(QueryIndex index, ReadPoint proof, QueryVersion version) { this.firstRows = Page.first(KeyDoubt.ROWS).abridging().in(version);
     this.index = index;
     this.frontier = proof.frontier();
     this.roster = proof.roster();
@@ -47,12 +48,12 @@ final class PageDoubts {
     Keys keys = query.keys();
     Place after = query.page().after();
     Stream<KeyDoubt> indexed;
-    if (keys.exact()) {
+    if (query.version() != QueryVersion.V1 && values.summary() == null) { indexed = Stream.empty(); } else if (keys.exact()) {
       indexed = after == null ? onKey(keys) : Stream.empty();
     } else {
-      Query.Doubts doubts = new Query.Doubts(keys, FIRST_ROWS, DoubtRules.THIRD);
+      Query.Doubts doubts = new Query.Doubts(keys, firstRows, DoubtRules.THIRD);
       Answer found =
-          index.doubtsBetween(doubts, seriesAt(after), seriesAt(values.next()), frontier, roster);
+          index.doubtsBetween(doubts, Place.seriesOf(after), Place.seriesOf(values.next()), frontier, roster);
       indexed = KeyDoubt.firstIn(found, keys, names).stream();
     }
     Stream<KeyDoubt> onPage = KeyDoubt.among(values).stream();
@@ -98,13 +99,13 @@ final class PageDoubts {
    * Look-alike keys that sort first could fill the list, so the key's own rows are asked for too.
    */
   private Stream<KeyDoubt> onKey(Keys key) {
-    Answer first = ask(new Query.Doubts(key, FIRST_ROWS, DoubtRules.THIRD));
+    Answer first = ask(new Query.Doubts(key, firstRows, DoubtRules.THIRD));
     Stream<KeyDoubt> doubts = KeyDoubt.firstIn(first, key, names).stream();
     if (first.next() == null) {
       return doubts;
     }
     Place beforeOwn = new Place(new Series(key.kind(), key.text(), Op.SET), null);
-    Answer own = ask(new Query.Doubts(key, FIRST_ROWS.startingAfter(beforeOwn), DoubtRules.THIRD));
+    Answer own = ask(new Query.Doubts(key, firstRows.startingAfter(beforeOwn), DoubtRules.THIRD));
     return Stream.concat(KeyDoubt.in(own, key, names).stream(), doubts).distinct();
   }
 
@@ -129,7 +130,5 @@ final class PageDoubts {
     return index.answer(query, frontier, roster, Duration.ZERO);
   }
 
-  private static @Nullable Series seriesAt(@Nullable Place place) {
-    return place == null ? null : place.series();
-  }
+  
 }

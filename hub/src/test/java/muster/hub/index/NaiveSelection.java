@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.log.Op;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,12 +40,13 @@ final class NaiveSelection {
       Result shown, List<RowReport> reports, boolean contested, List<Result> behind) {}
 
   private final Query.Select query;
+private final RandomLogs.Cut at;
   private final Map<String, List<Result>> doubts = new TreeMap<>();
   private final Set<String> valued = new HashSet<>();
   private final List<Row> rows = new ArrayList<>();
 
   NaiveSelection(Query.Select query, RandomLogs.Cut at) {
-    this.query = query;
+    this.query = query; this.at = at;
     Page all = new Page(Page.MAX_LIMIT, query.page().blobs(), null);
     List<Result> history = at.merge(new Query.History(query.keys(), all)).results();
     List<Query> asked =
@@ -98,8 +100,7 @@ final class NaiveSelection {
                         .filter(_ -> !query.filter().contested())
                         .filter(
                             one -> isOwn(key, one) || query.keys().exact() || valued.contains(key))
-                        .flatMap(one -> reportsAs(key, one))
-                        .anyMatch(query.filter()::matches))
+                        .anyMatch(one -> isOfLongLookAlike(key, one) || reportsAs(key, one).anyMatch(query::matches)))
             .limit(RowSummary.MAX_DOUBTED)
             .toList());
   }
@@ -128,7 +129,7 @@ final class NaiveSelection {
     List<Result> behind =
         behind(series.key()).filter(one -> one.series().op() == series.op()).toList();
     switch (value) {
-      case Result.Sum sum -> rows.add(new Row(sum, List.of(RowReport.of(sum)), false, behind));
+      case Result.Sum sum -> rows.add(new Row(sum, List.of(reportOf(sum)), false, behind));
       case Result.Latest set ->
           rows.add(
               new Row(
@@ -154,7 +155,7 @@ final class NaiveSelection {
 
   private static boolean areOneFact(Report one, Report other) {
     String name = one.details().name();
-    return one.sharesRequestId(other) || (!name.isEmpty() && name.equals(other.details().name()));
+    return one.series().equals(other.series()) && (one.sharesRequestId(other) || (!name.isEmpty() && name.equals(other.details().name())));
   }
 
   private Stream<Result> behind(String key) {
@@ -163,14 +164,21 @@ final class NaiveSelection {
         .filter(one -> one instanceof Report || !isOwn(key, one));
   }
 
-  private boolean isOwn(String key, Result one) {
+  private boolean isOfLongLookAlike(String key, Result one) {
+return one.series().op() == Op.LOG && !isOwn(key, one) && behind(key).filter(other -> other.series().equals(one.series())).count() > 100; }
+
+private boolean isOwn(String key, Result one) {
     return Keys.one(query.keys().kind(), key).contains(one.series());
   }
 
-  private static Stream<RowReport> reportsAs(String key, Result subject) {
+  private RowReport reportOf(Result.Sum sum) {
+Keys key = Keys.one(sum.series().kind(), sum.series().key());
+return RowReport.of(sum, at.merge(new Query.History(key, Page.first(Page.MAX_LIMIT))).results().stream().map(Report.class::cast).filter(one -> one.series().equals(sum.series()) && one.status() == Report.Status.COUNTED).mapToLong(Report::timeMillis).max().orElse(Long.MIN_VALUE)); }
+
+private Stream<RowReport> reportsAs(String key, Result subject) {
     Stream<RowReport> reports =
         switch (subject) {
-          case Result.Sum sum -> Stream.of(RowReport.of(sum));
+          case Result.Sum sum -> Stream.of(reportOf(sum));
           case Result.Latest set ->
               set.candidates().stream()
                   .map(one -> RowReport.of(set.series(), one.timeMillis(), one.content()));
@@ -182,17 +190,15 @@ final class NaiveSelection {
   private boolean matches(Row row) {
     return Stream.concat(
             row.reports.stream(), row.behind.stream().flatMap(one -> reportsAs(keyOf(row), one)))
-        .anyMatch(query.filter()::matches);
+        .anyMatch(query::matches);
   }
 
-  private boolean lacks(Row row, int condition) {
-    return row.reports.stream()
-        .mapToInt(query.filter()::lacked)
-        .anyMatch(bits -> bits > 0 && (bits >> condition) % 2 == 1);
+  private boolean lacks(Row row, int condition) { List<String> fields = query.filter().fields();
+return IntStream.range(0, fields.size()).filter(i -> fields.indexOf(fields.get(i)) == condition).anyMatch(i -> row.reports.stream().mapToInt(query::lacked).anyMatch(bits -> bits > 0 && (bits >> i) % 2 == 1));
   }
 
   private List<RowReport> goingBy(Row row) {
-    List<RowReport> matching = row.reports.stream().filter(query.filter()::matches).toList();
+    List<RowReport> matching = row.reports.stream().filter(query::matches).toList();
     return matching.isEmpty() ? row.reports.subList(0, 1) : matching;
   }
 

@@ -171,7 +171,7 @@ final class RandomDetails {
             Hash.ZERO,
             null,
             turn % 3L,
-            op == Op.SET && turn % 7 < 3,
+            
             Bytes.utf8("cipher" + turn % 2));
   }
 

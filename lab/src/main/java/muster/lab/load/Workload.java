@@ -204,7 +204,7 @@ public final class Workload implements RecordSource {
     return plain
         .with(
             Details.NONE.withProtection(
-                new RecordProtection(key.hash(), sealing, null, false, Bytes.of(added))))
+                new RecordProtection(key.hash(), sealing, null, Bytes.of(added))))
         .withRecordKey(key);
   }
 

@@ -23,7 +23,16 @@ public final class Circle {
   private static final long DEGREE = 10_000_000;
   private static final long MAX_METRES = 20_000_000;
 
-  /** A point on the unit sphere, or a product of such. */
+  /** About 600 m. Half an edge of this length is within centimetres of its great circle. */
+private static final double SHORT_RADIANS = 1e-4;
+
+/** How an edge runs from one position to the next. */
+public enum Edges {
+GREAT_CIRCLES,
+/** On a flat map of longitude and latitude, as in GeoJSON, unless it crosses the date line. */
+STRAIGHT }
+
+/** A point on the unit sphere, or a product of such. */
   public record Vector(double x, double y, double z) {
     public static Vector at(double latitude, double longitude) {
       double width = sine((90 - latitude) * RADIANS_IN_A_DEGREE);
@@ -101,16 +110,16 @@ public final class Circle {
   }
 
   /** Whether it has any point of a geometry that {@link GeometryFinder} gave. */
-  public boolean touches(JsonNode geometry) {
+  public boolean touches(JsonNode geometry, Edges edges) {
     JsonNode coordinates = geometry.path("coordinates");
     return switch (geometry.path("type").asText()) {
       case "Point" -> has(Vector.at(coordinates));
       case "MultiPoint" -> coordinates.valueStream().anyMatch(one -> has(Vector.at(one)));
-      case "LineString" -> touchesLine(coordinates);
-      case "MultiLineString" -> coordinates.valueStream().anyMatch(this::touchesLine);
-      case "Polygon" -> touchesPolygon(coordinates);
-      case "MultiPolygon" -> coordinates.valueStream().anyMatch(this::touchesPolygon);
-      default -> geometry.path("geometries").valueStream().anyMatch(this::touches);
+      case "LineString" -> touchesLine(coordinates, edges);
+      case "MultiLineString" -> coordinates.valueStream().anyMatch(line -> touchesLine(line, edges));
+      case "Polygon" -> touchesPolygon(coordinates, edges);
+      case "MultiPolygon" -> coordinates.valueStream().anyMatch(rings -> touchesPolygon(rings, edges));
+      default -> geometry.path("geometries").valueStream().anyMatch(part -> touches(part, edges));
     };
   }
 
@@ -122,22 +131,30 @@ public final class Circle {
     return new Circle(in.i64(), in.i64(), in.varint());
   }
 
-  private boolean has(Vector point) {
-    Vector gap = point.minus(centre);
-    return gap.dot(gap) <= chord * chord;
-  }
+  private boolean has(Vector point) { return isWithin(point, chord); }
 
-  private boolean touchesLine(JsonNode positions) {
-    Vector last = null;
-    for (JsonNode position : positions) {
-      Vector next = Vector.at(position);
-      if (has(next) || (last != null && passesThrough(last, next))) {
-        return true;
-      }
-      last = next;
-    }
-    return false;
-  }
+private boolean isWithin(Vector point, double reach) { Vector gap = point.minus(centre); return gap.dot(gap) <= reach * reach; }
+
+  private boolean touchesLine(JsonNode positions, Edges edges) {
+JsonNode last = null;
+for (JsonNode next : positions) {
+if (has(Vector.at(next)) || (last != null && touchesEdge(last, next, edges))) { return true; }
+last = next; }
+return false; }
+
+private boolean touchesEdge(JsonNode from, JsonNode to, Edges edges) {
+boolean overDateLine = Math.abs(to.get(0).doubleValue() - from.get(0).doubleValue()) > 180;
+return edges == Edges.GREAT_CIRCLES || overDateLine ? passesThrough(Vector.at(from), Vector.at(to))
+: touchesStraight(from.get(1).doubleValue(), from.get(0).doubleValue(), to.get(1).doubleValue(), to.get(0).doubleValue()); }
+
+/** Halves an edge until each piece is out of reach, or short. */
+private boolean touchesStraight(double lat0, double lon0, double lat1, double lon1) {
+double lat = (lat0 + lat1) / 2;
+double lon = (lon0 + lon1) / 2;
+double half = (Math.abs(lat1 - lat0) + Math.abs(lon1 - lon0)) / 2 * RADIANS_IN_A_DEGREE;
+if (half < SHORT_RADIANS) { return passesThrough(Vector.at(lat0, lon0), Vector.at(lat1, lon1)); }
+Vector middle = Vector.at(lat, lon);
+return isWithin(middle, chord + half) && (has(middle) || touchesStraight(lat0, lon0, lat, lon) || touchesStraight(lat, lon, lat1, lon1)); }
 
   /** Whether the great circle of two points comes nearest between them, and near enough. */
   private boolean passesThrough(Vector from, Vector to) {
@@ -150,7 +167,7 @@ public final class Circle {
   }
 
   /** Its inside is that of a flat map, as in GeoJSON. */
-  private boolean touchesPolygon(JsonNode rings) {
+  private boolean touchesPolygon(JsonNode rings, Edges edges) {
     double x = degrees(longitude);
     double y = degrees(latitude);
     boolean inside = false;
@@ -163,7 +180,7 @@ public final class Circle {
         inside ^= (y0 > y) != (y1 > y) && x < x0 + (y - y0) / (y1 - y0) * (x1 - x0);
       }
     }
-    return inside || rings.valueStream().anyMatch(this::touchesLine);
+    return inside || rings.valueStream().anyMatch(line -> touchesLine(line, edges));
   }
 
   /** By its Taylor series, for angles up to pi. Libraries differ in the last bit of theirs. */

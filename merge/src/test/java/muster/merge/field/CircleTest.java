@@ -25,8 +25,8 @@ class CircleTest {
       JsonNode point = place("{'lat':" + otherLatitude + ",'lon':" + otherLongitude + "}");
       String centre = latitude + "," + longitude + ",";
 
-      assertThat(Circle.parse(centre + (metres + 1) + "m").touches(point)).isTrue();
-      assertThat(metres > 1 && Circle.parse(centre + (metres - 1) + "m").touches(point)).isFalse();
+      assertThat(Circle.parse(centre + (metres + 1) + "m").touches(point, Circle.Edges.STRAIGHT)).isTrue();
+      assertThat(metres > 1 && Circle.parse(centre + (metres - 1) + "m").touches(point, Circle.Edges.STRAIGHT)).isFalse();
     }
   }
 
@@ -45,6 +45,10 @@ class CircleTest {
           1,1,1        | true  | 'Polygon'    | [[[0,0],[9,0],[0,9],[0,0]],[[2,2],[5,2],[2,5],[2,2]]]
           3,3,1        | false | 'Polygon'    | [[[0,0],[9,0],[0,9],[0,0]],[[2,2],[5,2],[2,5],[2,2]]]
           -0.1,4,12    | true  | 'Polygon'    | [[[0,0],[9,0],[0,9],[0,0]]]
+          44.999,10,1  | true  | 'Polygon'    | [[[8,45],[12,45],[12,46],[8,46],[8,45]]]
+          44.999,9.3,112m | true  | 'LineString' | [[8,45],[12,45]]
+          44.999,9.3,111m | false | 'LineString' | [[8,45],[12,45]]
+          45.017,10,1  | false | 'LineString' | [[8,45],[12,45]]
           90,0,112     | true  | 'MultiPoint' | [[0,0],[-120,89]]
           """)
   void aRoadOrAnAreaIsNearIfAnyPartOfItIs(
@@ -52,7 +56,7 @@ class CircleTest {
     JsonNode geometry =
         place("{'geometry':{'type':" + type + ",'coordinates':" + coordinates + "}}");
 
-    assertThat(Circle.parse(circle).touches(geometry)).isEqualTo(near);
+    assertThat(Circle.parse(circle).touches(geometry, Circle.Edges.STRAIGHT)).isEqualTo(near);
   }
 
   @ParameterizedTest

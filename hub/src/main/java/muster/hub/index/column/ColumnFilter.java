@@ -1,5 +1,6 @@
 package muster.hub.index.column;
 
+import muster.merge.Query;
 import java.util.ArrayList;
 import java.util.List;
 import muster.merge.Comparison;
@@ -9,13 +10,13 @@ import muster.merge.field.Circle;
 
 /** A filter on a table's rows, for one thread. */
 public final class ColumnFilter {
-  private final Filter filter;
+  private final Query.Select query;
+private final Filter filter;
   private final ColumnRows rows;
   private final boolean timed;
   private final List<CellMeanings<Match>> comparisons = new ArrayList<>();
 
-  public ColumnFilter(Filter filter, ColumnRows rows) {
-    this.filter = filter;
+  public ColumnFilter(Query.Select query, ColumnRows rows) { this.query = query; this.filter = query.filter();
     this.rows = rows;
     timed = filter.afterMillis() != null || filter.beforeMillis() != null;
     filter
@@ -37,7 +38,7 @@ public final class ColumnFilter {
     }
     Match match = rows.fields().places().isNear(row, near);
     return match == null
-        ? filter.lacked(rows.read(row))
+        ? query.lacked(rows.read(row))
         : lacked | Filter.bits(match, comparisons.size());
   }
 }

@@ -1,0 +1,81 @@
+package muster.hub.index;
+
+import muster.merge.QueryVersion;
+import muster.hub.index.kv.MemoryHome;
+import java.util.List;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Answer;
+import org.junit.jupiter.params.ParameterizedTest;
+import muster.proof.codec.Encoder;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.proof.crypto.Hash;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import muster.hub.index.RandomLogs.Cut;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Version 1 of a query must get the bytes that release 0.4.0 signed, for good. The hashes were
+ * taken from that release's merge, on the same logs, so neither they nor the generators may change.
+ */
+class FrozenAnswersTest {
+  private static final int SEEDS = 50;
+
+  @ParameterizedTest
+  @CsvSource({
+    "plain, 0, 224b35995d7a2088e1912a0a8f045dd3",
+    "details, 0, 5e7cc2fc8135ec176ec28f7bc1f850bb",
+    "details, 50, 3c75e52f9815745ace6dc301a36c28b2",
+    "details, 100, 03fad57c1dc5d82b0c373e58d20dce6b",
+    "details, 150, 803a090c592f2c0d1ba17a7310401b59",
+    "fields, 0, 9a14fefc6df87714fe3e4b3779302a4e",
+    "fields, 50, 9c899dd5161c64e15febfdc369ce28bc"
+  })
+  void theMergeAndTheIndexAnswerAsThatReleaseDid(String family, int firstSeed, String frozen) {
+    Encoder hashes = new Encoder();
+    for (int seed = firstSeed; seed < firstSeed + SEEDS; seed++) {
+      RandomLogs logs =
+          switch (family) {
+            case "plain" -> new RandomLogs(seed);
+            case "details" -> RandomLogs.withDetails(seed);
+            default -> RandomLogs.withFields(seed);
+          };
+      Index index = logs.index(new MemoryHome());
+      IndexTest.catchUp(index, logs.holdings(logs.all()));
+      for (Cut at : List.of(logs.all(), logs.below(logs.all()), logs.limited(logs.all()))) {
+        for (Query latest : queriesOn(logs)) {
+          // What the index keeps of this must not serve the next.
+          assertThat(index.answer(latest, at.frontier(), at.roster())).isNotNull();
+          Query query = latest.with(latest.page().in(QueryVersion.V1));
+          Answer answer = at.merge(query);
+          assertThat(index.answer(query, at.frontier(), at.roster()))
+              .as("seed %d: %s", seed, query)
+              .isEqualTo(answer);
+          hashes.bytes(query.encode()).hash(answer.hash());
+        }
+      }
+    }
+
+    assertThat(Hash.of(hashes).hex().substring(0, 32)).isEqualTo(frozen);
+  }
+
+  private static List<Query> queriesOn(RandomLogs logs) {
+    Keys key = Keys.one(RandomDetails.KIND, "a");
+    Keys kind = Keys.all(RandomDetails.KIND);
+    RandomQuestions questions = new RandomQuestions(logs.random);
+    return List.of(
+        new Query.Values(kind, Page.FIRST),
+        new Query.Doubts(key, Page.FIRST, DoubtRules.THIRD),
+        new Query.Doubts(kind, Page.FIRST, DoubtRules.THIRD),
+        new Query.Overruled(key, Page.FIRST),
+        new Query.Newest(key, Long.MAX_VALUE, false, Page.FIRST),
+        new Query.Counts(kind, Page.FIRST),
+        new Query.Sheets(kind, Page.FIRST),
+        logs.query(),
+        questions.question(),
+        questions.question(),
+        questions.question());
+  }
+}
