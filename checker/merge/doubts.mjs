@@ -2,16 +2,19 @@
 import { bytes, hex, join, list, sha256 } from '../codec.mjs';
 import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
-import { foldName } from './fold.mjs';
-import { groupBy, highest, sameContent, total } from './order.mjs';
+import { foldName, looksLike } from './fold.mjs';
+import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { seriesName } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
+import { isByAnotherFact, notPlainlyNew, presumedCounted } from './unseen.mjs';
 
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
 
 const NO_SUM = { isCovered: () => false, takesIn: () => false, names: [], added: [], rivals: [], parts: [] };
 const MAX_RIVAL_COUNTS = 8;
+const FULL_SAMPLE = 256;
+const MAX_REPORTS_SEARCHED = 16;
 
 const isAdd = ({ op }) => op === 'add';
 const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
@@ -107,13 +110,17 @@ function importedTwice({ records, series, sum }) {
     .filter((rows) => rows.length > 0)
     .map((rows) => ({
       first: rows[0],
+      amounts: new Set(rows.map(({ amount }) => amount).filter(Boolean)),
       firstAdded: rows.find((row) => added.has(row)),
       sheet: rows[0].row && records.sheets.of(series.kind, rows[0].row.sheet).current.sheet,
     }));
   const mayOverlap = (one, other) => {
     const firsts = [one.first, other.first];
     if (meet(one.first.branches, other.first.branches)) return false;
-    if (one.sheet && other.sheet) return (one.sheet.unnamed || other.sheet.unnamed) && meet(one.sheet.sample, other.sheet.sample);
+    if (one.sheet && other.sheet) {
+      const needsRows = records.version > 1 && [one, other].some(({ first, sheet }) => first.protection || new Set(sheet.sample).size >= FULL_SAMPLE);
+      return (one.sheet.unnamed || other.sheet.unnamed) && (meet(one.sheet.sample, other.sheet.sample) || (needsRows && meet(one.amounts, other.amounts)));
+    }
     if (one.sheet || other.sheet) return (one.sheet ? other : one).firstAdded;
     return (
       one.first.importName.slice(0, 16) === other.first.importName.slice(0, 16) ||
@@ -143,13 +150,13 @@ function crossedCount({ records, series, sum }) {
   if (!sum.winner) return [];
   const standing = series.standing.filter(isAdd);
   const names = new Set(series.counted.filter(isAdd).flatMap(({ name }) => name ?? []));
+  const wasCounted = (add) => sum.wasThere(add) || (records.version > 1 && !sum.isCovered(add) && sum.takesIn(add));
   const rowIsLost = standing.some(
-    (add) => add.amount !== 0n && sum.wasThere(add) && records.sheets.leavesOut(add) && !names.has(add.name),
+    (add) => add.amount !== 0n && wasCounted(add) && records.sheets.leavesOut(add) && !names.has(add.name),
   );
-  const isLate = (add) => add.time <= sum.winner.time && !records.isWithin(add, sum.winner.count.checked);
-  const corrections = new Set(standing.filter((add) => isLate(add) || sum.takesIn(add)).flatMap(({ superseders }) => superseders));
+  const corrections = new Set(standing.filter((add) => sum.isLate(add) || sum.takesIn(add)).flatMap(({ superseders }) => superseders));
   const known = new Set(series.standing.flatMap(({ text, identity }) => [text, identity]));
-  const crosses = (add) => add.amount !== 0n && (isLate(add) || (add.row && rowIsLost) || corrections.has(add));
+  const crosses = (add) => add.amount !== 0n && (sum.isLate(add) || (add.row && rowIsLost) || corrections.has(add));
   const cancelsAcross = (add) => add.role === 'cancel' && (corrections.has(add) || add.supersedes.some((id) => !known.has(idText(id))));
   return sum.added.filter((add) => crosses(add) || cancelsAcross(add));
 }
@@ -231,6 +238,39 @@ function excludedRow({ records, series, sum }) {
 const deniedTake = ({ series, sum }) =>
   series.records.filter((record) => record.status === 'denied' && record.isTake && record.branches.size > 0 && !sum.isCovered(record));
 
+function buriedReport({ records, series, set }) {
+  const isResolved = (report) =>
+    report.supersessions.some(({ by, author }) => by.op === 'set' && looksLike(by, report) && !(by.device && by.id.unit === author));
+  const ends = ({ device: later }, { device }) => later.clock > device.clock && later.clock > (device.edit ?? device).clock;
+  return records
+    .reportsByDevice(series)
+    .map((reports) => reports.slice(reports.findLastIndex(isResolved) + 1).filter(({ superseded }) => !superseded).slice(-MAX_REPORTS_SEARCHED))
+    .flatMap((open) => open.filter((report, i) => !open.some((later, k) => k > i && ends(later, report))))
+    .filter((report) => !set.candidates.includes(report) && set.candidates.some((other) => !agree(other, report)));
+}
+
+function revived(at) {
+  const { series, set } = at;
+  const rows = series.standing.filter(({ status, row, superseded }) => status === 'void' && row && superseded);
+  const isRowAgain = (one) => one.row && rows.some((row) => row.time === one.time && ((row.protection && one.protection) || agree(row, one)));
+  const isEnded = (entry) => entry.superseders.some((by) => (by.id.unit === entry.id.unit ? by.name !== entry.name : isByAnotherFact(entry, by)));
+  const ended = groupBy(series.standing, (entry) => entry.op === 'log' && isEnded(entry) && entry.name);
+  const isEntryAgain = (one, [first] = ended.get(one.name) ?? []) => first && (one.supersedes.length > 0 || one.protection || first.protection || agree(one, first));
+  const shown = { add: [], set: [highest(set.candidates)].filter(Boolean) }[series.op] ?? inTheValue(at);
+  return shown.filter((one) => isRowAgain(one) || isEntryAgain(one));
+}
+
+function partlyDenied({ records, series, sum }) {
+  const isDenied = ({ status, branches }) => status === 'denied' && branches.size > 0;
+  const displaced = new Set(series.standing.filter((one) => one.row && records.sheets.leavesOut(one)).map(({ row }) => row.sheet));
+  const isDeniedRow = (one) =>
+    isDenied(one) && displaced.has(one.row?.sheet) && !records.sheets.leavesOut(one) && records.sheets.of(series.kind, one.row.sheet).current.id.unit === one.id.unit;
+  const isHalfMoved = (add) =>
+    isAdd(add) && add.status === 'void' && add.amount !== 0n &&
+    records.listing(add).some((by) => by.id.unit === add.id.unit && isDenied(by) && by.isFirstOnItsBranch);
+  return series.records.filter((one) => (isDeniedRow(one) || isHalfMoved(one)) && !(series.op === 'add' ? sum.isCovered(one) : one.superseded));
+}
+
 const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
 
 /** By the number of each. */
@@ -242,16 +282,19 @@ export const CAUSES = [
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],
   ['rival_counts', rivalCounts],
-  ['crossed_count', crossedCount],
+  ['crossed_count', either(crossedCount, fromVersion2(notPlainlyNew))],
   ['lacked_records', lackedRecords],
   ['overdrawn', overdrawn],
   ['two_ops', twoOps],
   ['lacked_cut_off', lackedCutOff],
-  ['hidden_report', hiddenReport],
+  ['hidden_report', either(hiddenReport, fromVersion2(buriedReport))],
   ['look_alike'],
   ['still_counted', either(addStillCounted, reportStillCounted, sheetStillCounted)],
   ['excluded_row', excludedRow],
   ['denied_take', fromVersion2(deniedTake)],
+  ['presumed_counted', fromVersion2(presumedCounted)],
+  ['revived', fromVersion2(revived)],
+  ['partly_denied', fromVersion2(partlyDenied)],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 

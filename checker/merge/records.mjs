@@ -8,6 +8,11 @@ import { Sheets } from './sheets.mjs';
 
 export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
 
+function markFirstUses(log) {
+  const uses = groupBy(log, ({ requestId }) => requestId);
+  log.forEach((record) => (record.isFirstOnItsBranch = !record.requestId || uses.get(record.requestId)[0] === record));
+}
+
 /** All records at or below a frontier, each with its status. */
 export class Records {
   /** In id order, as is every list here. */
@@ -31,6 +36,7 @@ export class Records {
     this.roster = roster;
     const entries = logs.filter((log) => log.length > 0).map((log) => log.map((record) => this.#take(record)));
     entries.forEach(markOldTakes);
+    entries.forEach(markFirstUses);
     this.#entries = groupBy(entries, ([{ id }]) => id.unit);
     this.all = [...this.#byId.values()].sort(byId);
     for (const [name, records] of groupBy(this.all, ({ seriesName: each }) => each)) {
@@ -139,7 +145,7 @@ export class Records {
   }
 
   #findSuperseders() {
-    const pairs = this.all.filter(({ stands }) => stands).flatMap((by) => by.supersedes.map((id) => ({ by, id })));
+    const pairs = this.all.flatMap((by) => by.supersedes.map((id) => ({ by, id })));
     this.#listing = groupBy(pairs, ({ id }) => idText(id));
     for (const record of this.all) {
       record.supersessions = this.#supersessionsOf(record);
@@ -158,7 +164,7 @@ export class Records {
     for (let step = record; step?.restates; step = this.#byId.get(step.restates)) {
       found.push(...(this.#listing.get(step.restates) ?? []).map(({ by, id }) => ({ by, author: id.unit, restated: true })));
     }
-    return found.filter((each) => canSupersede(each.by, record, each.author));
+    return found.filter((each) => each.by.stands && canSupersede(each.by, record, each.author));
   }
 
   #judge(series) {
@@ -177,6 +183,18 @@ export class Records {
     }
     series.standing = series.records.filter(({ stands }) => stands);
     series.counted = series.records.filter(({ status }) => status === 'counted');
+  }
+
+  /** The records of any status that list this one's id as superseded. */
+  listing({ text }) {
+    return (this.#listing.get(text) ?? []).map(({ by }) => by);
+  }
+
+  /** The counted records of a `set` series, for each device on each branch. */
+  reportsByDevice(series) {
+    const reports = series.counted.filter((record) => record.device);
+    return [...new Set(reports.flatMap(({ branches }) => [...branches]))]
+      .flatMap((branch) => [...groupBy(reports, ({ branches, device }) => branches.has(branch) && device.number).values()]);
   }
 
   isSettled(record) {
@@ -200,10 +218,7 @@ export class Records {
   /** Of a `set` series: the last reports of each branch and its devices, and the candidates among them. */
   setValue(series) {
     const own = this.lastOfEachBranch(series.counted.filter(({ device }) => !device));
-    const reports = series.counted.filter(({ device }) => device);
-    const ofDevices = [...new Set(reports.flatMap(({ branches }) => [...branches]))]
-      .flatMap((branch) => [...groupBy(reports, ({ branches, device }) => branches.has(branch) && device.number).values()])
-      .flatMap((some) => this.#lastOfDevice(some));
+    const ofDevices = this.reportsByDevice(series).flatMap((some) => this.#lastOfDevice(some));
     const last = [...new Set([...own, ...ofDevices])].sort(byId);
     return { last, candidates: last.filter(({ superseded }) => !superseded) };
   }

@@ -70,7 +70,7 @@ const OF_A_SERIES = {
   sheets: sheetRows,
   requested: requestedRows,
   counts: (records, series) => openCounts(records, series).map(listed),
-  newest: (_, series, { until, anyChange }) => [series.op === 'add' && newestReport(series, until, anyChange)].filter(Boolean).map(listed),
+  newest: (records, series, { until, anyChange }) => [series.op === 'add' && newestReport(records, series, until, anyChange)].filter(Boolean).map(listed),
 };
 
 export function rowsOf(records, query) {

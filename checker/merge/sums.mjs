@@ -7,9 +7,9 @@ import { Sheets } from './sheets.mjs';
 const COUNT_ROUNDS = 9;
 const NEWEST_AMONG = 10_000;
 
-const factOf = ({ name, identity }) => (name ? `name ${name}` : identity);
-const adds = (records) => records.filter(({ op }) => op === 'add');
-const liveCounts = ({ counted }) => counted.filter(({ op, superseded }) => op === 'count' && !superseded);
+export const factOf = ({ name, identity }) => (name ? `name ${name}` : identity);
+export const adds = (records) => records.filter(({ op }) => op === 'add');
+export const liveCounts = ({ counted }) => counted.filter(({ op, superseded }) => op === 'count' && !superseded);
 
 /** The sum as it is if that count wins, or if there is none. */
 export function sumBy(records, series, winner) {
@@ -22,17 +22,19 @@ export function sumBy(records, series, winner) {
   const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
+  const coversARetryOf = (add) => add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use));
   const isTakenIn = (add) =>
     wasThere(add) ||
     (copied.has(copyOf(add)) && !sheetsThen.leavesOut(add)) ||
-    add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use)) ||
+    coversARetryOf(add) ||
     ids.has(add.text) ||
     ids.has(add.identity) ||
     names.has(add.name ?? add.requestId);
   const facts = new Set(adds(series.standing).filter(isTakenIn).map(factOf));
   const takesIn = (add) => facts.has(factOf(add));
   const added = adds(series.counted).filter((add) => !takesIn(add));
-  return { winner, names, isCovered, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
+  const isLate = (add) => add.time <= winner.time && !records.isWithin(add, winner.count.checked);
+  return { winner, names, isCovered, coversARetryOf, isLate, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
 /** The winner and its rivals, and whether the last round still found a count. */
@@ -78,10 +80,11 @@ export function sumOf(records, series) {
   return { ...sum, parts, unfinished, rivals: left.filter((count) => count !== sum.winner) };
 }
 
-export function newestReport(series, until, anyChange) {
+export function newestReport({ version }, series, until, anyChange) {
   const undos = groupBy(series.records, ({ isOldUndo, status, oldImport }) => isOldUndo && !['excluded', 'denied'].includes(status) && oldImport);
   const isUndone = ({ isOldRow, oldImport, id }) => isOldRow && undos.get(oldImport)?.[0].id.position >= id.position;
-  const isReport = (record) => !record.isTake && record.role !== 'cancel' && !record.isOldUndo && !isUndone(record);
+  const onlyWithdraws = ({ op, amount, supersedes }) => version > 1 && op === 'add' && amount === 0n && supersedes.length > 0;
+  const isReport = (record) => !onlyWithdraws(record) && !record.isTake && record.role !== 'cancel' && !record.isOldUndo && !isUndone(record);
   return series.standing
     .filter(({ time }) => time <= until)
     .sort(byRank)

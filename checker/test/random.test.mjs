@@ -51,8 +51,8 @@ function history(seed) {
     () => `add ${key()} ${amount()} ${id()} ${name()} ${supersedes()}`,
     () => `${any(['set', 'log'])} ${key()} ${value()} ${id()} ${supersedes()} ${any([name(), 'v1'])}`,
     () => `set ${key()} ${value()} ${supersedes()} ${maybe(2, () => 'time=77')}`,
-    () => `add ${key()} ${amount()} ${row()} ${name()}`,
-    () => `${any(['set', 'log'])} ${key()} ${value()} ${row()}`,
+    () => `add ${key()} ${amount()} ${row()} ${name()} ${maybe(4, () => 'sealed=x')}`,
+    () => `${any(['set', 'log'])} ${key()} ${value()} ${row()} ${maybe(2, () => 'time=77')} ${maybe(4, () => `sealed=${any(['x', 'y'])}`)}`,
     () => `sheet ${any(SHEETS)} ${any(['v1', 'v2', 'v3'])} parts=${some(['p', 'q'])} follows=${maybe(2, () => some(['v1', 'v2', 'v3']))} ` +
       `${maybe(2, () => 'unnamed')} sample=${some([1, 2])} ${maybe(4, () => `replaces=${log()}/${any(OLD)}`)} ${maybe(2, supersedes)}`,
     () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1'])}`)} ` +

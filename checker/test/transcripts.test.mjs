@@ -9,8 +9,7 @@ import { Story } from './story.mjs';
 const FOLDER = new URL('../../merge/src/test/resources/transcripts/', import.meta.url);
 
 /** What the merge gives for a line that expects something. */
-function found(story, what, subject) {
-  const records = story.merged();
+function found(records, what, subject) {
   const rows = (type, more) => rowsOf(records, { type, keys: { kind: 'k', key: subject, exact: true }, ...more });
   const labels = (some) => some.flatMap(({ record }) => record?.label ?? []);
   return {
@@ -29,10 +28,12 @@ for (const file of readdirSync(FOLDER).filter((name) => name.endsWith('.txt'))) 
   for (const [title, ...lines] of text.split(/^case /m).slice(1).map((each) => each.split('\n'))) {
     test(`${file}: ${title}`, () => {
       const story = new Story();
+      let version = 2;
       for (const words of lines.filter((line) => line.trim()).map((line) => line.trim().split(/ +/))) {
-        if (story.play(words)) continue;
+        if (words[0] === 'version') version = Number(words[1]);
+        if (words[0] === 'version' || story.play(words)) continue;
         const [what, subject, ...expected] = words;
-        assert.deepEqual(found(story, what, subject).sort(), expected.filter((word) => word !== '-').sort(), words.join(' '));
+        assert.deepEqual(found(story.merged(version), what, subject).sort(), expected.filter((word) => word !== '-').sort(), words.join(' '));
       }
     });
   }

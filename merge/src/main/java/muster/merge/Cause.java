@@ -22,7 +22,7 @@ public enum Cause {
   LOOK_ALIKE(13),
   STILL_COUNTED(14),
   EXCLUDED_ROW(15),
-  DENIED_TAKE(16);
+  DENIED_TAKE(16), PRESUMED_COUNTED(17), REVIVED(18), PARTLY_DENIED(19);
 
   private final int code;
 

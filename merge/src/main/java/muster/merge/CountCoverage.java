@@ -13,7 +13,8 @@ final class CountCoverage {
   private final SeriesRecords sum;
   private final PlacedRecord count;
   private final ListedEntries covers;
-  private final CurrentSheets sheetsThen;
+  private final ListedEntries checked;
+private final CurrentSheets sheetsThen;
   private final ScratchTable listed;
   private final ScratchTable facts;
 
@@ -22,6 +23,7 @@ final class CountCoverage {
     this.count = count;
     FrontierRecords records = sum.frontier();
     covers = new ListedEntries(records, countOf(count).covers());
+checked = new ListedEntries(records, countOf(count).checked());
     sheetsThen = new CurrentSheets(records, sum.version(), sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
@@ -58,7 +60,10 @@ final class CountCoverage {
     return covers.has(add) && !sheetsThen.leaveOut(add);
   }
 
-  /** The counted adds that come on top of the count. */
+  /** Whether it is dated at or before the count, and nobody has said that it came later. */
+boolean isLate(PlacedRecord add) { return add.record().timeMillis() <= count.record().timeMillis() && !checked.has(add); }
+
+/** The counted adds that come on top of the count. */
   Stream<PlacedRecord> added() {
     return sum.counted().filter(one -> one.record().op() == Op.ADD && !takesIn(one));
   }
@@ -88,7 +93,9 @@ private boolean coversItOrACopy(PlacedRecord record) { return covers.has(record)
     }
   }
 
-  private boolean isListed(PlacedRecord add) {
+  boolean coversARetryOf(PlacedRecord add) { return !listed.isEmpty() && listed.has(LookupKey.of(add.unit(), add.record().requestId())); }
+
+private boolean isListed(PlacedRecord add) {
     String requestId = add.record().requestId();
     return !listed.isEmpty()
         && Stream.of(

@@ -1,5 +1,8 @@
 package muster.merge;
 
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -43,7 +46,20 @@ final class DeviceReportFinder {
         });
   }
 
-  private static Stream<PlacedRecord> reports(SeriesRecords set) {
+  /** The reports that nothing has ended, that are no candidates, and from which one differs. */
+static Stream<PlacedRecord> buriedIn(SeriesRecords set) {
+if (reports(set).findAny().isEmpty()) { return Stream.empty(); }
+Keys key = Keys.one(set.series().kind(), set.series().key());
+Predicate<PlacedRecord> resolved = set.frontier().supersededBy(set.series(), (by, id) -> DeviceReports.resolves(key, by.series(), by.isOfDevice() && by.unit() == id.unit()));
+List<PlacedRecord> candidates = set.candidates();
+Map<OnBranch, List<DeviceReports.Sent<Long>>> open = reduce(set, reports(set).filter(one -> !set.isSuperseded(one)), reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER),
+one -> new ArrayList<>(List.of(DeviceReports.Sent.of(one.address(), one.id().position(), deviceOf(one)))),
+(some, more) -> { some.addAll(more); return some; });
+return open.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream()).map(set.frontier()::at)
+.filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
+.filter(one -> candidates.stream().anyMatch(other -> !other.report().content().agreesWith(one.report().content()))); }
+
+private static Stream<PlacedRecord> reports(SeriesRecords set) {
     return set.counted().filter(PlacedRecord::isOfDevice);
   }
 

@@ -1,5 +1,7 @@
 package muster.merge;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -101,12 +103,33 @@ public final class DoubtFinder {
     if (op == Op.SET) {
       withdrawnElsewhere().forEach(one -> found.accept(Cause.STILL_COUNTED, one));
     }
-    if (op == Op.SET && query.findsHiddenReports()) {
+    if (query.version() != QueryVersion.V1) {
+revived().forEach(one -> found.accept(Cause.REVIVED, one));
+partlyDenied().forEach(one -> found.accept(Cause.PARTLY_DENIED, one));
+DeviceReportFinder.buriedIn(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one)); }
+if (op == Op.SET && query.findsHiddenReports()) {
       HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
   }
 
-  /** The phones' candidates that were also sent elsewhere, and are superseded there. */
+  private Stream<PlacedRecord> revived() {
+return switch (series.series().op()) {
+case SET -> inTheValue().max(Comparator.comparing(PlacedRecord::mention, Mention.RANK)).stream().filter(RevivalFinder.in(series));
+case LOG -> inTheValue().filter(RevivalFinder.in(series));
+default -> Stream.empty(); }; }
+
+/** The denied rows of a version that has displaced others here, and adds whose move was denied. */
+private Stream<PlacedRecord> partlyDenied() {
+Set<String> displaced = series.standing().filter(series.sheets()::leaveOut).flatMap(one -> Stream.ofNullable(one.details().row())).map(SheetRow::sheet).collect(Collectors.toSet());
+Stream<PlacedRecord> rows = series.with(Status.DENIED).filter(one -> {
+SheetRow row = one.details().row();
+return row != null && displaced.contains(row.sheet()) && series.sheets().of(CurrentSheets.seriesOf(series.series().kind(), row)).listsOwn(row, one.unit()) && !records.unit(one.unit()).branchesOf(one).isEmpty(); });
+Stream<PlacedRecord> moved = series.with(Status.VOID).filter(one -> one.record().op() == Op.ADD && one.amount().signum() != 0).filter(one -> records.deniedSuccessors(one).findAny().isPresent());
+return Stream.concat(rows, moved).filter(one -> !isSettled(one)); }
+
+private boolean isSettled(PlacedRecord record) { return sum == null ? series.isSuperseded(record) : isCovered(record); }
+
+/** The phones' candidates that were also sent elsewhere, and are superseded there. */
   private Stream<PlacedRecord> withdrawnElsewhere() {
     Predicate<PlacedRecord> named = one -> one.isOfDevice() && !one.details().name().isEmpty();
     if (series.counted().noneMatch(named)) {
@@ -155,7 +178,7 @@ public final class DoubtFinder {
             .of(CurrentSheets.seriesOf(series.series().kind(), row))
             .inherits(row, excluded.unit())
         && records.copiesOf(excluded).findAny().isEmpty()
-        && !(sum == null ? series.isSuperseded(excluded) : isCovered(excluded));
+        && !isSettled(excluded);
   }
 
   private boolean mayHaveTakenStock(PlacedRecord denied) {

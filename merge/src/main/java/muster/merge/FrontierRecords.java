@@ -1,5 +1,6 @@
 package muster.merge;
 
+import muster.proof.crypto.Hash;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -123,7 +124,17 @@ public final class FrontierRecords {
     return new ScratchTable(held.scratch());
   }
 
-  PlacedRecord at(long address) {
+  /** Keeps in a table the address of the first record of each fact. */
+void keepFirst(ScratchTable byFact, PlacedRecord record) {
+Hash fact = LookupKey.ofFact(record);
+if (!byFact.has(fact) || record.id().compareTo(at(byFact.get(fact)).id()) < 0) { byFact.put(fact, record.address()); } }
+
+/** The denied records of its own unit that list it as superseded, and that are not cut off. */
+Stream<PlacedRecord> deniedSuccessors(PlacedRecord record) {
+UnitBranches unit = unit(record.unit());
+return listed(held.superseding(record.id())).filter(by -> by.unit() == record.unit() && unit.isDenied(by) && unit.isFirstOnItsBranch(by) && !unit.branchesOf(by).isEmpty()); }
+
+PlacedRecord at(long address) {
     return held.at(address);
   }
 

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportTraits(
     @Nullable String content, boolean unnamed, Set<Integer> fingerprints, boolean mayBeCorrection) {
-  public static ImportTraits of(SheetVersion sheet) {
+  private static final int FULL_SAMPLE = 256;
+
+public static ImportTraits of(SheetVersion sheet) {
     return new ImportTraits(null, sheet.unnamed(), Set.copyOf(sheet.sample()), false);
   }
 
@@ -25,7 +27,14 @@ public record ImportTraits(
         batch.content(), true, sample == null ? Set.of() : sample.fingerprints(), unitHasUndo);
   }
 
-  public boolean isOld() {
+  /**
+ * Whether only their rows can tell if two sheets overlap. A sample has too few of a long file's
+ * rows, and none that can be compared of a protected one's.
+ */
+public boolean needsRows(ImportTraits other, boolean eitherIsProtected) {
+return !isOld() && !other.isOld() && (unnamed || other.unnamed) && (eitherIsProtected || Math.max(fingerprints.size(), other.fingerprints.size()) >= FULL_SAMPLE); }
+
+public boolean isOld() {
     return content != null;
   }
 

@@ -53,7 +53,7 @@ final class MergedSum {
             .isEmpty();
   }
 
-  private static Stream<PlacedRecord> liveCounts(SeriesRecords sum) {
+  static Stream<PlacedRecord> liveCounts(SeriesRecords sum) {
     return sum.counts()
         .filter(one -> sum.statusOf(one) == Report.Status.COUNTED && !sum.isSuperseded(one));
   }

@@ -180,7 +180,7 @@ return doubts.page.build(); }
               PlacedRecord one = find(id);
               return sum.isSuperseded(one) || sum.statusOf(one) != Status.COUNTED;
             },
-            one -> SumDoubtFinder.isTake(one) || one.details().role() == RecordRole.CANCEL);
+            one -> SumDoubtFinder.isTake(one) || one.details().role() == RecordRole.CANCEL || Withdrawals.onlyWithdraws(one.record(), query.version()));
     list(sum, Stream.ofNullable(found));
   }
 

@@ -156,10 +156,7 @@ FrontierRecords frontier() {
       return;
     }
     byStatus.add(LookupKey.of(NAMED), record.address());
-    Hash name = LookupKey.ofFact(record);
-    if (!byName.has(name) || record.id().compareTo(countedFor(record).id()) < 0) {
-      byName.put(name, record.address());
-    }
+    records.keepFirst(byName, record);
   }
 
   private void file(Status status, PlacedRecord record) {

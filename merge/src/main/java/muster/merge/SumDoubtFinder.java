@@ -37,6 +37,10 @@ public final class SumDoubtFinder {
       finder.findCrossings(coverage);
       finder.findLackedRecords(coverage);
     }
+if (coverage != null && finder.sum.version() != QueryVersion.V1) {
+UnseenAdds unseen = new UnseenAdds(finder.sum, coverage);
+unseen.crossing().forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
+unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one)); }
   }
 
   static boolean isTake(PlacedRecord record) {
@@ -195,15 +199,11 @@ public final class SumDoubtFinder {
   }
 
   private void findCrossings(CountCoverage coverage) {
-    ListedEntries checked =
-        new ListedEntries(records, CountCoverage.countOf(coverage.count()).checked());
-    long countedMillis = coverage.count().record().timeMillis();
-    Predicate<PlacedRecord> late =
-        one -> one.record().timeMillis() <= countedMillis && !checked.has(one);
+    
     boolean lostRow = hasLostRow(coverage);
     ScratchTable correcting = records.newTable();
     sum.standing()
-        .filter(one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || late.test(one)))
+        .filter(one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || coverage.isLate(one)))
         .flatMap(records::superseding)
         .forEach(one -> correcting.add(LookupKey.of(one.id())));
     Predicate<PlacedRecord> corrects =
@@ -217,7 +217,7 @@ public final class SumDoubtFinder {
         .filter(one ->
             one.amount().signum() == 0
                 ? one.details().role() == RecordRole.CANCEL && corrects.test(one)
-                : corrects.test(one) || (lostRow && one.details().row() != null) || late.test(one))
+                : corrects.test(one) || (lostRow && one.details().row() != null) || coverage.isLate(one))
         .forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
   }
 
@@ -232,7 +232,7 @@ public final class SumDoubtFinder {
             one.record().op() == Op.ADD
                 && one.amount().signum() != 0
                 && sum.sheets().leaveOut(one)
-                && coverage.wasThere(one)
+                && (coverage.wasThere(one) || (sum.version() != QueryVersion.V1 && !coverage.covers().has(one) && coverage.takesIn(one)))
                 && !counted.has(LookupKey.ofFact(one)));
   }
 

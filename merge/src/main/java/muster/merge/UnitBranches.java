@@ -138,7 +138,10 @@ public final class UnitBranches {
     return lowerUses(record).findAny().isPresent() ? Status.REPEAT : Status.COUNTED;
   }
 
-  /** Whether a repeat is the first use of its request id on its own branch. */
+  /** Whether no earlier record of its own branch has its request id. */
+boolean isFirstOnItsBranch(PlacedRecord record) { return record.record().requestId().isEmpty() || isOutranked(record); }
+
+/** Whether a repeat is the first use of its request id on its own branch. */
   public boolean isOutranked(PlacedRecord repeat) {
     return ownUse(repeat).position() == repeat.id().position();
   }

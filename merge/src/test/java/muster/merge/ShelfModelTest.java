@@ -1,5 +1,6 @@
 package muster.merge;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +19,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * journal/record-version-2.md.
  */
 class ShelfModelTest {
-  private static final int SEEDS = Integer.getInteger("shelf.seeds", 500);
+  private static final int SEEDS = Integer.getInteger("shelf.seeds", 100);
+private static final int STEPS = 30;
 
   private record Outcome(String transcript, boolean right, Set<String> causes, boolean excused) {}
 
@@ -28,7 +30,7 @@ class ShelfModelTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TRUE_TIMES", "NAMED_IN_COUNTS", "BARE_LEDGER"})
+  @EnumSource(names = {"TRUE_TIMES", "NAMED_IN_COUNTS", "BARE_LEDGER", "HOSTILE"})
   void aWrongSumIsInDoubt(Habit habit) {
     List<Outcome> outcomes = outcomes(habit);
     assertThat(
@@ -47,13 +49,18 @@ class ShelfModelTest {
     assertThat(outcomes(Habit.CARELESS)).anyMatch(one -> !one.right && one.causes.isEmpty());
   }
 
-  private static List<Outcome> outcomes(Habit habit) {
-    List<Outcome> outcomes =
-        LongStream.range(0, SEEDS).mapToObj(seed -> play(seed, habit)).toList();
+  @Test
+void theRulesOfVersionOneMissWrongSums() {
+assertThat(outcomes(Habit.HOSTILE, QueryVersion.V1)).anyMatch(one -> !one.right && one.causes.isEmpty()); }
+
+private static List<Outcome> outcomes(Habit habit) { return outcomes(habit, QueryVersion.LATEST); }
+
+/** One for each step of each story. */
+private static List<Outcome> outcomes(Habit habit, QueryVersion version) {
+List<Outcome> outcomes = IntStream.range(0, SEEDS * STEPS).mapToObj(i -> play(i / STEPS, habit, 1 + i % STEPS, version)).toList();
     if (System.getProperty("shelf.seeds") != null) {
       System.out.println(
-          habit
-              + " "
+          habit + " " + version + " "
               + outcomes.stream()
                   .collect(
                       Collectors.groupingBy(
@@ -71,9 +78,8 @@ class ShelfModelTest {
   }
 
   /** On the way, checks that one fresh count makes any sum right, and ends its doubts. */
-  private static Outcome play(long seed, Habit habit) {
-    ShelfStory story = new ShelfStory(seed, habit);
-    Transcript transcript = new Transcript();
+  private static Outcome play(long seed, Habit habit, int steps, QueryVersion version) { ShelfStory story = new ShelfStory(seed, habit, steps); Transcript transcript = new Transcript();
+transcript.play(List.of("version", "" + version.number()));
     story.lines().forEach(line -> transcript.play(List.of(line.split(" ", -1))));
     String text =
         "seed %d, shelf %d:\n%s\n".formatted(seed, story.shelf(), String.join("\n", story.lines()));
@@ -81,8 +87,8 @@ class ShelfModelTest {
     transcript.play(List.of(story.recount().split(" ", -1)));
     assertThat(judge(transcript, story, text))
         .isEqualTo(new Outcome(text, true, Set.of(), story.mendLooksInserted()));
-    return outcome;
-  }
+    boolean tells = outcome.right ? habit == Habit.CLEAN && !outcome.causes.isEmpty() : outcome.causes.isEmpty();
+return new Outcome(tells ? text : "", outcome.right, outcome.causes, outcome.excused); }
 
   private static Outcome judge(Transcript transcript, ShelfStory story, String text) {
     return new Outcome(

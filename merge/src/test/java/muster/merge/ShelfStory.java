@@ -26,7 +26,9 @@ final class ShelfStory {
     NAMED_IN_COUNTS,
     /** The ledger has no times and no waybills, and is imported before each count. */
     BARE_LEDGER,
-    /** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
+    /** A late entry is dated or named. Waybills are mistyped, mended and reused, and counts retyped. */
+HOSTILE,
+/** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
     CARELESS
   }
 
@@ -53,7 +55,8 @@ final class ShelfStory {
   private final List<String> lines = new ArrayList<>();
   private final List<Branch> branches = new ArrayList<>();
   private final List<Branch> units = new ArrayList<>();
-  private final List<Delivery> untyped = new ArrayList<>();
+  private final Waybills waybills;
+private final boolean sealed;
   private final List<Delivery> ledger = new ArrayList<>();
   private final Map<Delivery, Integer> typos = new HashMap<>();
   private final List<List<Delivery>> savedFiles = new ArrayList<>();
@@ -66,19 +69,21 @@ final class ShelfStory {
   private boolean revoked;
   private boolean mendLooksInserted;
 
-  ShelfStory(long seed, Habit habit) {
+  /** After so many steps, all paperwork is done, so that the records can tell what is there. */
+ShelfStory(long seed, Habit habit, int steps) {
     this.random = new Random(seed * 0x9e3779b97f4a7c15L);
     this.habit = habit;
+sealed = seed % 2 == 1;
+waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), record));
     slowBy = habit == Habit.CLEAN ? 0 : 25 * random.nextInt(2);
     Stream.of("A", "B", "C").forEach(name -> units.add(branch(name)));
     write(units.getFirst(), "add water 0");
-    for (int steps = 5 + random.nextInt(25); steps > 0; steps--) {
+    for (int step = 0; step < steps; step++) {
       now += 10;
       step(random.nextInt(units.size()));
     }
     now += 10;
-    while (!untyped.isEmpty()) {
-      typeIn();
+    while (!waybills.areAllTyped()) { waybills.typeIn(now);
     }
     typos.clear();
     importFile(anyOf(units), file(), true);
@@ -92,7 +97,7 @@ final class ShelfStory {
     return shelf;
   }
 
-  /** Whether an importer got a mended file that inserting rows in the last would give too. */
+  /** Whether, since the last count, an importer got a mended file that inserting rows in the last would give too. */
   boolean mendLooksInserted() {
     return mendLooksInserted;
   }
@@ -108,8 +113,8 @@ final class ShelfStory {
   private void step(int index) {
     Branch unit = units.get(index);
     switch (random.nextInt(habit == Habit.CLEAN ? 17 : 24)) {
-      case 0, 1, 2 -> untyped.add(deliver());
-      case 3, 4 -> typeIn();
+      case 0, 1, 2 -> shelf += waybills.deliver(now);
+      case 3, 4 -> waybills.typeIn(now);
       case 5, 6 -> take(unit);
       case 7 -> cancel(unit);
       case 8, 9, 10 -> addToLedger();
@@ -130,22 +135,9 @@ final class ShelfStory {
     return delivery;
   }
 
-  private void typeIn() {
-    if (untyped.isEmpty()) {
-      return;
-    }
-    Delivery delivery = untyped.removeFirst();
-    long time = habit == Habit.TRUE_TIMES || habit == Habit.BARE_LEDGER ? delivery.time : now;
-    for (int copies = 1 + random.nextInt(2); copies > 0; copies--) {
-      write(
-          anyOf(units),
-          "add water %d name=%s time=%d".formatted(delivery.amount, delivery.waybill, time));
-    }
-  }
-
   private void take(Branch unit) {
     int amount = 10 + 10 * random.nextInt(2);
-    if (shelf >= amount && (habit != Habit.CLEAN || untyped.isEmpty())) {
+    if (shelf >= amount && (habit != Habit.CLEAN || waybills.areAllTyped())) {
       shelf -= amount;
       takes.add(
           new Take(write(unit, "add water " + -amount + " role=take" + timeAt(unit)), amount));
@@ -249,7 +241,7 @@ final class ShelfStory {
   }
 
   private void count(Branch unit) {
-    boolean names = habit == Habit.CLEAN || habit == Habit.NAMED_IN_COUNTS;
+    
     if (habit == Habit.CLEAN || habit == Habit.BARE_LEDGER) {
       Branch importer = anyOf(units);
       importFile(importer, file(), true);
@@ -266,8 +258,8 @@ final class ShelfStory {
     }
     shelf -= Math.min(shelf, 7L * random.nextInt(2));
     now++;
-    String included = names ? list(" names=", untyped.stream().map(Delivery::waybill)) : "";
-    write(unit, "count water " + shelf + " time=" + now + covers + included);
+    for (List<String> names : waybills.includes()) { write(unit, "count water " + shelf + " time=" + now + covers + list(" names=", names.stream())); }
+mendLooksInserted = false;
   }
 
   /** The old branch reaches the hubs in the end. */
@@ -315,7 +307,8 @@ final class ShelfStory {
 
   private String write(Branch branch, String record) {
     String label = "r" + lines.size();
-    lines.add(label + ": " + branch.name + " " + record);
+    String cipher = sealed && record.startsWith("add ") ? " sealed=" + label : "";
+lines.add(label + ": " + branch.name + " " + record + cipher);
     branch.labels.add(label);
     return label;
   }

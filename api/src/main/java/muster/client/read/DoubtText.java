@@ -88,7 +88,10 @@ final class DoubtText {
       case DENIED_TAKE ->
           "%s is a take outside its dispatcher's grant. It is not subtracted, though the goods may have left. %s"
               .formatted(it, settle);
-      case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
+      case PRESUMED_COUNTED -> "%s is not added, because a count took in its name or id, but it may be another delivery. %s".formatted(it, settle);
+case REVIVED -> "%s may only say again what was withdrawn. %s Mend any file that it came from.".formatted(it, settle);
+case PARTLY_DENIED -> "%s does not count, because its unit's grant allowed only part of a change. %s".formatted(it, settle);
+case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
     };
   }
 

@@ -144,11 +144,15 @@ if (query.page().after() == null) {
   Answer standingValues(Item item, Occasion now) {
     Answer all = values(item);
     Predicate<Result> stands =
-        row -> KeyDoubt.isOpen(row) || (row instanceof Result.Sum && !isSetSinceItsSum(item, now));
+        row -> (KeyDoubt.isOpen(row) && (now.isBeforeFifthVersion() || !hasOnlyFiles(row))) || (row instanceof Result.Sum && !isSetSinceItsSum(item, now));
     return new Answer(all.results().stream().filter(stands).toList(), all.next());
   }
 
-  /** Whether the values alone cannot tell if the key was set after its sum came to zero. */
+  /** A phone's late photo is a log entry beside its report, and says nothing of the key. */
+private static boolean hasOnlyFiles(Result row) {
+return row instanceof Result.Log log && log.reports().stream().filter(KeyDoubt::isOpen).allMatch(entry -> entry.details().name().endsWith("/files") && (entry.content().protection() != null || entry.content().valueText().equals("null"))); }
+
+/** Whether the values alone cannot tell if the key was set after its sum came to zero. */
   static boolean needsLastChange(Answer values) {
     long setMillis = setMillis(values);
     return values.results().stream()

@@ -109,20 +109,20 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
     LinkResolver tracer = verdicts.tracer();
     byte[] series = add.series();
     FieldRecord own = source.read(add.address());
-    String requestId = own.requestId();
+    
     Predicate<Posting> heeded = other -> isHeeded(other, covers, verdicts);
-    Predicate<Posting> coveredRepeat =
-        other ->
-            source.scope().unitOf(other.segment()) == source.scope().unitOf(add.segment())
-                && !verdicts.stands(other)
-                && covers.has(other, verdicts)
-                && source.read(other.address()).requestId().equals(requestId);
+    
     RecordId origin = verdicts.originOf(add);
-    FactLabel byId = FactLabel.ofFold(series, requestId);
+    
     FactLabel byName = FactLabel.ofName(series, own.nameOrRequestId());
     return tracer.anyWith(series, byName, true, heeded)
         || tracer.anyWithOrigin(series, source.idAt(add.address()), true, heeded)
         || (origin != null && tracer.anyWithOrigin(series, origin, true, heeded))
-        || (!requestId.isEmpty() && tracer.anyWith(series, byId, false, coveredRepeat));
-  }
+        || hasCoveredRetry(add, covers, verdicts); }
+
+static boolean hasCoveredRetry(Posting add, ListedLogs covers, Verdicts verdicts) {
+QuerySource source = verdicts.source();
+String requestId = source.read(add.address()).requestId();
+Predicate<Posting> coveredRepeat = other -> source.scope().unitOf(other.segment()) == source.scope().unitOf(add.segment()) && !verdicts.stands(other) && covers.has(other, verdicts) && source.read(other.address()).requestId().equals(requestId);
+return !requestId.isEmpty() && verdicts.tracer().anyWith(add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat); }
 }

@@ -1,5 +1,12 @@
 package muster.hub.index;
 
+import java.util.function.ToLongFunction;
+import muster.merge.Content;
+import muster.proof.log.Device;
+import java.util.function.Function;
+import muster.merge.Series;
+import java.util.ArrayList;
+import muster.merge.Keys;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -18,7 +25,18 @@ final class DeviceReportReader {
   /** The key under which a search for a superseded record with some name is remembered. */
   private record SupersededName(FactLabel name) {}
 
-  private final QuerySource source;
+  /** The counted reports that are superseded by a record which {@link DeviceReports#resolves}. */
+private record Resolved() implements Selection {
+private record Resolving(Keys key) implements Verdicts.Heed {
+@Override public boolean heeds(Superseder by, long writer, Verdicts verdicts) { return DeviceReports.resolves(key, IndexKeys.parse(by.series()), by.ofDevice() && by.unit() == writer); } }
+
+@Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) { return HiddenReportReader.Settled.RECORDS.ruleFor(series, all, verdicts); }
+
+@Override public boolean includes(Posting record, Verdicts verdicts) {
+Series own = IndexKeys.parse(record.series());
+return verdicts.isSuperseded(record, new Resolving(Keys.one(own.kind(), own.key()))) && verdicts.counts(record); } }
+
+private final QuerySource source;
   private final Selector selector;
 
   /** One branch of each of some units. */
@@ -31,7 +49,18 @@ final class DeviceReportReader {
   }
 
   /** A phone with no candidate gives a superseded record. */
-  static Set<RecordAddress> lastsIn(OpenSeries set) {
+  static Set<RecordAddress> lastsIn(OpenSeries set) { return onEachBranch(set, DeviceReportReader::lasts); }
+
+/** The reports that nothing has ended, that are no candidates, and from which one differs. */
+static List<RecordAddress> buriedIn(SetReader set) {
+Set<RecordAddress> unended = onEachBranch(set.series(), DeviceReportReader::unended);
+List<SetReader.Tip> candidates = unended.isEmpty() ? List.of() : set.candidates();
+candidates.forEach(one -> unended.remove(one.posting().address()));
+return unended.stream().filter(one -> {
+Content said = Content.of(set.series().source().read(one), false);
+return candidates.stream().anyMatch(other -> !set.contentOf(other, false).agreesWith(said)); }).toList(); }
+
+private static Set<RecordAddress> onEachBranch(OpenSeries set, Function<DeviceReportReader, Stream<RecordAddress>> finder) {
     Map<Integer, Map<Long, List<Span>>> rounds = new HashMap<>();
     for (int segment : set.fold().segmentsWithDevices()) {
       UnitScope unit = set.source().scope().ownerOf(segment);
@@ -40,7 +69,7 @@ final class DeviceReportReader {
       }
     }
     Set<RecordAddress> found = new HashSet<>();
-    rounds.values().forEach(some -> new DeviceReportReader(set, some).lasts().forEach(found::add));
+    rounds.values().forEach(some -> finder.apply(new DeviceReportReader(set, some)).forEach(found::add));
     return found;
   }
 
@@ -64,12 +93,33 @@ final class DeviceReportReader {
         .isPresent();
   }
 
-  private Stream<RecordAddress> lasts() {
-    Map<Integer, Long> ends = new HashMap<>();
-    branches.values().forEach(spans -> spans.forEach(span -> ends.put(span.segment(), span.end())));
-    Range range = new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L));
+  private Range range() {
+Map<Integer, Long> ends = new HashMap<>();
+branches.values().forEach(spans -> spans.forEach(span -> ends.put(span.segment(), span.end())));
+return new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L)); }
+
+/** Goes back through each phone's reports, for as long as an earlier one may be unended. */
+private Stream<RecordAddress> unended() {
+Range range = range();
+Map<AtUnit, Subtotal> resolved = totals(new Resolved(), range);
+Map<AtUnit, List<DeviceReports.Sent<RecordAddress>>> searched = new HashMap<>();
+Map<AtUnit, DeviceReports<RecordAddress>> left = between(resolved, _ -> Long.MAX_VALUE, range);
+while (!left.isEmpty()) {
+Map<AtUnit, Long> ends = new HashMap<>();
+left.forEach((phone, rest) -> {
+var later = searched.computeIfAbsent(phone, _ -> new ArrayList<>());
+boolean allEnded = rest.lastEdit() == null && later.stream().anyMatch(one -> one.madeMillis() > rest.newestMillis());
+if (!allEnded && later.size() < DeviceReports.MAX_SEARCHED) {
+later.add(DeviceReports.Sent.of(rest.last(), rest.last().position(), deviceAt(rest.last())));
+ends.put(phone, rest.last().position()); } });
+left = ends.isEmpty() ? Map.of() : between(resolved, phone -> ends.getOrDefault(phone, 0L), range); }
+return searched.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream()); }
+
+private Device deviceAt(RecordAddress report) { return requireNonNull(source.read(report).details().device()); }
+
+private Stream<RecordAddress> lasts() { Range range = range();
     Map<AtUnit, Subtotal> settled = totals(HiddenReportReader.Settled.RECORDS, range);
-    Map<AtUnit, DeviceReports<RecordAddress>> open = after(settled, range);
+    Map<AtUnit, DeviceReports<RecordAddress>> open = between(settled, _ -> Long.MAX_VALUE, range);
     return totals(ByStatus.COUNTED, range).entrySet().stream()
         .flatMap(all -> {
           AtUnit phone = all.getKey();
@@ -85,14 +135,15 @@ final class DeviceReportReader {
     return selector.totals(selection.with(Trait.OF_DEVICE), range, this::phoneOf);
   }
 
-  private Map<AtUnit, DeviceReports<RecordAddress>> after(
-      Map<AtUnit, Subtotal> settled, Range range) {
+  private Map<AtUnit, DeviceReports<RecordAddress>> between(Map<AtUnit, Subtotal> settled, ToLongFunction<AtUnit> ends, Range range) {
     Map<AtUnit, DeviceReports<RecordAddress>> open = new HashMap<>();
     selector.walk(
         ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.OF_DEVICE),
         range,
         some -> {
-          Subtotal past = settled.get(phoneOf(some));
+          long end = ends.applyAsLong(phoneOf(some));
+if (some.last() >= end) { return some.first() < end; }
+Subtotal past = settled.get(phoneOf(some));
           if (past != null && some.first() < past.last()) {
             return some.last() > past.last();
           }
@@ -127,6 +178,6 @@ final class DeviceReportReader {
   }
 
   private long editedMillis(RecordAddress edit) {
-    return requireNonNull(requireNonNull(source.read(edit).details().device()).editedMillis());
+    return requireNonNull(deviceAt(edit).editedMillis());
   }
 }

@@ -1,5 +1,8 @@
 package muster.hub.index;
 
+import muster.proof.log.SheetRow;
+import java.util.HashSet;
+import java.util.Set;
 import muster.merge.QueryVersion;
 import java.util.Collections;
 import java.util.Comparator;
@@ -76,6 +79,7 @@ final class DoubtReader {
       if (isPossible(Cause.ENTERED_TWICE)) {
         findFirst(Cause.ENTERED_TWICE, new RecordDoubts.LoggedTwice());
       }
+if (mayRevive()) { findFirst(Cause.REVIVED, RevivalReader.Rows.of(series)); findFirst(Cause.REVIVED, new RevivalReader.Namesakes()); }
     }
   }
 
@@ -93,8 +97,11 @@ final class DoubtReader {
           .map(SetReader.Tip::posting)
           .filter(one -> DeviceReportReader.isWithdrawn(one, source.verdicts()))
           .forEach(one -> note(Cause.STILL_COUNTED, one.address()));
+if (!candidates.isEmpty() && mayRevive()) { RecordAddress winner = winnerOf(candidates).posting().address();
+if (RevivalReader.Rows.of(series).has(source.read(winner))) { note(Cause.REVIVED, winner); } }
     }
-    if (own && query.findsHiddenReports()) {
+    if (own && source.version() != QueryVersion.V1) { DeviceReportReader.buriedIn(set).forEach(one -> note(Cause.HIDDEN_REPORT, one)); }
+if (own && query.findsHiddenReports()) {
       HiddenReportReader.in(set).forEach(address -> note(Cause.HIDDEN_REPORT, address));
       if (!candidates.isEmpty()
           && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries())) {
@@ -103,7 +110,9 @@ final class DoubtReader {
     }
   }
 
-  private void findRevived(RecordAddress winner) {
+  private boolean mayRevive() { return source.version() != QueryVersion.V1 && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries()); }
+
+private void findRevived(RecordAddress winner) {
     FieldRecord again = source.read(winner);
     long unit = source.scope().unitOf(winner.segment());
     if (again.requestId().isEmpty()
@@ -156,6 +165,7 @@ final class DoubtReader {
     }
     if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) {
       findDeniedTakes(onTop);
+findFirst(Cause.PARTLY_DENIED, new SumRecordDoubts.HalfMoved(onTop.covers()));
     }
     if (series.hasAny(Trait.OLD_CORRECTION)) {
       findFirst(Cause.OLD_CORRECTION, onTop.with(Trait.OLD_CORRECTION));
@@ -189,8 +199,9 @@ final class DoubtReader {
   private void findAroundCount(RecordAddress count) {
     ListedLogs covers = new ListedLogs(count, false);
     boolean lostRow = series.hasBatches() && hasAny(new SumRecordDoubts.LostRows(covers));
-    long countedMillis = source.read(count).timeMillis();
-    findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(count, countedMillis, lostRow));
+    FactsAtCount facts = new FactsAtCount(count, source.read(count).timeMillis());
+findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(facts, lostRow));
+if (source.version() != QueryVersion.V1) { findFirst(Cause.PRESUMED_COUNTED, new FactsAtCount.Presumed(facts)); }
     if (covers.lacksAny(source.verdicts())
         && (hasAny(new SumRecordDoubts.MaybeCovered(covers)) || hasNameOrRowOnTop(count))) {
       note(Cause.LACKED_RECORDS, count);
@@ -220,7 +231,14 @@ final class DoubtReader {
         .firstExcluded(new RecordDoubts.MissedRows(onTop.covers()), pageStart(), slotsWanted())
         .addresses()
         .forEach(row -> note(Cause.EXCLUDED_ROW, row));
-  }
+if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) { findDeniedRows(onTop); } }
+
+private void findDeniedRows(AddsAfterCount onTop) {
+if (selector.lastDeniedOfEachUnit().isEmpty()) { return; }
+Set<String> displaced = new HashSet<>();
+for (Group group : selector.totalsByGroup(ByStatus.STANDING).keySet()) {
+if (source.batchOf(group) instanceof ImportBatch.Part(SheetRow row) && source.verdicts().isLeftOut(series.key(), group)) { displaced.add(row.sheet()); } }
+selector.firstDenied(new RecordDoubts.DeniedRows(displaced, onTop.covers()), pageStart(), slotsWanted()).addresses().forEach(row -> note(Cause.PARTLY_DENIED, row)); }
 
   private void findOnSuspects(boolean set) {
     Scope scope = source.scope();

@@ -187,12 +187,15 @@ final class LinkResolver {
 
   /** As {@link #anyWithOrigin}, for any other label. */
   boolean anyWith(byte[] series, FactLabel label, boolean includers, Predicate<Posting> test) {
-    return !with(series, label, includers, test, 1).isEmpty();
+    return !with(series, label, includers, scope::standingEnd, test, 1).isEmpty();
   }
 
-  /** At least each segment's first record with a label that passes a test, and is not excluded. */
+  /** Whether a record with a label passes a test, excluded or not. */
+boolean anyAtAll(byte[] series, FactLabel label, Predicate<Posting> test) { return !with(series, label, false, scope::end, test, 1).isEmpty(); }
+
+/** At least each segment's first record with a label that passes a test, and is not excluded. */
   List<RecordAddress> firstOnEachSegment(byte[] series, FactLabel label, Predicate<Posting> test) {
-    return with(series, label, false, test, Integer.MAX_VALUE);
+    return with(series, label, false, scope::standingEnd, test, Integer.MAX_VALUE);
   }
 
   /** Whether a link under a prefix passes a test, and names a record that is not excluded. */
@@ -202,7 +205,7 @@ final class LinkResolver {
 
   /** A new record with a label touches the first that had it, so that one is always noted. */
   private List<RecordAddress> with(
-      byte[] series, FactLabel label, boolean includers, Predicate<Posting> test, int limit) {
+      byte[] series, FactLabel label, boolean includers, IntToLongFunction ends, Predicate<Posting> test, int limit) {
     LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
     holders.first().forEach(holder -> note(holder.link().slot()));
     Predicate<RecordLink> wanted = unlessDenied(series, test);
@@ -210,13 +213,13 @@ final class LinkResolver {
         holders.first().stream()
             .filter(holder -> holder.includer() == includers)
             .map(LabelHolders.Holder::link)
-            .filter(link -> isWithin(link) && wanted.test(link))
+            .filter(link -> link.address().position() < ends.applyAsLong(link.address().segment()) && wanted.test(link))
             .limit(limit)
             .map(RecordLink::address)
             .collect(Collectors.toCollection(ArrayList::new));
     if (holders.overflowed() && found.size() < limit) {
       byte[] rest = IndexKeys.labelled(label, includers);
-      found.addAll(firstOnEachSegment(rest, scope::standingEnd, wanted, limit - found.size()));
+      found.addAll(firstOnEachSegment(rest, ends, wanted, limit - found.size()));
     }
     return found;
   }
@@ -251,9 +254,7 @@ final class LinkResolver {
     };
   }
 
-  private boolean isWithin(RecordLink link) {
-    return link.address().position() < scope.standingEnd(link.address().segment());
-  }
+  
 
   /** Records can name any number of units that do not exist, so those share one condition. */
   void note(Slot slot) {

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.Inclusions;
 import muster.merge.QueryVersion;
 import java.util.HashMap;
 import java.util.List;
@@ -57,12 +58,14 @@ record ListedLogs(RecordAddress count, boolean checked) {
   /** The entries by unit, as one read has them. A unit's are found when they are first needed. */
   static final class Located {
     private final Map<Long, List<Entry>> entries;
-    private final Map<Entry, List<Span>> paths = new HashMap<>();
+    private final Inclusions inclusions;
+private final Map<Entry, List<Span>> paths = new HashMap<>();
     private final Map<Integer, Long> ends = new HashMap<>();
 
     Located(QuerySource source, ListedLogs logs) {
       Count count = Objects.requireNonNull(source.read(logs.count).details().count());
-      entries =
+      inclusions = Inclusions.of(count);
+entries =
           (logs.checked ? count.checked() : count.covers())
               .stream()
                   .filter(entry -> entry.unit() != UnitId.ROSTER && entry.size() > 0)
@@ -121,7 +124,9 @@ return verdicts.source().version() == QueryVersion.V1 ? has(record, verdicts) : 
         || (origin != null && origin.position() < lackedEnd(origin.unit(), verdicts));
   }
 
-  boolean lacksAny(Verdicts verdicts) {
+  Inclusions inclusions(Verdicts verdicts) { return verdicts.source().locate(this).inclusions; }
+
+boolean lacksAny(Verdicts verdicts) {
     return verdicts.source().locate(this).entries.keySet().stream()
         .anyMatch(unit -> lackedEnd(unit, verdicts) > 0);
   }

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.merge.Withdrawals;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,7 +41,8 @@ final class NewestReader {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts);
+      QuerySource source = verdicts.source();
+return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts) && !(record.has(Trait.ZERO) && Withdrawals.onlyWithdraws(source.read(record.address()), source.version()));
     }
   }
 

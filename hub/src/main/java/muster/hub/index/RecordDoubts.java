@@ -143,11 +143,7 @@ final class RecordDoubts {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      boolean settled =
-          IndexKeys.opOf(record.series()) == Op.ADD
-              ? covers != null && covers.has(record, verdicts)
-              : verdicts.isSuperseded(record);
-      return !settled
+      return !isSettled(record, covers, verdicts)
           && !verdicts.anyWithIdentity(record.series(), verdicts.identityOf(record), _ -> true);
     }
   }
@@ -232,4 +228,18 @@ final class RecordDoubts {
                           IndexKeys.kindOf(series), scope.unitOf(group.segment()), batch)));
     }
   }
+
+/** For {@link Cause#PARTLY_DENIED}, among the denied rows of these sheets. */
+record DeniedRows(Set<String> sheets, @Nullable ListedLogs covers) implements Selection {
+private record Listed(String kind, SheetRow row, long writer) implements Dependencies.Condition {
+@Override public boolean holdsIn(QuerySource source) { return source.sheets().choice(SheetReader.seriesOf(kind, row)).listsOwn(row, writer); } }
+
+@Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+long writer = verdicts.source().scope().unitOf(all.segment());
+return verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part(SheetRow row) && sheets.contains(row.sheet()) && verdicts.tracer().holds(new Listed(IndexKeys.kindOf(series), row, writer)) ? Rule.MIXED : Rule.NEVER; }
+
+@Override public boolean includes(Posting record, Verdicts verdicts) { return !isSettled(record, covers, verdicts); } }
+
+private static boolean isSettled(Posting record, @Nullable ListedLogs covers, Verdicts verdicts) {
+return IndexKeys.opOf(record.series()) == Op.ADD ? covers != null && covers.has(record, verdicts) : verdicts.isSuperseded(record); }
 }

@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import muster.merge.QueryVersion;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.ListedLogs.Extent;
@@ -146,43 +148,34 @@ final class SumRecordDoubts {
    *
    * @param lostRow whether any record is among the {@link LostRows}
    */
-  record Crossing(RecordAddress count, long countedMillis, boolean lostRow) implements Selection {
+  record Crossing(FactsAtCount facts, boolean lostRow) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      Rule onTop = new AddsAfterCount(count).ruleFor(series, all, verdicts);
+      Rule onTop = facts.onTop().ruleFor(series, all, verdicts);
       if (onTop == Rule.NEVER || all.group().has(Trait.ZERO)) {
         return onTop.and(Rule.ONLY_IF_FLAGGED);
       }
-      if (replacesLostRow(all.group(), verdicts)) {
-        return onTop;
-      }
-      Extent checked = checked().extentOf(all, verdicts);
-      if (all.oldestMillis() > countedMillis || checked == Extent.INSIDE) {
+      // A covered row is added if the count did not cover its sheet record.
+Extent covered = verdicts.source().version() == QueryVersion.V1 ? Extent.OUTSIDE : facts.covers().extentOf(all, verdicts);
+if (covered == Extent.INSIDE || replacesLostRow(all.group(), verdicts)) { return onTop; }
+if (covered == Extent.ACROSS) { return Rule.MIXED; }
+      Extent checked = facts.checked().extentOf(all, verdicts);
+      if (all.oldestMillis() > facts.countedMillis() || checked == Extent.INSIDE) {
         return onTop.and(Rule.ONLY_IF_FLAGGED);
       }
       return onTop
           .and(checked.beyond())
-          .and(all.newestMillis() <= countedMillis ? Rule.UNLESS_FLAGGED : Rule.MIXED);
+          .and(all.newestMillis() <= facts.countedMillis() ? Rule.UNLESS_FLAGGED : Rule.MIXED);
     }
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      boolean crosses =
-          record.has(Trait.ZERO)
-              ? record.has(Trait.CANCEL) && corrects(record, verdicts)
-              : replacesLostRow(record.group(), verdicts)
-                  || isLate(record, verdicts)
-                  || corrects(record, verdicts);
-      return crosses && new AddsAfterCount(count).includes(record, verdicts);
+      if (!facts.onTop().includes(record, verdicts)) { return false; }
+return record.has(Trait.ZERO) ? record.has(Trait.CANCEL) && corrects(record, verdicts)
+: replacesLostRow(record.group(), verdicts) || facts.isLate(record, verdicts) || corrects(record, verdicts) || (verdicts.source().version() != QueryVersion.V1 && !facts.isPlainlyNew(record, verdicts));
     }
 
-    private boolean isLate(Posting record, Verdicts verdicts) {
-      return record.timeMillis() <= countedMillis && !checked().has(record, verdicts);
-    }
-
-    private ListedLogs checked() {
-      return new ListedLogs(count, true);
-    }
+    
 
     private boolean replacesLostRow(Group group, Verdicts verdicts) {
       return lostRow && verdicts.source().batchOf(group) instanceof ImportBatch.Part;
@@ -192,30 +185,12 @@ final class SumRecordDoubts {
      * Whether it supersedes an add that is late or taken in, or cancels one that does not stand.
      */
     private boolean corrects(Posting record, Verdicts verdicts) {
-      byte[] series = record.series();
-      Predicate<Posting> takenIn =
-          add ->
-              add.isAdd()
-                  && record.position()
-                      < verdicts
-                          .tracer()
-                          .endOfRightOver(verdicts.tracer().targetOf(add), record.segment())
-                  && (isLate(add, verdicts) || new AddsAfterCount(count).takesIn(add, verdicts));
-      for (RecordId id : verdicts.source().read(record.address()).supersedes()) {
-        Posting listed = verdicts.tracer().find(series, id);
-        RecordId origin =
-            listed != null && verdicts.stands(listed) ? verdicts.originOf(listed) : null;
-        boolean stands =
-            (listed != null && verdicts.stands(listed))
-                || verdicts.anyCopyOf(series, id, _ -> true);
-        if ((record.has(Trait.CANCEL) && !stands)
-            || verdicts.anyWithIdentity(series, id, takenIn)
-            || (origin != null && verdicts.anyWithIdentity(series, origin, takenIn))) {
-          return true;
-        }
-      }
-      return false;
-    }
+      return FactsAtCount.supersedesAny(record, verdicts, add -> facts.isLate(add, verdicts) || facts.onTop().takesIn(add, verdicts))
+|| (record.has(Trait.CANCEL) && !verdicts.source().read(record.address()).supersedes().stream().allMatch(id -> namesStanding(record.series(), id, verdicts))); }
+
+private static boolean namesStanding(byte[] series, RecordId id, Verdicts verdicts) {
+Posting listed = verdicts.tracer().find(series, id);
+return (listed != null && verdicts.stands(listed)) || verdicts.anyCopyOf(series, id, _ -> true); }
   }
 
   /** The rows that a sheet or an old import has dropped since a count, and nothing repeats. */
@@ -226,15 +201,16 @@ final class SumRecordDoubts {
       boolean dropped =
           Stream.of(Trait.REPEAT, Trait.COUNT, Trait.ZERO).noneMatch(group::has)
               && verdicts.isLeftOut(series, group)
-              && !SheetReader.leavesOut(verdicts, series, group, covers);
-      return dropped ? covers.extentOf(all, verdicts).within() : Rule.NEVER;
+              ;
+if (!dropped) { return Rule.NEVER; }
+Extent covered = covers.extentOf(all, verdicts);
+return SheetReader.leavesOut(verdicts, series, group, covers) ? covered.beyond().and(Rule.ONLY_IF_FLAGGED) : covered.within();
     }
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       return verdicts.stands(record)
-          && covers.has(record, verdicts)
-          && (!record.has(Trait.NAMED)
+          && (covers.has(record, verdicts) ? AddsAfterCount.wasThere(record, covers, verdicts) : verdicts.source().version() != QueryVersion.V1 && new AddsAfterCount(covers.count()).takesIn(record, verdicts)) && (!record.has(Trait.NAMED)
               || verdicts.holderOf(record.series(), verdicts.nameOf(record)) == null);
     }
   }
@@ -252,4 +228,17 @@ final class SumRecordDoubts {
       return verdicts.stands(record) && covers.mayHave(record, verdicts);
     }
   }
+
+/** For {@link Cause#PARTLY_DENIED}. {@code covers} is null unless the sum has a count. */
+record HalfMoved(@Nullable ListedLogs covers) implements Selection {
+@Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+return Stream.of(Trait.REPEAT, Trait.COUNT, Trait.ZERO).anyMatch(all.group()::has) ? Rule.NEVER : Rule.ONLY_IF_FLAGGED; }
+
+@Override public byte[] flagsOf(byte[] series) { return IndexKeys.supersededIn(series); }
+
+@Override public boolean includes(Posting record, Verdicts verdicts) {
+QuerySource source = verdicts.source();
+RecordId id = source.idAt(record.address());
+return verdicts.tracer().any(IndexKeys.superseded(id), by -> by.unit() == id.unit() && source.scope().denies(source.postingAt(by.address())))
+&& verdicts.statusOf(record) == Status.VOID && (covers == null || !covers.has(record, verdicts)); } }
 }

@@ -1,0 +1,48 @@
+// "Adds that a count did not see" in docs/queries.md.
+import { idText } from '../record.mjs';
+import { foldName } from './fold.mjs';
+import { groupBy } from './order.mjs';
+import { adds, factOf, liveCounts } from './sums.mjs';
+
+const MAX_RENAMINGS = 8;
+const isLive = ({ status, namesake }) => status === 'counted' || namesake;
+const textsOf = ({ name, requestId }) => [name, requestId].filter(Boolean);
+const lists = ({ count }, add) => count.records.some((id) => [add.text, add.identity].includes(idText(id)));
+
+export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
+
+function knownFacts({ series, sum }) {
+  const isIncluded = (add) => lists(sum.winner, add) || sum.winner.count.names.includes(add.name ?? add.requestId);
+  const isCutOff = (add) => add.status === 'excluded' && add.name && add.isFirstOnItsBranch;
+  const isKnown = (add) => (add.stands ? sum.isLate(add) || sum.isCovered(add) || sum.coversARetryOf(add) || isIncluded(add) : isCutOff(add) && sum.isCovered(add));
+  return new Set(adds(series.records).filter(isKnown).map(factOf));
+}
+
+export function notPlainlyNew({ series, sum }) {
+  if (!sum.winner) return [];
+  const standing = adds(series.standing);
+  const crossed = new Set([...knownFacts({ series, sum }), ...standing.filter(sum.takesIn).map(factOf)]);
+  for (let round = 0; round < MAX_RENAMINGS; round++) {
+    const corrections = standing.filter((add) => crossed.has(factOf(add))).flatMap(({ superseders }) => superseders);
+    adds(corrections).filter((by) => by.series === series).forEach((by) => crossed.add(factOf(by)));
+  }
+  const counts = liveCounts(series);
+  const folds = new Set(counts.flatMap(({ count }) => count.names.map(foldName)));
+  const isNamed = (add) => textsOf(add).some((text) => folds.has(foldName(text))) || counts.some((count) => lists(count, add));
+  return sum.added.filter((add) => add.amount !== 0n && (crossed.has(factOf(add)) || isNamed(add)));
+}
+
+export function presumedCounted({ series, sum }) {
+  if (!sum.winner) return [];
+  const standing = adds(series.standing);
+  const known = knownFacts({ series, sum });
+  const mayMeanAnother = (add, [text] = textsOf(add)) =>
+    add.status === 'counted' && sum.winner.count.names.includes(text) &&
+    standing.some((other) => textsOf(other).includes(text) && factOf(other) !== factOf(add) && other.amount !== add.amount && !(sum.isLate(add) && sum.isCovered(other)));
+  return [...groupBy(standing.filter(sum.takesIn), factOf)].flatMap(([fact, all]) => {
+    const live = all.filter(isLive);
+    const isClear = known.has(fact) && live.every(({ amount }) => amount === live[0].amount) && !all.some((add) => add.superseders.some((by) => isByAnotherFact(add, by)));
+    const covered = live.find((add) => add.amount !== 0n && sum.isCovered(add));
+    return live.filter((add) => add.amount !== 0n && !sum.isCovered(add) && (!(isClear || covered?.amount === add.amount) || mayMeanAnother(add)));
+  });
+}
