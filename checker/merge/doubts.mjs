@@ -70,6 +70,15 @@ function enteredTwice({ series, sum }) {
   return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add) || isOfCancelledRef(add));
 }
 
+function rivalCorrections({ series, sum }) {
+  const counts = (by) => isAdd(by) && by.series === series && by.name && by.amount !== 0n && by.status === 'counted';
+  return series.standing
+    .filter((add) => isAdd(add) && add.status === 'void')
+    .map(({ superseders }) => superseders.filter(counts))
+    .filter((corrections) => corrections.some(({ id }) => id.unit !== corrections[0].id.unit))
+    .flatMap((corrections) => corrections.filter((one) => !sum.takesIn(one)));
+}
+
 function speltOtherwise(at) {
   const { series, sum } = at;
   const matters = (record) => record.op === 'log' || (isAdd(record) && record.amount !== 0n && !isOld(record));
@@ -256,8 +265,12 @@ function revived(at) {
   const isEnded = (entry) => entry.superseders.some((by) => (by.id.unit === entry.id.unit ? by.name !== entry.name : isByAnotherFact(entry, by)));
   const ended = groupBy(series.standing, (entry) => entry.op === 'log' && isEnded(entry) && entry.name);
   const isEntryAgain = (one, [first] = ended.get(one.name) ?? []) => first && (one.supersedes.length > 0 || one.protection || first.protection || agree(one, first));
+  const isCarriedPast = (one) =>
+    !one.device &&
+    set.last?.some(({ origin, device, superseded }) =>
+      origin && !device && superseded && [one.id, one.origin].some((id) => id?.unit === origin.unit && id.position < origin.position));
   const shown = { add: [], set: [highest(set.candidates)].filter(Boolean) }[series.op] ?? inTheValue(at);
-  return shown.filter((one) => isRowAgain(one) || isEntryAgain(one));
+  return shown.filter((one) => isRowAgain(one) || isEntryAgain(one) || isCarriedPast(one));
 }
 
 function partlyDenied({ records, series, sum }) {
@@ -277,7 +290,7 @@ const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', either(enteredTwice, speltOtherwise)],
+  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(rivalCorrections))],
   ['rival_versions', rivalVersions],
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],

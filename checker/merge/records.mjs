@@ -25,7 +25,6 @@ export class Records {
   #byId = new Map();
   #entries;
   #listing;
-  #copies;
 
   /**
    * `logs` has the records of each of the frontier's entries but the roster's, each with its `id`.
@@ -136,27 +135,28 @@ export class Records {
       record.status = record.stands ? 'counted' : 'repeat';
     }
     const standing = this.all.filter(({ stands }) => stands);
-    this.#copies = groupBy(standing, (record) => record.origin && record.seriesName + record.identity);
+    const copies = groupBy(standing, (record) => record.origin && record.seriesName + record.identity);
     for (const record of standing.filter(({ origin }) => origin)) {
       const original = this.#byId.get(record.identity);
       const originalStands = original?.stands && !original.origin && original.series === record.series;
-      record.isSpare = originalStands || this.#copies.get(record.seriesName + record.identity)[0] !== record;
+      record.isSpare = originalStands || copies.get(record.seriesName + record.identity)[0] !== record;
     }
   }
 
   #findSuperseders() {
     const pairs = this.all.flatMap((by) => by.supersedes.map((id) => ({ by, id })));
     this.#listing = groupBy(pairs, ({ id }) => idText(id));
+    const isHeeded = ({ stands, status }) => (this.version > 1 ? status !== 'denied' : stands);
+    const copies = groupBy(this.all.filter(isHeeded), (record) => record.origin && record.seriesName + record.identity);
     for (const record of this.all) {
-      record.supersessions = this.#supersessionsOf(record);
+      record.supersessions = this.#supersessionsOf(record, copies.get(record.seriesName + record.identity) ?? []);
       record.superseders = [...new Set(record.supersessions.map(({ by }) => by))];
       record.superseded = record.superseders.length > 0;
     }
   }
 
   /** Each has the record that supersedes, and the unit whose word it takes away. */
-  #supersessionsOf(record) {
-    const copies = this.#copies.get(record.seriesName + record.identity) ?? [];
+  #supersessionsOf(record, copies) {
     const names = [record.text, record.identity, ...copies.map(({ text }) => text)];
     const author = record.id.unit;
     const found = names.flatMap((text) => this.#listing.get(text) ?? []).map(({ by }) => ({ by, author }));

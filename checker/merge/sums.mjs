@@ -17,15 +17,15 @@ export function sumBy(records, series, winner) {
   const isCovered = (record) => records.isWithin(record, covers);
   const copyOf = ({ seriesName, identity }) => seriesName + identity;
   const copied = new Set(records.all.filter((each) => each.origin && each.status !== 'denied' && isCovered(each)).map(copyOf));
-  const sheetsThen = winner && new Sheets(records, (each) => isCovered(each) || (records.version > 1 && copied.has(copyOf(each))));
+  const coversItOrACopy = (record) => isCovered(record) || copied.has(copyOf(record));
+  const sheetsThen = winner && new Sheets(records, records.version > 1 ? coversItOrACopy : isCovered);
   const wasThere = (add) => isCovered(add) && !sheetsThen.leavesOut(add);
   const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
   const coversARetryOf = (add) => add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use));
   const isTakenIn = (add) =>
-    wasThere(add) ||
-    (copied.has(copyOf(add)) && !sheetsThen.leavesOut(add)) ||
+    (coversItOrACopy(add) && !sheetsThen.leavesOut(add)) ||
     coversARetryOf(add) ||
     ids.has(add.text) ||
     ids.has(add.identity) ||
@@ -34,7 +34,7 @@ export function sumBy(records, series, winner) {
   const takesIn = (add) => facts.has(factOf(add));
   const added = adds(series.counted).filter((add) => !takesIn(add));
   const isLate = (add) => add.time <= winner.time && !records.isWithin(add, winner.count.checked);
-  return { winner, names, isCovered, coversARetryOf, isLate, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
+  return { winner, names, isCovered, coversARetryOf, coversItOrACopy, isLate, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
 /** The winner and its rivals, and whether the last round still found a count. */

@@ -14,7 +14,7 @@ export const isByAnotherFact = (record, by) => by.series !== record.series || by
 function knownFacts({ series, sum }) {
   const isIncluded = (add) => lists(sum.winner, add) || sum.winner.count.names.includes(add.name ?? add.requestId);
   const isCutOff = (add) => add.status === 'excluded' && add.name && add.isFirstOnItsBranch;
-  const isKnown = (add) => (add.stands ? sum.isLate(add) || sum.isCovered(add) || sum.coversARetryOf(add) || isIncluded(add) : isCutOff(add) && sum.isCovered(add));
+  const isKnown = (add) => (add.stands ? sum.isLate(add) || sum.coversItOrACopy(add) || sum.coversARetryOf(add) || isIncluded(add) : isCutOff(add) && sum.isCovered(add));
   return new Set(adds(series.records).filter(isKnown).map(factOf));
 }
 

@@ -91,6 +91,13 @@ function history(seed) {
     const keep = own.length > 0 && below(4) > 0 ? any(own).label : '';
     play(`grant ${limited} writes=${areas()} supersedes=${areas()} counts=${areas()} keep=${keep} ${maybe(4, () => `quota=${below(400)}`)}`);
   }
+  if (seed % 12 === 1) {
+    play(`m1: A add ${KEYS[0]} 5 ${any(['name=WB1', 'row=s/p'])}`);
+    play('m2: A sheet s v1 parts=p');
+    play(`grant A writes=k:${any(KEYS.slice(0, 3))} supersedes=k:s keep=m2`);
+    play(`m3: A add ${any([`${KEYS[0]} 5 row=s/q`, `${KEYS[2]} 5 supersedes=m1`])}`);
+    play(`m4: A ${any(['sheet s v2 parts=q', `add ${KEYS[0]} 0 name=WB1 supersedes=m1`])}`);
+  }
   return { story, lines, below, selections: seed >= SEEDS ? 12 : 2 };
 }
 

@@ -126,8 +126,11 @@ public record QuestionText(
     MalformedException.require(
         form.matches(), "'" + text + "' has none of =, !=, <, <=, > and >=, as in state=closed");
     String field = form.group(1).isEmpty() ? ValueFields.WHOLE : form.group(1);
-    Comparison unquoted = Comparison.written(field, form.group(2), form.group(3).replaceFirst("^\"(.*)\"$", "$1"));
-return SelectParameters.needsQuotes(unquoted) ? unquoted : Comparison.written(field, form.group(2), form.group(3));
+    Comparison unquoted =
+        Comparison.written(field, form.group(2), form.group(3).replaceFirst("^\"(.*)\"$", "$1"));
+    return SelectParameters.needsQuotes(unquoted)
+        ? unquoted
+        : Comparison.written(field, form.group(2), form.group(3));
   }
 
   /** A dashboard gives its range in milliseconds since 1970. */

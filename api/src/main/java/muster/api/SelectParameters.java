@@ -61,12 +61,18 @@ public final class SelectParameters {
   }
 
   /** Whether its value would otherwise be read as part of the operator. */
-public static boolean needsQuotes(Comparison one) { return one.expected().matches("\"*[=!<>~].*"); }
+  public static boolean needsQuotes(Comparison one) {
+    return one.expected().matches("\"*[=!<>~].*");
+  }
 
-private static String text(Comparison one) {
-return (needsQuotes(one) ? new Comparison(one.field(), one.operator(), '"' + one.expected() + '"') : one).text(); }
+  private static String text(Comparison one) {
+    return (needsQuotes(one)
+            ? new Comparison(one.field(), one.operator(), '"' + one.expected() + '"')
+            : one)
+        .text();
+  }
 
-private static String time(long millis) {
+  private static String time(long millis) {
     return millis >= 0 && millis < LAST_DATED_MILLIS
         ? Instant.ofEpochMilli(millis).toString()
         : String.format(Locale.ROOT, "%013d", millis);

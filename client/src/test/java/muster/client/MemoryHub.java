@@ -135,7 +135,9 @@ public final class MemoryHub implements HubReads {
         question.cursor() == null ? null : cursors.get(Integer.parseInt(question.cursor()));
     Proved at = cursor == null ? provedFor(options) : cursor.at;
     int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
-    Page page = new Page(limit, question.blobs(), cursor == null ? null : cursor.after);
+    Page page =
+        new Page(limit, question.blobs(), cursor == null ? null : cursor.after)
+            .in(question.version());
     Query query = queryOf(question.subject(), page, new Names(at.view.roster()));
     // The merge has only today's rules of doubt, so by former ones it finds none.
     boolean former = question.subject() instanceof Question.FormerDoubtsOn;

@@ -26,12 +26,14 @@ public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSu
   }
 
   /** These values with notice of their doubts, so that nobody can cut those from a proof unseen. */
-public Answer noting(Answer doubts) {
-List<String> keys = doubts.results.stream().map(row -> row.series().key()).toList();
-return keys.isEmpty() ? this : new Answer(results, next, new RowSummary(List.of(), List.of(), keys));
-}
+  public Answer noting(Answer doubts) {
+    List<String> keys = doubts.results.stream().map(row -> row.series().key()).toList();
+    return keys.isEmpty()
+        ? this
+        : new Answer(results, next, new RowSummary(List.of(), List.of(), keys));
+  }
 
-/** The canonical bytes. */
+  /** The canonical bytes. */
   public byte[] encode() {
     Encoder out = new Encoder();
     write(out);

@@ -55,21 +55,33 @@ public record Content(
   }
 
   /**
-   * Whether two records are known to have one content. An amount is never hidden, so from version 2 on the
-   * ciphertexts of two adds tell them no further apart.
+   * Whether two records are known to have one content. An amount is never hidden, so from version 2
+   * on the ciphertexts of two adds tell them no further apart.
    */
-  public static boolean isSame(FieldRecord one, FieldRecord other, QueryVersion version) { return compared(one, version).equals(compared(other, version)); }
+  public static boolean isSame(FieldRecord one, FieldRecord other, QueryVersion version) {
+    return compared(one, version).equals(compared(other, version));
+  }
 
   /** Whether two records have one content, or could have once they are opened. */
-  public static boolean mayBeSame(FieldRecord one, FieldRecord other, QueryVersion version) { return (version != QueryVersion.V1 && (one.isProtected() || other.isProtected())) || isSame(one, other, version); }
+  public static boolean mayBeSame(FieldRecord one, FieldRecord other, QueryVersion version) {
+    return (version != QueryVersion.V1 && (one.isProtected() || other.isProtected()))
+        || isSame(one, other, version);
+  }
 
-  private static Content compared(FieldRecord record, QueryVersion version) { boolean hidesNothing = version != QueryVersion.V1 && record.op() == Op.ADD && record.isProtected();
+  private static Content compared(FieldRecord record, QueryVersion version) {
+    boolean hidesNothing =
+        version != QueryVersion.V1 && record.op() == Op.ADD && record.isProtected();
     return of(hidesNothing ? record.with(record.details().withProtection(null)) : record, false);
   }
 
-  /** Whether a {@code set} value could be taken for a count of its key. A protected one with no clear field could. */
-public boolean mayBeWholeNumber(QueryVersion version) {
-return WHOLE_NUMBER.matcher(valueText()).matches() || (version != QueryVersion.V1 && protection != null && valueText().equals("{}")); }
+  /**
+   * Whether a {@code set} value could be taken for a count of its key. A protected one with no
+   * clear field could.
+   */
+  public boolean mayBeWholeNumber(QueryVersion version) {
+    return WHOLE_NUMBER.matcher(valueText()).matches()
+        || (version != QueryVersion.V1 && protection != null && valueText().equals("{}"));
+  }
 
   /**
    * Whether both say the same. Two witnesses who agree still take different photos. Only a reader

@@ -14,7 +14,7 @@ final class CountCoverage {
   private final PlacedRecord count;
   private final ListedEntries covers;
   private final ListedEntries checked;
-private final CurrentSheets sheetsThen;
+  private final CurrentSheets sheetsThen;
   private final ScratchTable listed;
   private final ScratchTable facts;
 
@@ -23,8 +23,10 @@ private final CurrentSheets sheetsThen;
     this.count = count;
     FrontierRecords records = sum.frontier();
     covers = new ListedEntries(records, countOf(count).covers());
-checked = new ListedEntries(records, countOf(count).checked());
-    sheetsThen = new CurrentSheets(records, sum.version(), sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
+    checked = new ListedEntries(records, countOf(count).checked());
+    sheetsThen =
+        new CurrentSheets(
+            records, sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
     facts = records.newTable();
@@ -61,9 +63,11 @@ checked = new ListedEntries(records, countOf(count).checked());
   }
 
   /** Whether it is dated at or before the count, and nobody has said that it came later. */
-boolean isLate(PlacedRecord add) { return add.record().timeMillis() <= count.record().timeMillis() && !checked.has(add); }
+  boolean isLate(PlacedRecord add) {
+    return add.record().timeMillis() <= count.record().timeMillis() && !checked.has(add);
+  }
 
-/** The counted adds that come on top of the count. */
+  /** The counted adds that come on top of the count. */
   Stream<PlacedRecord> added() {
     return sum.counted().filter(one -> one.record().op() == Op.ADD && !takesIn(one));
   }
@@ -73,9 +77,12 @@ boolean isLate(PlacedRecord add) { return add.record().timeMillis() <= count.rec
   }
 
   private boolean wasThereOrACopy(PlacedRecord add) {
-    return coversItOrACopy(add) && !sheetsThen.leaveOut(add); }
+    return coversItOrACopy(add) && !sheetsThen.leaveOut(add);
+  }
 
-private boolean coversItOrACopy(PlacedRecord record) { return covers.has(record) || sum.frontier().allCopiesOf(record).anyMatch(covers::has); }
+  boolean coversItOrACopy(PlacedRecord record) {
+    return covers.has(record) || sum.frontier().allCopiesOf(record).anyMatch(covers::has);
+  }
 
   /** Notes what counts include, and the request ids of the repeats that are covered. */
   private void noteListed(PlacedRecord record) {
@@ -93,9 +100,11 @@ private boolean coversItOrACopy(PlacedRecord record) { return covers.has(record)
     }
   }
 
-  boolean coversARetryOf(PlacedRecord add) { return !listed.isEmpty() && listed.has(LookupKey.of(add.unit(), add.record().requestId())); }
+  boolean coversARetryOf(PlacedRecord add) {
+    return !listed.isEmpty() && listed.has(LookupKey.of(add.unit(), add.record().requestId()));
+  }
 
-private boolean isListed(PlacedRecord add) {
+  private boolean isListed(PlacedRecord add) {
     String requestId = add.record().requestId();
     return !listed.isEmpty()
         && Stream.of(

@@ -12,13 +12,13 @@ final class CurrentSheets {
   private static final int MAX_REMEMBERED = 1024;
 
   private final FrontierRecords records;
-private final QueryVersion version;
   private final Predicate<PlacedRecord> known;
   private final Map<Series, SheetChoice> choices = new HashMap<>();
 
-  CurrentSheets(FrontierRecords records, QueryVersion version, Predicate<PlacedRecord> known) { this.records = records; this.version = version; this.known = known; }
-
-QueryVersion version() { return version; }
+  CurrentSheets(FrontierRecords records, Predicate<PlacedRecord> known) {
+    this.records = records;
+    this.known = known;
+  }
 
   static Series seriesOf(String kind, SheetRow row) {
     return new Series(kind, row.sheet(), Op.SHEET);

@@ -1,15 +1,15 @@
 package muster.merge;
 
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.log.Device;
 
@@ -47,19 +47,42 @@ final class DeviceReportFinder {
   }
 
   /** The reports that nothing has ended, that are no candidates, and from which one differs. */
-static Stream<PlacedRecord> buriedIn(SeriesRecords set) {
-if (reports(set).findAny().isEmpty()) { return Stream.empty(); }
-Keys key = Keys.one(set.series().kind(), set.series().key());
-Predicate<PlacedRecord> resolved = set.frontier().supersededBy(set.series(), (by, id) -> DeviceReports.resolves(key, by.series(), by.isOfDevice() && by.unit() == id.unit()));
-List<PlacedRecord> candidates = set.candidates();
-Map<OnBranch, List<DeviceReports.Sent<Long>>> open = reduce(set, reports(set).filter(one -> !set.isSuperseded(one)), reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER),
-one -> new ArrayList<>(List.of(DeviceReports.Sent.of(one.address(), one.id().position(), deviceOf(one)))),
-(some, more) -> { some.addAll(more); return some; });
-return open.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream()).map(set.frontier()::at)
-.filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
-.filter(one -> candidates.stream().anyMatch(other -> !other.report().content().agreesWith(one.report().content()))); }
+  static Stream<PlacedRecord> buriedIn(SeriesRecords set) {
+    if (reports(set).findAny().isEmpty()) {
+      return Stream.empty();
+    }
+    Keys key = Keys.one(set.series().kind(), set.series().key());
+    Predicate<PlacedRecord> resolved =
+        set.frontier()
+            .supersededBy(
+                set.series(),
+                (by, id) ->
+                    DeviceReports.resolves(
+                        key, by.series(), by.isOfDevice() && by.unit() == id.unit()));
+    List<PlacedRecord> candidates = set.candidates();
+    Map<OnBranch, List<DeviceReports.Sent<Long>>> open =
+        reduce(
+            set,
+            reports(set).filter(one -> !set.isSuperseded(one)),
+            reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER),
+            one ->
+                new ArrayList<>(
+                    List.of(
+                        DeviceReports.Sent.of(one.address(), one.id().position(), deviceOf(one)))),
+            (some, more) -> {
+              some.addAll(more);
+              return some;
+            });
+    return open.values().stream()
+        .flatMap(sent -> DeviceReports.unended(sent).stream())
+        .map(set.frontier()::at)
+        .filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
+        .filter(one ->
+            candidates.stream()
+                .anyMatch(other -> !other.report().content().agreesWith(one.report().content())));
+  }
 
-private static Stream<PlacedRecord> reports(SeriesRecords set) {
+  private static Stream<PlacedRecord> reports(SeriesRecords set) {
     return set.counted().filter(PlacedRecord::isOfDevice);
   }
 

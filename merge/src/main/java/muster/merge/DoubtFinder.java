@@ -1,14 +1,14 @@
 package muster.merge;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.merge.Report.Status;
 import muster.proof.log.Op;
@@ -104,32 +104,62 @@ public final class DoubtFinder {
       withdrawnElsewhere().forEach(one -> found.accept(Cause.STILL_COUNTED, one));
     }
     if (query.version() != QueryVersion.V1) {
-revived().forEach(one -> found.accept(Cause.REVIVED, one));
-partlyDenied().forEach(one -> found.accept(Cause.PARTLY_DENIED, one));
-DeviceReportFinder.buriedIn(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one)); }
-if (op == Op.SET && query.findsHiddenReports()) {
+      revived().forEach(one -> found.accept(Cause.REVIVED, one));
+      partlyDenied().forEach(one -> found.accept(Cause.PARTLY_DENIED, one));
+      DeviceReportFinder.buriedIn(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
+    }
+    if (op == Op.SET && query.findsHiddenReports()) {
       HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
   }
 
   private Stream<PlacedRecord> revived() {
-return switch (series.series().op()) {
-case SET -> inTheValue().max(Comparator.comparing(PlacedRecord::mention, Mention.RANK)).stream().filter(RevivalFinder.in(series));
-case LOG -> inTheValue().filter(RevivalFinder.in(series));
-default -> Stream.empty(); }; }
+    return switch (series.series().op()) {
+      case SET ->
+          inTheValue().max(Comparator.comparing(PlacedRecord::mention, Mention.RANK)).stream()
+              .filter(RevivalFinder.in(series));
+      case LOG -> inTheValue().filter(RevivalFinder.in(series));
+      default -> Stream.empty();
+    };
+  }
 
-/** The denied rows of a version that has displaced others here, and adds whose move was denied. */
-private Stream<PlacedRecord> partlyDenied() {
-Set<String> displaced = series.standing().filter(series.sheets()::leaveOut).flatMap(one -> Stream.ofNullable(one.details().row())).map(SheetRow::sheet).collect(Collectors.toSet());
-Stream<PlacedRecord> rows = series.with(Status.DENIED).filter(one -> {
-SheetRow row = one.details().row();
-return row != null && displaced.contains(row.sheet()) && series.sheets().of(CurrentSheets.seriesOf(series.series().kind(), row)).listsOwn(row, one.unit()) && !records.unit(one.unit()).branchesOf(one).isEmpty(); });
-Stream<PlacedRecord> moved = series.with(Status.VOID).filter(one -> one.record().op() == Op.ADD && one.amount().signum() != 0).filter(one -> records.deniedSuccessors(one).findAny().isPresent());
-return Stream.concat(rows, moved).filter(one -> !isSettled(one)); }
+  /**
+   * The denied rows of a version that has displaced others here, and adds whose move was denied.
+   */
+  private Stream<PlacedRecord> partlyDenied() {
+    Set<String> displaced =
+        series
+            .standing()
+            .filter(series.sheets()::leaveOut)
+            .flatMap(one -> Stream.ofNullable(one.details().row()))
+            .map(SheetRow::sheet)
+            .collect(Collectors.toSet());
+    Stream<PlacedRecord> rows =
+        series
+            .with(Status.DENIED)
+            .filter(one -> {
+              SheetRow row = one.details().row();
+              return row != null
+                  && displaced.contains(row.sheet())
+                  && series
+                      .sheets()
+                      .of(CurrentSheets.seriesOf(series.series().kind(), row))
+                      .listsOwn(row, one.unit())
+                  && !records.unit(one.unit()).branchesOf(one).isEmpty();
+            });
+    Stream<PlacedRecord> moved =
+        series
+            .with(Status.VOID)
+            .filter(one -> one.record().op() == Op.ADD && one.amount().signum() != 0)
+            .filter(one -> records.deniedSuccessors(one).findAny().isPresent());
+    return Stream.concat(rows, moved).filter(one -> !isSettled(one));
+  }
 
-private boolean isSettled(PlacedRecord record) { return sum == null ? series.isSuperseded(record) : isCovered(record); }
+  private boolean isSettled(PlacedRecord record) {
+    return sum == null ? series.isSuperseded(record) : isCovered(record);
+  }
 
-/** The phones' candidates that were also sent elsewhere, and are superseded there. */
+  /** The phones' candidates that were also sent elsewhere, and are superseded there. */
   private Stream<PlacedRecord> withdrawnElsewhere() {
     Predicate<PlacedRecord> named = one -> one.isOfDevice() && !one.details().name().isEmpty();
     if (series.counted().noneMatch(named)) {
@@ -183,7 +213,8 @@ private boolean isSettled(PlacedRecord record) { return sum == null ? series.isS
 
   private boolean mayHaveTakenStock(PlacedRecord denied) {
     UnitBranches unit = records.unit(denied.unit());
-    return query.version() != QueryVersion.V1 && SumDoubtFinder.isTake(denied)
+    return query.version() != QueryVersion.V1
+        && SumDoubtFinder.isTake(denied)
         && !unit.branchesOf(denied).isEmpty()
         && !isCovered(denied);
   }

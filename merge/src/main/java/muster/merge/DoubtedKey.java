@@ -1,12 +1,12 @@
 package muster.merge;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a key is in doubt, and which of the records behind its doubts meet a filter. Such a
@@ -14,7 +14,7 @@ import muster.proof.log.Op;
  */
 public final class DoubtedKey {
   /** A look-alike log with more entries is taken to have a match, since it may have millions. */
-private static final int MAX_ALIKE_ENTRIES = 100;
+  private static final int MAX_ALIKE_ENTRIES = 100;
 
   private record Request(long unit, String id) {}
 
@@ -22,7 +22,7 @@ private static final int MAX_ALIKE_ENTRIES = 100;
   private final Set<String> logNames = new HashSet<>();
   private final Set<Request> logRequests = new HashSet<>();
   private final Map<Series, Integer> alikeEntries = new HashMap<>();
-private final Query.Select query;
+  private final Query.Select query;
   private final Keys key;
   private final boolean inDoubt;
   private boolean hasOwnMatch;
@@ -32,34 +32,53 @@ private final Query.Select query;
     this.query = query;
     key = Keys.one(series.kind(), series.key());
     Page first = Page.first(1).abridging().in(query.version());
-inDoubt = !rows.doubts(new Query.Doubts(key, first)).results().isEmpty();
-Page some = Page.first(MAX_ALIKE_ENTRIES + 1).abridging().in(query.version());
-for (Page wanted = inDoubt ? some : null; wanted != null; ) {
-Place next = take(rows.doubts(new Query.Doubts(key, wanted)), source);
-wanted = next == null ? null : some.startingAfter(next); } }
+    inDoubt = !rows.doubts(new Query.Doubts(key, first)).results().isEmpty();
+    Page some = Page.first(MAX_ALIKE_ENTRIES + 1).abridging().in(query.version());
+    for (Page wanted = inDoubt ? some : null; wanted != null; ) {
+      Place next = take(rows.doubts(new Query.Doubts(key, wanted)), source);
+      wanted = next == null ? null : some.startingAfter(next);
+    }
+  }
 
-/** Returns the place after which to go on, if there may be more. */
-private @Nullable Place take(Answer doubts, RowSource source) {
-for (Result row : doubts.results()) {
-Series series = row.series();
-if (query.version() != QueryVersion.V1 && series.op() == Op.LOG && !key.contains(series) && alikeEntries.merge(series, 1, Integer::sum) > MAX_ALIKE_ENTRIES) {
-ops.add(Op.LOG);
-return new Place(new Series(series.kind(), series.key(), Op.SHEET), null); }
-if (row instanceof Result.Doubt(_, Result subject) && matches(subject, source)) { note(subject); } }
-return doubts.next(); }
+  /** Returns the place after which to go on, if there may be more. */
+  private @Nullable Place take(Answer doubts, RowSource source) {
+    for (Result row : doubts.results()) {
+      Series series = row.series();
+      if (query.version() != QueryVersion.V1
+          && series.op() == Op.LOG
+          && !key.contains(series)
+          && alikeEntries.merge(series, 1, Integer::sum) > MAX_ALIKE_ENTRIES) {
+        ops.add(Op.LOG);
+        return new Place(new Series(series.kind(), series.key(), Op.SHEET), null);
+      }
+      if (row instanceof Result.Doubt(_, Result subject) && matches(subject, source)) {
+        note(subject);
+      }
+    }
+    return doubts.next();
+  }
 
   public boolean inDoubt() {
     return inDoubt;
   }
 
-  /** Whether a match puts the key among the doubted. A look-alike's does if the series has a value. */
-public boolean hasMatchBehind(Series series, RowSource.Rows rows) { return hasOwnMatch || (hasMatch() && hasValue(series, rows)); }
+  /**
+   * Whether a match puts the key among the doubted. A look-alike's does if the series has a value.
+   */
+  public boolean hasMatchBehind(Series series, RowSource.Rows rows) {
+    return hasOwnMatch || (hasMatch() && hasValue(series, rows));
+  }
 
-private static boolean hasValue(Series series, RowSource.Rows rows) {
-return series.op() == Op.ADD ? !rows.sum().parts().isEmpty() : (series.op() == Op.SET ? rows.candidates() : rows.records()).findAny().isPresent(); }
+  private static boolean hasValue(Series series, RowSource.Rows rows) {
+    return series.op() == Op.ADD
+        ? !rows.sum().parts().isEmpty()
+        : (series.op() == Op.SET ? rows.candidates() : rows.records()).findAny().isPresent();
+  }
 
-/** Whether some log entry may match for another's sake. */
-public boolean hasMatchForAnEntry() { return !logNames.isEmpty() || !logRequests.isEmpty(); }
+  /** Whether some log entry may match for another's sake. */
+  public boolean hasMatchForAnEntry() {
+    return !logNames.isEmpty() || !logRequests.isEmpty();
+  }
 
   boolean hasMatch() {
     return !ops.isEmpty();
@@ -103,7 +122,9 @@ public boolean hasMatchForAnEntry() { return !logNames.isEmpty() || !logRequests
   private void note(Result subject) {
     ops.add(subject.series().op());
     hasOwnMatch |= key.contains(subject.series());
-    if (subject instanceof Report record && record.series().op() == Op.LOG && (query.version() == QueryVersion.V1 || key.contains(record.series()))) {
+    if (subject instanceof Report record
+        && record.series().op() == Op.LOG
+        && (query.version() == QueryVersion.V1 || key.contains(record.series()))) {
       if (!record.details().name().isEmpty()) {
         logNames.add(record.details().name());
       }

@@ -78,7 +78,8 @@ public record Filter(
         && (beforeMillis == null || timeMillis < beforeMillis);
   }
 
-  public boolean matches(RowReport report, QueryVersion version) { return lacked(report, version) == 0;
+  public boolean matches(RowReport report, QueryVersion version) {
+    return lacked(report, version) == 0;
   }
 
   /** {@link #FAILS}, or else a bit for each of {@link #fields} by which it cannot be judged. */
@@ -91,7 +92,16 @@ public record Filter(
     if (near != null && lacked != FAILS) {
       JsonNode geometry = report.geometry();
       lacked |=
-          bits(geometry == null ? Match.LACKING : Match.of(near.touches(geometry, version == QueryVersion.V1 ? Circle.Edges.GREAT_CIRCLES : Circle.Edges.STRAIGHT)), where.size());
+          bits(
+              geometry == null
+                  ? Match.LACKING
+                  : Match.of(
+                      near.touches(
+                          geometry,
+                          version == QueryVersion.V1
+                              ? Circle.Edges.GREAT_CIRCLES
+                              : Circle.Edges.STRAIGHT)),
+              where.size());
     }
     return lacked;
   }

@@ -1,6 +1,5 @@
 package muster.merge;
 
-import muster.proof.crypto.Hash;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.merge.scratch.ScratchLists;
 import muster.merge.scratch.ScratchTable;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.OldImport;
@@ -33,7 +33,8 @@ public final class FrontierRecords {
   private final Frontier frontier;
   private final Roster roster;
   private final boolean hasSuspects;
-  private final Map<Long, UnitBranches> units = new HashMap<>();
+  private final Map<Long, UnitBranches> units;
+  private final QueryVersion version;
 
   /**
    * @param roster the frontier's own: only its cut-offs, grants and names are used
@@ -43,8 +44,28 @@ public final class FrontierRecords {
     this.held = held;
     this.frontier = frontier;
     this.roster = roster;
+    units = new HashMap<>();
+    version = QueryVersion.LATEST;
     frontier.entries().forEach(entry -> unit(entry.unit()));
     hasSuspects = units.values().stream().anyMatch(UnitBranches::isSuspect);
+  }
+
+  private FrontierRecords(FrontierRecords same, QueryVersion version) {
+    held = same.held;
+    frontier = same.frontier;
+    roster = same.roster;
+    hasSuspects = same.hasSuspects;
+    units = same.units;
+    this.version = version;
+  }
+
+  /** The same records, by the rules of that version. */
+  FrontierRecords in(QueryVersion other) {
+    return new FrontierRecords(this, other);
+  }
+
+  QueryVersion version() {
+    return version;
   }
 
   public Roster roster() {
@@ -125,16 +146,25 @@ public final class FrontierRecords {
   }
 
   /** Keeps in a table the address of the first record of each fact. */
-void keepFirst(ScratchTable byFact, PlacedRecord record) {
-Hash fact = LookupKey.ofFact(record);
-if (!byFact.has(fact) || record.id().compareTo(at(byFact.get(fact)).id()) < 0) { byFact.put(fact, record.address()); } }
+  void keepFirst(ScratchTable byFact, PlacedRecord record) {
+    Hash fact = LookupKey.ofFact(record);
+    if (!byFact.has(fact) || record.id().compareTo(at(byFact.get(fact)).id()) < 0) {
+      byFact.put(fact, record.address());
+    }
+  }
 
-/** The denied records of its own unit that list it as superseded, and that are not cut off. */
-Stream<PlacedRecord> deniedSuccessors(PlacedRecord record) {
-UnitBranches unit = unit(record.unit());
-return listed(held.superseding(record.id())).filter(by -> by.unit() == record.unit() && unit.isDenied(by) && unit.isFirstOnItsBranch(by) && !unit.branchesOf(by).isEmpty()); }
+  /** The denied records of its own unit that list it as superseded, and that are not cut off. */
+  Stream<PlacedRecord> deniedSuccessors(PlacedRecord record) {
+    UnitBranches unit = unit(record.unit());
+    return listed(held.superseding(record.id()))
+        .filter(by ->
+            by.unit() == record.unit()
+                && unit.isDenied(by)
+                && unit.isFirstOnItsBranch(by)
+                && !unit.branchesOf(by).isEmpty());
+  }
 
-PlacedRecord at(long address) {
+  PlacedRecord at(long address) {
     return held.at(address);
   }
 
@@ -173,7 +203,9 @@ PlacedRecord at(long address) {
   /** The standing records that supersede it, its origin or a copy. Some may come twice. */
   Stream<PlacedRecord> superseding(PlacedRecord record) {
     List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
-    allCopiesOf(record).filter(this::stands).forEach(copy -> ids.add(copy.id()));
+    allCopiesOf(record)
+        .filter(copy -> version != QueryVersion.V1 || stands(copy))
+        .forEach(copy -> ids.add(copy.id()));
     return ids.stream()
         .distinct()
         .flatMap(this::superseding)

@@ -30,7 +30,8 @@ final class HiddenReportFinder {
                   .max(RANK)
                   .filter(newest ->
                       hiding.stream()
-                          .anyMatch(other -> !Content.isSame(other.record(), newest.record(), set.version())))
+                          .anyMatch(other ->
+                              !Content.isSame(other.record(), newest.record(), set.version())))
                   .stream();
             });
     return Stream.concat(

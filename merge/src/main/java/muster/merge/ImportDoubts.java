@@ -1,6 +1,5 @@
 package muster.merge;
 
-import java.util.stream.Collectors;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
@@ -48,7 +48,7 @@ final class ImportDoubts {
   private final Map<String, Rows> sheets = new HashMap<>();
   private final Map<OldImport, Rows> old = new HashMap<>();
   private final Map<String, Set<BigInteger>> amounts = new HashMap<>();
-private final Set<Long> hasUndo = new HashSet<>();
+  private final Set<Long> hasUndo = new HashSet<>();
 
   private ImportDoubts(MergedSum merged) {
     sum = merged.records();
@@ -125,11 +125,29 @@ private final Set<Long> hasUndo = new HashSet<>();
     boolean apart =
         one.first.unit() != other.first.unit()
             || Collections.disjoint(unit.branchesOf(one.first), unit.branchesOf(other.first));
-    return apart && (one.traits.mayOverlap(other.traits, other.firstAdded != null) || (sum.version() != QueryVersion.V1 && one.traits.needsRows(other.traits, one.first.record().isProtected() || other.first.record().isProtected()) && !Collections.disjoint(amountsBeside(one.first), amountsBeside(other.first)))); }
+    return apart
+        && (one.traits.mayOverlap(other.traits, other.firstAdded != null)
+            || (sum.version() != QueryVersion.V1
+                && one.traits.needsRows(
+                    other.traits,
+                    one.first.record().isProtected() || other.first.record().isProtected())
+                && !Collections.disjoint(amountsBeside(one.first), amountsBeside(other.first))));
+  }
 
-/** Those of the counted rows of that row's sheet, but for 0. */
-private Set<BigInteger> amountsBeside(PlacedRecord row) {
-return amounts.computeIfAbsent(Objects.requireNonNull(row.details().row()).sheet(), sheet -> sum.counted().filter(one -> one.record().op() == Op.ADD && one.details().row() instanceof SheetRow own && own.sheet().equals(sheet)).map(PlacedRecord::amount).filter(amount -> amount.signum() != 0).collect(Collectors.toSet())); }
+  /** Those of the counted rows of that row's sheet, but for 0. */
+  private Set<BigInteger> amountsBeside(PlacedRecord row) {
+    return amounts.computeIfAbsent(
+        Objects.requireNonNull(row.details().row()).sheet(),
+        sheet ->
+            sum.counted()
+                .filter(one ->
+                    one.record().op() == Op.ADD
+                        && one.details().row() instanceof SheetRow own
+                        && own.sheet().equals(sheet))
+                .map(PlacedRecord::amount)
+                .filter(amount -> amount.signum() != 0)
+                .collect(Collectors.toSet()));
+  }
 
   private static PlacedRecord lower(@Nullable PlacedRecord one, PlacedRecord other) {
     return one == null || other.id().compareTo(one.id()) < 0 ? other : one;

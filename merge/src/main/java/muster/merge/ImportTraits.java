@@ -16,7 +16,7 @@ public record ImportTraits(
     @Nullable String content, boolean unnamed, Set<Integer> fingerprints, boolean mayBeCorrection) {
   private static final int FULL_SAMPLE = 256;
 
-public static ImportTraits of(SheetVersion sheet) {
+  public static ImportTraits of(SheetVersion sheet) {
     return new ImportTraits(null, sheet.unnamed(), Set.copyOf(sheet.sample()), false);
   }
 
@@ -28,13 +28,18 @@ public static ImportTraits of(SheetVersion sheet) {
   }
 
   /**
- * Whether only their rows can tell if two sheets overlap. A sample has too few of a long file's
- * rows, and none that can be compared of a protected one's.
- */
-public boolean needsRows(ImportTraits other, boolean eitherIsProtected) {
-return !isOld() && !other.isOld() && (unnamed || other.unnamed) && (eitherIsProtected || Math.max(fingerprints.size(), other.fingerprints.size()) >= FULL_SAMPLE); }
+   * Whether only their rows can tell if two sheets overlap. A sample has too few of a long file's
+   * rows, and none that can be compared of a protected one's.
+   */
+  public boolean needsRows(ImportTraits other, boolean eitherIsProtected) {
+    return !isOld()
+        && !other.isOld()
+        && (unnamed || other.unnamed)
+        && (eitherIsProtected
+            || Math.max(fingerprints.size(), other.fingerprints.size()) >= FULL_SAMPLE);
+  }
 
-public boolean isOld() {
+  public boolean isOld() {
     return content != null;
   }
 

@@ -1,13 +1,16 @@
 package muster.merge;
 
-import muster.proof.log.Count;
 import java.util.Set;
 import java.util.stream.Stream;
-import muster.proof.log.RecordId;
+import muster.proof.log.Count;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+
 /** What one count itself includes, leaving aside what it inherits from earlier ones. */
 public record Inclusions(Set<String> names, Set<RecordId> records) {
-  public static Inclusions of(Count count) { return new Inclusions(Set.copyOf(count.names()), Set.copyOf(count.records())); }
+  public static Inclusions of(Count count) {
+    return new Inclusions(Set.copyOf(count.names()), Set.copyOf(count.records()));
+  }
 
   /** The name and the request id, by either of which a counter may mean a record. */
   public static Stream<String> textsOf(FieldRecord add) {
@@ -16,6 +19,8 @@ public record Inclusions(Set<String> names, Set<RecordId> records) {
 
   public boolean has(RecordId id, FieldRecord add) {
     RecordId origin = add.details().origin();
-    return names.contains(add.nameOrRequestId()) || records.contains(id) || (origin != null && records.contains(origin));
+    return names.contains(add.nameOrRequestId())
+        || records.contains(id)
+        || (origin != null && records.contains(origin));
   }
 }

@@ -37,7 +37,7 @@ public final class Merge {
     if (query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD) {
       throw new IllegalArgumentException("only an audit works out the doubts of earlier releases");
     }
-    return new PageFiller(query, records).answer();
+    return new PageFiller(query, records.in(query.version())).answer();
   }
 
   /**

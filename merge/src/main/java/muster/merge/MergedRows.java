@@ -23,9 +23,15 @@ record MergedRows(Query.Select query, SeriesRecords series) implements RowSource
     return new MergedSum(series).value();
   }
 
-  @Override public long newestMillis() { return series.counted().mapToLong(one -> one.record().timeMillis()).reduce(Long.MIN_VALUE, Math::max); }
+  @Override
+  public long newestMillis() {
+    return series
+        .counted()
+        .mapToLong(one -> one.record().timeMillis())
+        .reduce(Long.MIN_VALUE, Math::max);
+  }
 
-@Override
+  @Override
   public Answer doubts(Query.Doubts asked) {
     return new PageFiller(asked, series.frontier(), series.sheets()).answer();
   }

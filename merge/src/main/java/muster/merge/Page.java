@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param after {@link Answer#next()} of the page before; null for the first page
  * @param version the rules by which the rows are worked out
  */
-public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place after, QueryVersion version) {
+public record Page(
+    int limit, boolean blobs, boolean abridged, @Nullable Place after, QueryVersion version) {
   public static final int MAX_LIMIT = 10_000;
 
   /** A page also ends with the row that takes it to this many bytes. */
@@ -36,10 +37,10 @@ public record Page(int limit, boolean blobs, boolean abridged, @Nullable Place a
   }
 
   public Page(int limit, boolean blobs, boolean abridged, @Nullable Place after) {
-this(limit, blobs, abridged, after, QueryVersion.LATEST);
-}
+    this(limit, blobs, abridged, after, QueryVersion.LATEST);
+  }
 
-public Page(int limit, boolean blobs, @Nullable Place after) {
+  public Page(int limit, boolean blobs, @Nullable Place after) {
     this(limit, blobs, false, after);
   }
 
@@ -56,9 +57,12 @@ public Page(int limit, boolean blobs, @Nullable Place after) {
   }
 
   public Page startingAfter(Place place) {
-    return new Page(limit, blobs, abridged, place, version); }
+    return new Page(limit, blobs, abridged, place, version);
+  }
 
-public Page in(QueryVersion other) { return new Page(limit, blobs, abridged, after, other); }
+  public Page in(QueryVersion other) {
+    return new Page(limit, blobs, abridged, after, other);
+  }
 
   void write(Encoder out) {
     out.varint(limit)
@@ -71,6 +75,7 @@ public Page in(QueryVersion other) { return new Page(limit, blobs, abridged, aft
     MalformedException.require(limit > 0, "a page must have room for a row");
     int flags = in.u8();
     MalformedException.require(flags <= (BLOBS | ABRIDGED), "a page has unknown flags");
-    return new Page(limit, (flags & BLOBS) != 0, (flags & ABRIDGED) != 0, in.optional(Place::read), version);
+    return new Page(
+        limit, (flags & BLOBS) != 0, (flags & ABRIDGED) != 0, in.optional(Place::read), version);
   }
 }

@@ -84,7 +84,11 @@ public final class PageBuilder {
 
   /** A row of a {@link Query.Overruled}. */
   public void addDenied(Report report) {
-    if (sizeOf(report) <= Query.Overruled.MAX_DENIED_BYTES) { add(report); } else if (query.version() != QueryVersion.V1) { add(report.asPlaceholder()); }
+    if (sizeOf(report) <= Query.Overruled.MAX_DENIED_BYTES) {
+      add(report);
+    } else if (query.version() != QueryVersion.V1) {
+      add(report.asPlaceholder());
+    }
   }
 
   public Answer build() {

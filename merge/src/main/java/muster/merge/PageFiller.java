@@ -1,6 +1,5 @@
 package muster.merge;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,6 +16,7 @@ import muster.merge.Report.Status;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
+import org.jspecify.annotations.Nullable;
 
 /** Fills one page of an answer, a series at a time. */
 final class PageFiller implements RowSource {
@@ -26,7 +26,7 @@ final class PageFiller implements RowSource {
   private final PageBuilder page;
 
   PageFiller(Query query, FrontierRecords records) {
-    this(query, records, new CurrentSheets(records, query.version(), _ -> true));
+    this(query, records, new CurrentSheets(records, _ -> true));
   }
 
   PageFiller(Query query, FrontierRecords records, CurrentSheets sheets) {
@@ -46,17 +46,26 @@ final class PageFiller implements RowSource {
       records.seriesFor(query).takeWhile(_ -> !page.closed()).forEach(this::add);
     }
     Answer rows = page.build();
-return query instanceof Query.Values values && values.version() != QueryVersion.V1 ? rows.noting(firstDoubt(values, rows.next())) : rows; }
+    return query instanceof Query.Values values && values.version() != QueryVersion.V1
+        ? rows.noting(firstDoubt(values, rows.next()))
+        : rows;
+  }
 
-/** One key has its doubts on every page. Otherwise a page has those of its own series. */
-private Answer firstDoubt(Query.Values values, @Nullable Place next) {
-PageFiller doubts = new PageFiller(values.firstDoubt(), records, sheets);
-Series past = Place.seriesOf(values.page().after());
-Series last = Place.seriesOf(next);
-records.seriesFor(doubts.query)
-.filter(one -> values.keys().exact() || ((past == null || one.compareTo(past) > 0) && (last == null || one.compareTo(last) <= 0)))
-.takeWhile(_ -> doubts.page.rows() == 0).forEach(doubts::add);
-return doubts.page.build(); }
+  /** One key has its doubts on every page. Otherwise a page has those of its own series. */
+  private Answer firstDoubt(Query.Values values, @Nullable Place next) {
+    PageFiller doubts = new PageFiller(values.firstDoubt(), records, sheets);
+    Series past = Place.seriesOf(values.page().after());
+    Series last = Place.seriesOf(next);
+    records
+        .seriesFor(doubts.query)
+        .filter(one ->
+            values.keys().exact()
+                || ((past == null || one.compareTo(past) > 0)
+                    && (last == null || one.compareTo(last) <= 0)))
+        .takeWhile(_ -> doubts.page.rows() == 0)
+        .forEach(doubts::add);
+    return doubts.page.build();
+  }
 
   @Override
   public void visit(Query.Select select, BiPredicate<Series, Rows> visitor) {
@@ -180,7 +189,10 @@ return doubts.page.build(); }
               PlacedRecord one = find(id);
               return sum.isSuperseded(one) || sum.statusOf(one) != Status.COUNTED;
             },
-            one -> SumDoubtFinder.isTake(one) || one.details().role() == RecordRole.CANCEL || Withdrawals.onlyWithdraws(one.record(), query.version()));
+            one ->
+                SumDoubtFinder.isTake(one)
+                    || one.details().role() == RecordRole.CANCEL
+                    || Withdrawals.onlyWithdraws(one.record(), query.version()));
     list(sum, Stream.ofNullable(found));
   }
 

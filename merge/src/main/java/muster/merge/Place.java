@@ -17,9 +17,11 @@ public record Place(@Nullable Series series, @Nullable RecordId record)
       Comparator.comparing(Place::series, Comparator.nullsFirst(Comparator.<Series>naturalOrder()))
           .thenComparing(Place::record, Comparator.nullsFirst(Comparator.<RecordId>naturalOrder()));
 
-  public static @Nullable Series seriesOf(@Nullable Place place) { return place == null ? null : place.series; }
+  public static @Nullable Series seriesOf(@Nullable Place place) {
+    return place == null ? null : place.series;
+  }
 
-@Override
+  @Override
   public int compareTo(Place other) {
     return ORDER.compare(this, other);
   }

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Query {
   Page page();
 
-default QueryVersion version() { return page().version(); }
+  default QueryVersion version() {
+    return page().version();
+  }
 
   /** Null unless all that it selects is of these keys, or looks like it. */
   default @Nullable Keys keys() {
@@ -42,8 +44,10 @@ default QueryVersion version() { return page().version(); }
       return new Values(keys, other);
     }
 
-/** Finds the first doubt on these keys, of which an answer of version 2 gives notice. */
-public Doubts firstDoubt() { return new Doubts(keys, Page.first(1).abridging().in(version())); }
+    /** Finds the first doubt on these keys, of which an answer of version 2 gives notice. */
+    public Doubts firstDoubt() {
+      return new Doubts(keys, Page.first(1).abridging().in(version()));
+    }
   }
 
   /** Every record of each key, counted or not, as a {@link Report}. */
@@ -80,7 +84,9 @@ public Doubts firstDoubt() { return new Doubts(keys, Page.first(1).abridging().i
       return new Doubts(keys, other, rules);
     }
 
-public boolean findsHiddenReports() { return keys.exact() || version() != QueryVersion.V1; }
+    public boolean findsHiddenReports() {
+      return keys.exact() || version() != QueryVersion.V1;
+    }
   }
 
   /**
@@ -192,12 +198,16 @@ public boolean findsHiddenReports() { return keys.exact() || version() != QueryV
       return new Select(keys, history, filter, grouping, other);
     }
 
-    public boolean matches(RowReport report) { return filter.matches(report, version()); }
+    public boolean matches(RowReport report) {
+      return filter.matches(report, version());
+    }
 
-/** See {@link Filter#lacked}. */
-public int lacked(RowReport report) { return filter.lacked(report, version()); }
+    /** See {@link Filter#lacked}. */
+    public int lacked(RowReport report) {
+      return filter.lacked(report, version());
+    }
 
-/** Whether a series with that op can have a row in its answer. */
+    /** Whether a series with that op can have a row in its answer. */
     public boolean reads(Op op) {
       return filter.contested() ? op == Op.SET : history || op != Op.SHEET;
     }
@@ -278,7 +288,10 @@ public int lacked(RowReport report) { return filter.lacked(report, version()); }
       case 7 -> new Newest(Keys.read(in), in.i64(), in.bool(), Page.read(in, version));
       case 8 ->
           new Requested(
-              Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in, version));
+              Keys.read(in),
+              in.i64(),
+              in.text(FieldRecord.MAX_REQUEST_ID_BYTES),
+              Page.read(in, version));
       case 9 -> new Doubts(Keys.read(in), Page.read(in, version), DoubtRules.THIRD);
       case 10 -> new Sheets(Keys.read(in), Page.read(in, version));
       case 11 -> new Counts(Keys.read(in), Page.read(in, version));

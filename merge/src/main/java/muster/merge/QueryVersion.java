@@ -2,6 +2,7 @@ package muster.merge;
 
 import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
+
 /**
  * The rules by which a query is answered. It is the query's first byte, which hubs sign, and a hub
  * refuses one that it does not know. So no two releases sign different answers to one query.
@@ -23,8 +24,11 @@ public enum QueryVersion {
     return Stream.of(values())
         .filter(one -> one.number == number)
         .findAny()
-        .orElseThrow(() -> new MalformedException(
-            "a query has format version " + number + ", and this program reads versions 1 and 2"));
+        .orElseThrow(() ->
+            new MalformedException(
+                "a query has format version "
+                    + number
+                    + ", and this program reads versions 1 and 2"));
   }
 
   public int number() {

@@ -1,8 +1,10 @@
 package muster.merge;
 
-import muster.proof.log.Op;
+import java.util.List;
 import java.util.function.Predicate;
 import muster.merge.scratch.ScratchTable;
+import muster.proof.log.Op;
+
 /** Finds the reports and log entries that may only say again what somebody has withdrawn. */
 final class RevivalFinder {
   private RevivalFinder() {}
@@ -11,14 +13,30 @@ final class RevivalFinder {
   static Predicate<PlacedRecord> in(SeriesRecords series) {
     FrontierRecords records = series.frontier();
     ScratchTable rows = records.newTable();
-    series.with(Report.Status.VOID).filter(one -> one.details().row() != null && series.isSuperseded(one)).forEach(one -> rows.add(Withdrawals.markOf(one.record())));
+    series
+        .with(Report.Status.VOID)
+        .filter(one -> one.details().row() != null && series.isSuperseded(one))
+        .forEach(one -> rows.add(Withdrawals.markOf(one.record())));
     ScratchTable entries = records.newTable();
-    series.standing().filter(one -> one.record().op() == Op.LOG && !one.details().name().isEmpty())
-        .filter(one -> records.superseding(one).anyMatch(by -> Withdrawals.endsEntry(one.record(), by.record(), by.unit() == one.unit())))
+    series
+        .standing()
+        .filter(one -> one.record().op() == Op.LOG && !one.details().name().isEmpty())
+        .filter(one ->
+            records
+                .superseding(one)
+                .anyMatch(by ->
+                    Withdrawals.endsEntry(one.record(), by.record(), by.unit() == one.unit())))
         .forEach(one -> records.keepFirst(entries, one));
+    List<PlacedRecord> endedLasts =
+        series.series().op() == Op.SET
+            ? series.ownLasts().stream().filter(series::isSuperseded).toList()
+            : List.of();
     return one -> {
       long namesake = entries.get(LookupKey.ofFact(one));
-      return (one.details().row() != null && rows.has(Withdrawals.markOf(one.record()))) || (namesake != 0 && Withdrawals.mayRevive(one.record(), records.at(namesake).record()));
+      return endedLasts.stream()
+              .anyMatch(last -> Withdrawals.isCarriedPast(last.record(), one.id(), one.record()))
+          || (one.details().row() != null && rows.has(Withdrawals.markOf(one.record())))
+          || (namesake != 0 && Withdrawals.mayRevive(one.record(), records.at(namesake).record()));
     };
   }
 }

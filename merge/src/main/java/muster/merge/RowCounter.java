@@ -66,8 +66,8 @@ public final class RowCounter {
   private final Map<List<Optional<String>>, Figures> groups = new TreeMap<>(RowCounter::compare);
   private final long[] lacking;
 
-/** For each condition, the bits of those whose unjudged rows it counts. */
-private final int[] standsFor;
+  /** For each condition, the bits of those whose unjudged rows it counts. */
+  private final int[] standsFor;
 
   private final NavigableSet<String> doubted = new TreeSet<>(Series::compareAsUtf8);
   private long labelBytes;
@@ -75,9 +75,11 @@ private final int[] standsFor;
   public RowCounter(Query.Select query) {
     grouping = Objects.requireNonNullElse(query.grouping(), Grouping.COUNT);
     List<String> fields = query.filter().fields();
-lacking = new long[fields.size()];
-standsFor = new int[fields.size()];
-for (int i = 0; i < fields.size(); i++) { standsFor[query.version() == QueryVersion.V1 ? i : fields.indexOf(fields.get(i))] |= 1 << i; }
+    lacking = new long[fields.size()];
+    standsFor = new int[fields.size()];
+    for (int i = 0; i < fields.size(); i++) {
+      standsFor[query.version() == QueryVersion.V1 ? i : fields.indexOf(fields.get(i))] |= 1 << i;
+    }
     if (grouping.by().isEmpty()) {
       groups.put(List.of(), new Figures());
     }

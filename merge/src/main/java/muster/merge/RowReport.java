@@ -25,13 +25,19 @@ public record RowReport(String key, long timeMillis, JsonNode value) {
   }
 
   /** A part has the time of its unit's last record, which may be a late entry. */
-static RowReport of(Result.Sum sum, Query.Select query, RowSource.Rows rows) {
-boolean timed = query.filter().afterMillis() != null || query.filter().beforeMillis() != null;
-return of(sum, timed && query.version() != QueryVersion.V1 ? rows.newestMillis() : Long.MIN_VALUE); }
+  static RowReport of(Result.Sum sum, Query.Select query, RowSource.Rows rows) {
+    boolean timed = query.filter().afterMillis() != null || query.filter().beforeMillis() != null;
+    return of(
+        sum, timed && query.version() != QueryVersion.V1 ? rows.newestMillis() : Long.MIN_VALUE);
+  }
 
-/** Its time is the highest of that one and its parts'. */
-public static RowReport of(Result.Sum sum, long newestMillis) {
-return new RowReport(sum.series().key(), sum.parts().stream().mapToLong(Part::timeMillis).reduce(newestMillis, Math::max), new BigIntegerNode(sum.total())); }
+  /** Its time is the highest of that one and its parts'. */
+  public static RowReport of(Result.Sum sum, long newestMillis) {
+    return new RowReport(
+        sum.series().key(),
+        sum.parts().stream().mapToLong(Part::timeMillis).reduce(newestMillis, Math::max),
+        new BigIntegerNode(sum.total()));
+  }
 
   public JsonNode field(String name) {
     return FieldName.isOfKey(name) ? FieldName.inKey(key, name) : ValueFields.find(value, name);

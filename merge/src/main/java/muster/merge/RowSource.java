@@ -18,8 +18,8 @@ public interface RowSource {
     /** It has no parts if it is absent. */
     Result.Sum sum();
 
-/** The highest time of the counted records of a sum, or the lowest of all if it has none. */
-long newestMillis();
+    /** The highest time of the counted records of a sum, or the lowest of all if it has none. */
+    long newestMillis();
 
     /** Those of its key. */
     Answer doubts(Query.Doubts query);

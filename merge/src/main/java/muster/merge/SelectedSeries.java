@@ -32,9 +32,7 @@ final class SelectedSeries {
     if (filter.contested() && !isContested()) {
       return;
     }
-    if (!filter.contested()
-        && inDoubt()
-        && doubts().hasMatchBehind(series, rows)) {
+    if (!filter.contested() && inDoubt() && doubts().hasMatchBehind(series, rows)) {
       counter.noteDoubted(series.key());
     }
     if (query.history() || series.op() == Op.LOG) {
@@ -66,7 +64,8 @@ final class SelectedSeries {
       }
     } else {
       Result.Sum sum = rows.sum();
-      if (!sum.parts().isEmpty() && (hasDoubtedMatch() || query.matches(RowReport.of(sum, query, rows)))) {
+      if (!sum.parts().isEmpty()
+          && (hasDoubtedMatch() || query.matches(RowReport.of(sum, query, rows)))) {
         page.add(sum);
       }
     }
@@ -106,8 +105,6 @@ final class SelectedSeries {
       counter.add(reportOf(counted), isContested(), inDoubt()).noteRivals(reported);
     }
   }
-
-  
 
   private boolean isContested() {
     Candidate first = series.op() == Op.SET ? rows.candidates().findFirst().orElse(null) : null;

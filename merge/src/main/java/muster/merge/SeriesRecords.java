@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import muster.merge.Report.Status;
 import muster.merge.scratch.ScratchLists;
 import muster.merge.scratch.ScratchTable;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 
@@ -44,9 +43,11 @@ final class SeriesRecords {
     return series;
   }
 
-  QueryVersion version() { return sheets.version(); }
+  QueryVersion version() {
+    return records.version();
+  }
 
-FrontierRecords frontier() {
+  FrontierRecords frontier() {
     return records;
   }
 

@@ -52,9 +52,11 @@ public record SheetChoice(List<Report> candidates, @Nullable Report current, Set
   }
 
   /** Whether the current record lists a part, and is of the unit that wrote this row of it. */
-public boolean listsOwn(SheetRow row, long writer) { return counts(row) && !inherits(row, writer); }
+  public boolean listsOwn(SheetRow row, long writer) {
+    return counts(row) && !inherits(row, writer);
+  }
 
-/** The candidates with the version that counts. */
+  /** The candidates with the version that counts. */
   public List<Report> agreeing() {
     return candidates.stream().filter(one -> statusOf(one) != Report.Status.VOID).toList();
   }

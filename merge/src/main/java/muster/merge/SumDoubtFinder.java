@@ -1,11 +1,13 @@
 package muster.merge;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.merge.scratch.ScratchTable;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 
 /** The causes of doubt that only a sum can have, and that name a record. */
@@ -28,6 +30,9 @@ public final class SumDoubtFinder {
     finder.findIdsThatAreNames();
     finder.findOtherSpellings();
     finder.findStillCounted();
+    if (finder.sum.version() != QueryVersion.V1) {
+      finder.findRivalCorrections();
+    }
     finder.findOldRecords();
     finder.findTakesOfCancelledRefs();
     ImportDoubts.find(merged, found);
@@ -37,10 +42,11 @@ public final class SumDoubtFinder {
       finder.findCrossings(coverage);
       finder.findLackedRecords(coverage);
     }
-if (coverage != null && finder.sum.version() != QueryVersion.V1) {
-UnseenAdds unseen = new UnseenAdds(finder.sum, coverage);
-unseen.crossing().forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
-unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one)); }
+    if (coverage != null && finder.sum.version() != QueryVersion.V1) {
+      UnseenAdds unseen = new UnseenAdds(finder.sum, coverage);
+      unseen.crossing().forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
+      unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one));
+    }
   }
 
   static boolean isTake(PlacedRecord record) {
@@ -83,6 +89,31 @@ unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one)); }
         .filter(
             one -> names.hasAnother(one) || (coverage != null && coverage.includesLookAlike(one)))
         .filter(SumDoubtFinder::isOrdinaryAdd)
+        .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+  }
+
+  /** Two units that correct one add under different names make two deliveries of it. */
+  private void findRivalCorrections() {
+    ScratchTable rivals = records.newTable();
+    sum.with(Report.Status.VOID)
+        .filter(one -> one.record().op() == Op.ADD)
+        .forEach(add -> {
+          List<RecordId> corrections =
+              records
+                  .superseding(add)
+                  .filter(by ->
+                      sum.removes(by)
+                          && isNamedAdd(by)
+                          && sum.statusOf(by) == Report.Status.COUNTED)
+                  .map(PlacedRecord::id)
+                  .toList();
+          if (corrections.stream().map(RecordId::unit).distinct().count() > 1) {
+            corrections.forEach(id -> rivals.add(LookupKey.of(id)));
+          }
+        });
+    merged
+        .added()
+        .filter(one -> rivals.has(LookupKey.of(one.id())))
         .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
   }
 
@@ -199,11 +230,12 @@ unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one)); }
   }
 
   private void findCrossings(CountCoverage coverage) {
-    
+
     boolean lostRow = hasLostRow(coverage);
     ScratchTable correcting = records.newTable();
     sum.standing()
-        .filter(one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || coverage.isLate(one)))
+        .filter(
+            one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || coverage.isLate(one)))
         .flatMap(records::superseding)
         .forEach(one -> correcting.add(LookupKey.of(one.id())));
     Predicate<PlacedRecord> corrects =
@@ -217,7 +249,9 @@ unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one)); }
         .filter(one ->
             one.amount().signum() == 0
                 ? one.details().role() == RecordRole.CANCEL && corrects.test(one)
-                : corrects.test(one) || (lostRow && one.details().row() != null) || coverage.isLate(one))
+                : corrects.test(one)
+                    || (lostRow && one.details().row() != null)
+                    || coverage.isLate(one))
         .forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
   }
 
@@ -232,7 +266,10 @@ unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one)); }
             one.record().op() == Op.ADD
                 && one.amount().signum() != 0
                 && sum.sheets().leaveOut(one)
-                && (coverage.wasThere(one) || (sum.version() != QueryVersion.V1 && !coverage.covers().has(one) && coverage.takesIn(one)))
+                && (coverage.wasThere(one)
+                    || (sum.version() != QueryVersion.V1
+                        && !coverage.covers().has(one)
+                        && coverage.takesIn(one)))
                 && !counted.has(LookupKey.ofFact(one)));
   }
 

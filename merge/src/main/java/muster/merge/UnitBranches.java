@@ -139,9 +139,11 @@ public final class UnitBranches {
   }
 
   /** Whether no earlier record of its own branch has its request id. */
-boolean isFirstOnItsBranch(PlacedRecord record) { return record.record().requestId().isEmpty() || isOutranked(record); }
+  boolean isFirstOnItsBranch(PlacedRecord record) {
+    return record.record().requestId().isEmpty() || isOutranked(record);
+  }
 
-/** Whether a repeat is the first use of its request id on its own branch. */
+  /** Whether a repeat is the first use of its request id on its own branch. */
   public boolean isOutranked(PlacedRecord repeat) {
     return ownUse(repeat).position() == repeat.id().position();
   }

@@ -1,15 +1,15 @@
 package muster.merge;
 
-import muster.proof.log.Op;
-import java.util.stream.Stream;
-import muster.proof.crypto.Hash;
-import java.util.function.Predicate;
-import java.util.Iterator;
-import muster.merge.scratch.ScratchLists;
-import muster.merge.scratch.ScratchTable;
 import static muster.merge.CountCoverage.countOf;
 
+import java.util.Iterator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.merge.Report.Status;
+import muster.merge.scratch.ScratchLists;
+import muster.merge.scratch.ScratchTable;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
 
 /**
  * A count vouches only for what it saw or named. Any other add is plainly new, plainly the same
@@ -32,48 +32,93 @@ public final class UnseenAdds {
     this.records = sum.frontier();
     this.coverage = coverage;
     own = Inclusions.of(countOf(coverage.count()));
-    Stream<PlacedRecord> cutOff = sum.with(Status.EXCLUDED).filter(one -> isAdd(one) && !one.details().name().isEmpty())
-        .filter(one -> coverage.covers().has(one) && records.unit(one.unit()).isFirstOnItsBranch(one));
-    known = factsOf(Stream.concat(cutOff, standing().filter(one -> coverage.isLate(one) || coverage.covers().has(one) || coverage.coversARetryOf(one) || own.has(one.id(), one.record()))));
+    Stream<PlacedRecord> cutOff =
+        sum.with(Status.EXCLUDED)
+            .filter(one -> isAdd(one) && !one.details().name().isEmpty())
+            .filter(one ->
+                coverage.covers().has(one) && records.unit(one.unit()).isFirstOnItsBranch(one));
+    known =
+        factsOf(
+            Stream.concat(
+                cutOff,
+                standing()
+                    .filter(one ->
+                        coverage.isLate(one)
+                            || coverage.coversItOrACopy(one)
+                            || coverage.coversARetryOf(one)
+                            || own.has(one.id(), one.record()))));
   }
 
   /** The added records that are not plainly new. */
   Stream<PlacedRecord> crossing() {
-    ScratchTable crossed = factsOf(standing().filter(one -> known.has(LookupKey.ofFact(one)) || coverage.takesIn(one)));
+    ScratchTable crossed =
+        factsOf(
+            standing().filter(one -> known.has(LookupKey.ofFact(one)) || coverage.takesIn(one)));
     // Each fact has the round that found it.
     for (int round = 1; round <= MAX_RENAMINGS && spread(crossed, round); ) {
       round++;
     }
     ScratchTable included = records.newTable();
-    MergedSum.liveCounts(sum).map(CountCoverage::countOf).forEach(count -> {
-      count.names().forEach(name -> included.add(LookupKey.ofFold(name)));
-      count.records().forEach(id -> included.add(LookupKey.of(id)));
-    });
-    return coverage.added().filter(one -> one.amount().signum() != 0)
-        .filter(one -> crossed.has(LookupKey.ofFact(one)) || handlesOf(one).anyMatch(included::has));
+    MergedSum.liveCounts(sum)
+        .map(CountCoverage::countOf)
+        .forEach(count -> {
+          count.names().forEach(name -> included.add(LookupKey.ofFold(name)));
+          count.records().forEach(id -> included.add(LookupKey.of(id)));
+        });
+    return coverage
+        .added()
+        .filter(one -> one.amount().signum() != 0)
+        .filter(
+            one -> crossed.has(LookupKey.ofFact(one)) || handlesOf(one).anyMatch(included::has));
   }
 
   /** The adds that the count takes in unseen, and that are not plainly the same again. */
   Stream<PlacedRecord> presumed() {
     ScratchTable firstCovered = records.newTable();
-    live().filter(one -> one.amount().signum() != 0 && coverage.covers().has(one)).forEach(one -> records.keepFirst(firstCovered, one));
-    ScratchTable unclear = factsOf(Stream.concat(
-        live().filter(one -> !one.details().name().isEmpty() && !one.amount().equals(sum.countedFor(one).amount())),
-        standing().filter(one -> records.superseding(one).anyMatch(by -> Withdrawals.isByAnotherFact(one.record(), by.record())))));
-    Predicate<PlacedRecord> sameAgain = one -> {
-      Hash fact = LookupKey.ofFact(one);
-      return (firstCovered.has(fact) && records.at(firstCovered.get(fact)).amount().equals(one.amount())) || (known.has(fact) && !unclear.has(fact));
-    };
+    live()
+        .filter(one -> one.amount().signum() != 0 && coverage.covers().has(one))
+        .forEach(one -> records.keepFirst(firstCovered, one));
+    ScratchTable unclear =
+        factsOf(
+            Stream.concat(
+                live()
+                    .filter(one ->
+                        !one.details().name().isEmpty()
+                            && !one.amount().equals(sum.countedFor(one).amount())),
+                standing()
+                    .filter(one ->
+                        records
+                            .superseding(one)
+                            .anyMatch(
+                                by -> Withdrawals.isByAnotherFact(one.record(), by.record())))));
+    Predicate<PlacedRecord> sameAgain =
+        one -> {
+          Hash fact = LookupKey.ofFact(one);
+          return (firstCovered.has(fact)
+                  && records.at(firstCovered.get(fact)).amount().equals(one.amount()))
+              || (known.has(fact) && !unclear.has(fact));
+        };
     ScratchLists fitting = records.newLists();
-    standing().forEach(one -> textsOf(one).filter(own.names()::contains).forEach(text -> fitting.add(LookupKey.of(text), one.address())));
-    return live().filter(one -> one.amount().signum() != 0 && coverage.takesIn(one) && !coverage.covers().has(one))
+    standing()
+        .forEach(one ->
+            textsOf(one)
+                .filter(own.names()::contains)
+                .forEach(text -> fitting.add(LookupKey.of(text), one.address())));
+    return live()
+        .filter(one ->
+            one.amount().signum() != 0 && coverage.takesIn(one) && !coverage.covers().has(one))
         .filter(one -> !sameAgain.test(one) || mayMeanAnother(one, fitting));
   }
 
   /** Returns whether the facts of that round are superseded by any that no round has found. */
   private boolean spread(ScratchTable crossed, int round) {
     boolean found = false;
-    for (Iterator<PlacedRecord> all = standing().filter(one -> crossed.get(LookupKey.ofFact(one)) == round).flatMap(records::superseding).iterator(); all.hasNext(); ) {
+    for (Iterator<PlacedRecord> all =
+            standing()
+                .filter(one -> crossed.get(LookupKey.ofFact(one)) == round)
+                .flatMap(records::superseding)
+                .iterator();
+        all.hasNext(); ) {
       PlacedRecord by = all.next();
       if (isAdd(by) && by.series().equals(sum.series()) && !crossed.has(LookupKey.ofFact(by))) {
         crossed.put(LookupKey.ofFact(by), round + 1L);
@@ -86,21 +131,34 @@ public final class UnseenAdds {
   /** Whether the text by which the count includes an add also fits one with another amount. */
   private boolean mayMeanAnother(PlacedRecord add, ScratchLists fitting) {
     return sum.statusOf(add) == Status.COUNTED
-        && fitting.get(LookupKey.of(add.record().nameOrRequestId())).mapToObj(records::at)
-            .anyMatch(other -> !LookupKey.ofFact(other).equals(LookupKey.ofFact(add)) && !other.amount().equals(add.amount()) && !(coverage.isLate(add) && coverage.covers().has(other)));
+        && fitting
+            .get(LookupKey.of(add.record().nameOrRequestId()))
+            .mapToObj(records::at)
+            .anyMatch(other ->
+                !LookupKey.ofFact(other).equals(LookupKey.ofFact(add))
+                    && !other.amount().equals(add.amount())
+                    && !(coverage.isLate(add) && coverage.covers().has(other)));
   }
 
   private static Stream<Hash> handlesOf(PlacedRecord add) {
-    return Stream.concat(textsOf(add).map(LookupKey::ofFold), Stream.of(add.id(), add.identity()).map(LookupKey::of));
+    return Stream.concat(
+        textsOf(add).map(LookupKey::ofFold),
+        Stream.of(add.id(), add.identity()).map(LookupKey::of));
   }
 
-  private static Stream<String> textsOf(PlacedRecord add) { return Inclusions.textsOf(add.record()); }
+  private static Stream<String> textsOf(PlacedRecord add) {
+    return Inclusions.textsOf(add.record());
+  }
 
-  private Stream<PlacedRecord> standing() { return sum.standing().filter(UnseenAdds::isAdd); }
+  private Stream<PlacedRecord> standing() {
+    return sum.standing().filter(UnseenAdds::isAdd);
+  }
 
   /** The adds that are counted, or duplicates by name. */
   private Stream<PlacedRecord> live() {
-    return Stream.concat(sum.counted(), sum.with(Status.DUPLICATE).filter(one -> !records.isSpareCopy(one))).filter(UnseenAdds::isAdd);
+    return Stream.concat(
+            sum.counted(), sum.with(Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)))
+        .filter(UnseenAdds::isAdd);
   }
 
   private ScratchTable factsOf(Stream<PlacedRecord> adds) {
@@ -109,5 +167,7 @@ public final class UnseenAdds {
     return facts;
   }
 
-  private static boolean isAdd(PlacedRecord record) { return record.record().op() == Op.ADD; }
+  private static boolean isAdd(PlacedRecord record) {
+    return record.record().op() == Op.ADD;
+  }
 }

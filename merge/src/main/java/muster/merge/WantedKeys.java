@@ -40,7 +40,7 @@ final class WantedKeys {
         prefixes.add(keys);
       }
       Query implied = query instanceof Query.Values values ? values.firstDoubt() : query;
-if (keys.exact() && implied instanceof Query.Doubts doubts) {
+      if (keys.exact() && implied instanceof Query.Doubts doubts) {
         alike
             .computeIfAbsent(doubts.rules(), _ -> new HashMap<>())
             .put(folded(keys.kind(), keys.text(), doubts.rules()), new TreeSet<>());

@@ -43,7 +43,10 @@ class AnswerFormatTest {
         .isEqualTo(hex("02 00 04726f6164 03523132 01 e807 00 00"));
     assertThat(new Query.History(Keys.all("k"), Page.first(1).withBlobs()).encode())
         .isEqualTo(hex("02 01 016b 00 00 01 01 00"));
-    assertThat(new Query.Unit(2, 3, Page.first(1).startingAfter(new Place(null, ID)).in(QueryVersion.V1)).encode())
+    assertThat(
+            new Query.Unit(
+                    2, 3, Page.first(1).startingAfter(new Place(null, ID)).in(QueryVersion.V1))
+                .encode())
         .isEqualTo(hex("01 02 0000000000000002 03 01 00 01 00 01" + ID_HEX));
   }
 

@@ -1,6 +1,5 @@
 package muster.merge;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import muster.merge.ShelfStory.Habit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class ShelfModelTest {
   private static final int SEEDS = Integer.getInteger("shelf.seeds", 100);
-private static final int STEPS = 30;
+  private static final int STEPS = 30;
 
   private record Outcome(String transcript, boolean right, Set<String> causes, boolean excused) {}
 
@@ -50,17 +49,27 @@ private static final int STEPS = 30;
   }
 
   @Test
-void theRulesOfVersionOneMissWrongSums() {
-assertThat(outcomes(Habit.HOSTILE, QueryVersion.V1)).anyMatch(one -> !one.right && one.causes.isEmpty()); }
+  void theRulesOfVersionOneMissWrongSums() {
+    assertThat(outcomes(Habit.HOSTILE, QueryVersion.V1))
+        .anyMatch(one -> !one.right && one.causes.isEmpty());
+  }
 
-private static List<Outcome> outcomes(Habit habit) { return outcomes(habit, QueryVersion.LATEST); }
+  private static List<Outcome> outcomes(Habit habit) {
+    return outcomes(habit, QueryVersion.LATEST);
+  }
 
-/** One for each step of each story. */
-private static List<Outcome> outcomes(Habit habit, QueryVersion version) {
-List<Outcome> outcomes = IntStream.range(0, SEEDS * STEPS).mapToObj(i -> play(i / STEPS, habit, 1 + i % STEPS, version)).toList();
+  /** One for each step of each story. */
+  private static List<Outcome> outcomes(Habit habit, QueryVersion version) {
+    List<Outcome> outcomes =
+        IntStream.range(0, SEEDS * STEPS)
+            .mapToObj(i -> play(i / STEPS, habit, 1 + i % STEPS, version))
+            .toList();
     if (System.getProperty("shelf.seeds") != null) {
       System.out.println(
-          habit + " " + version + " "
+          habit
+              + " "
+              + version
+              + " "
               + outcomes.stream()
                   .collect(
                       Collectors.groupingBy(
@@ -78,8 +87,10 @@ List<Outcome> outcomes = IntStream.range(0, SEEDS * STEPS).mapToObj(i -> play(i 
   }
 
   /** On the way, checks that one fresh count makes any sum right, and ends its doubts. */
-  private static Outcome play(long seed, Habit habit, int steps, QueryVersion version) { ShelfStory story = new ShelfStory(seed, habit, steps); Transcript transcript = new Transcript();
-transcript.play(List.of("version", "" + version.number()));
+  private static Outcome play(long seed, Habit habit, int steps, QueryVersion version) {
+    ShelfStory story = new ShelfStory(seed, habit, steps);
+    Transcript transcript = new Transcript();
+    transcript.play(List.of("version", "" + version.number()));
     story.lines().forEach(line -> transcript.play(List.of(line.split(" ", -1))));
     String text =
         "seed %d, shelf %d:\n%s\n".formatted(seed, story.shelf(), String.join("\n", story.lines()));
@@ -87,8 +98,12 @@ transcript.play(List.of("version", "" + version.number()));
     transcript.play(List.of(story.recount().split(" ", -1)));
     assertThat(judge(transcript, story, text))
         .isEqualTo(new Outcome(text, true, Set.of(), story.mendLooksInserted()));
-    boolean tells = outcome.right ? habit == Habit.CLEAN && !outcome.causes.isEmpty() : outcome.causes.isEmpty();
-return new Outcome(tells ? text : "", outcome.right, outcome.causes, outcome.excused); }
+    boolean tells =
+        outcome.right
+            ? habit == Habit.CLEAN && !outcome.causes.isEmpty()
+            : outcome.causes.isEmpty();
+    return new Outcome(tells ? text : "", outcome.right, outcome.causes, outcome.excused);
+  }
 
   private static Outcome judge(Transcript transcript, ShelfStory story, String text) {
     return new Outcome(

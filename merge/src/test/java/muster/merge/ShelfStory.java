@@ -26,9 +26,11 @@ final class ShelfStory {
     NAMED_IN_COUNTS,
     /** The ledger has no times and no waybills, and is imported before each count. */
     BARE_LEDGER,
-    /** A late entry is dated or named. Waybills are mistyped, mended and reused, and counts retyped. */
-HOSTILE,
-/** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
+    /**
+     * A late entry is dated or named. Waybills are mistyped, mended and reused, and counts retyped.
+     */
+    HOSTILE,
+    /** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
     CARELESS
   }
 
@@ -56,7 +58,7 @@ HOSTILE,
   private final List<Branch> branches = new ArrayList<>();
   private final List<Branch> units = new ArrayList<>();
   private final Waybills waybills;
-private final boolean sealed;
+  private final boolean sealed;
   private final List<Delivery> ledger = new ArrayList<>();
   private final Map<Delivery, Integer> typos = new HashMap<>();
   private final List<List<Delivery>> savedFiles = new ArrayList<>();
@@ -70,11 +72,11 @@ private final boolean sealed;
   private boolean mendLooksInserted;
 
   /** After so many steps, all paperwork is done, so that the records can tell what is there. */
-ShelfStory(long seed, Habit habit, int steps) {
+  ShelfStory(long seed, Habit habit, int steps) {
     this.random = new Random(seed * 0x9e3779b97f4a7c15L);
     this.habit = habit;
-sealed = seed % 2 == 1;
-waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), record));
+    sealed = seed % 2 == 1;
+    waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), record));
     slowBy = habit == Habit.CLEAN ? 0 : 25 * random.nextInt(2);
     Stream.of("A", "B", "C").forEach(name -> units.add(branch(name)));
     write(units.getFirst(), "add water 0");
@@ -83,7 +85,8 @@ waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), 
       step(random.nextInt(units.size()));
     }
     now += 10;
-    while (!waybills.areAllTyped()) { waybills.typeIn(now);
+    while (!waybills.areAllTyped()) {
+      waybills.typeIn(now);
     }
     typos.clear();
     importFile(anyOf(units), file(), true);
@@ -97,7 +100,10 @@ waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), 
     return shelf;
   }
 
-  /** Whether, since the last count, an importer got a mended file that inserting rows in the last would give too. */
+  /**
+   * Whether, since the last count, an importer got a mended file that inserting rows in the last
+   * would give too.
+   */
   boolean mendLooksInserted() {
     return mendLooksInserted;
   }
@@ -241,7 +247,7 @@ waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), 
   }
 
   private void count(Branch unit) {
-    
+
     if (habit == Habit.CLEAN || habit == Habit.BARE_LEDGER) {
       Branch importer = anyOf(units);
       importFile(importer, file(), true);
@@ -258,8 +264,11 @@ waybills = new Waybills(random, habit, (unit, record) -> write(units.get(unit), 
     }
     shelf -= Math.min(shelf, 7L * random.nextInt(2));
     now++;
-    for (List<String> names : waybills.includes()) { write(unit, "count water " + shelf + " time=" + now + covers + list(" names=", names.stream())); }
-mendLooksInserted = false;
+    for (List<String> names : waybills.includes()) {
+      write(
+          unit, "count water " + shelf + " time=" + now + covers + list(" names=", names.stream()));
+    }
+    mendLooksInserted = false;
   }
 
   /** The old branch reaches the hubs in the end. */
@@ -308,7 +317,7 @@ mendLooksInserted = false;
   private String write(Branch branch, String record) {
     String label = "r" + lines.size();
     String cipher = sealed && record.startsWith("add ") ? " sealed=" + label : "";
-lines.add(label + ": " + branch.name + " " + record + cipher);
+    lines.add(label + ": " + branch.name + " " + record + cipher);
     branch.labels.add(label);
     return label;
   }

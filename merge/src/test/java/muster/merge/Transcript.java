@@ -52,7 +52,7 @@ final class Transcript {
   private final Map<String, TestLog> logs = new HashMap<>();
   private final Map<String, Written> labels = new HashMap<>();
   private QueryVersion version = QueryVersion.LATEST;
-private TestLog roster = CLUSTER.rosterLog;
+  private TestLog roster = CLUSTER.rosterLog;
 
   Transcript() {
     for (int unit = 0; unit < 4; unit++) {
@@ -65,7 +65,7 @@ private TestLog roster = CLUSTER.rosterLog;
     String first = words.get(1);
     switch (words.getFirst()) {
       case "version" -> version = QueryVersion.of(Integer.parseInt(first));
-case "fork" -> logs.put(first, written(words.get(2)).before());
+      case "fork" -> logs.put(first, written(words.get(2)).before());
       case "revoke" -> roster = roster.plus(new RosterChange.Revoke(written(first).log.entry()));
       case "grant" -> grant(requireNonNull(logs.get(first)).unit(), fields(words, 2));
       case "lack" -> logs.put(written(first).logName, written(first).before());
@@ -109,7 +109,11 @@ case "fork" -> logs.put(first, written(words.get(2)).before());
 
   private <T> Stream<T> rows(Query query, Class<T> type) {
     List<TestLog> held = logs.values().stream().filter(log -> log.size() > 0).toList();
-    Merge merge = new Merge(query.with(query.page().in(version)), TestCluster.frontier(held), Roster.of(roster.records()));
+    Merge merge =
+        new Merge(
+            query.with(query.page().in(version)),
+            TestCluster.frontier(held),
+            Roster.of(roster.records()));
     held.forEach(log -> log.records().forEach(record -> merge.add(log.entry(), record)));
     return merge.finish().results().stream().filter(type::isInstance).map(type::cast);
   }

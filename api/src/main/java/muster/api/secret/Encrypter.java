@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import muster.merge.Content;
 import muster.merge.Retries;
 import muster.merge.field.ValueFields;
 import muster.proof.codec.Bytes;
@@ -86,11 +85,8 @@ public final class Encrypter {
     byte[] hidden = cipher.encrypt(BodyCipher.Piece.VALUE, header, Plaintext.encode(record, files));
     var protection =
         new RecordProtection(
-            key.hash(),
-            agreed == null ? null : agreed.sealing,
-            retryDigest,
-            
-            Bytes.of(hidden));
+            key.hash(), agreed == null ? null : agreed.sealing, retryDigest, Bytes.of(hidden));
+
     return FieldRecord.of(
             kind,
             name,

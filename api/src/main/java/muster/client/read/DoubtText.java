@@ -40,13 +40,18 @@ final class DoubtText {
                   CanonicalJson.string(details.name()),
                   settle);
       case ENTERED_TWICE ->
-          "%s may count twice, because it was also entered under its %s, perhaps spelt otherwise. %s"
-              .formatted(
-                  it,
-                  details.name().isEmpty()
-                      ? "id" + requestId(subject)
-                      : "id or its name " + CanonicalJson.string(details.name()),
-                  series.op() == Op.LOG ? "Supersede one of the two entries." : settle);
+          subject instanceof Report report
+                  && series.op() == Op.ADD
+                  && !report.supersedes().isEmpty()
+              ? "%s may count twice, because it was also corrected or entered under another name or spelling. %s"
+                  .formatted(it, settle)
+              : "%s may count twice, because it was also entered under its %s, perhaps spelt otherwise. %s"
+                  .formatted(
+                      it,
+                      details.name().isEmpty()
+                          ? "id" + requestId(subject)
+                          : "id or its name " + CanonicalJson.string(details.name()),
+                      series.op() == Op.LOG ? "Supersede one of the two entries." : settle);
       case RIVAL_VERSIONS ->
           "%s is a row of the sheet %s, of which rival versions differ on this key. Import the right one with --hub."
               .formatted(it, sheet(details));
@@ -88,10 +93,16 @@ final class DoubtText {
       case DENIED_TAKE ->
           "%s is a take outside its dispatcher's grant. It is not subtracted, though the goods may have left. %s"
               .formatted(it, settle);
-      case PRESUMED_COUNTED -> "%s is not added, because a count took in its name or id, but it may be another delivery. %s".formatted(it, settle);
-case REVIVED -> "%s may only say again what was withdrawn. %s Mend any file that it came from.".formatted(it, settle);
-case PARTLY_DENIED -> "%s does not count, because its unit's grant allowed only part of a change. %s".formatted(it, settle);
-case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
+      case PRESUMED_COUNTED ->
+          "%s is not added, because a count took in its name or id, but it may be another delivery. %s"
+              .formatted(it, settle);
+      case REVIVED ->
+          "%s may only say again what was withdrawn. %s Mend any file that it came from."
+              .formatted(it, settle);
+      case PARTLY_DENIED ->
+          "%s does not count, because its unit's grant allowed only part of a change. %s"
+              .formatted(it, settle);
+      case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
     };
   }
 

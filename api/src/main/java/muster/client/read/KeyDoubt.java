@@ -65,7 +65,13 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     @JsonProperty("excluded_row")
     EXCLUDED_ROW,
     @JsonProperty("denied_take")
-    DENIED_TAKE, @JsonProperty("presumed_counted") PRESUMED_COUNTED, @JsonProperty("revived") REVIVED, @JsonProperty("partly_denied") PARTLY_DENIED,
+    DENIED_TAKE,
+    @JsonProperty("presumed_counted")
+    PRESUMED_COUNTED,
+    @JsonProperty("revived")
+    REVIVED,
+    @JsonProperty("partly_denied")
+    PARTLY_DENIED,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,

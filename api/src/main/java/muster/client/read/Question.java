@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.merge.QueryVersion;
 import java.util.Map;
 import muster.api.SelectParameters;
 import muster.merge.Filter;
@@ -9,6 +8,7 @@ import muster.merge.Keys;
 import muster.merge.NewestReport;
 import muster.merge.Page;
 import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param version the rules by which to answer
  */
 public record Question(
-    Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor, QueryVersion version) {
+    Subject subject,
+    int limit,
+    boolean blobs,
+    boolean rendered,
+    @Nullable String cursor,
+    QueryVersion version) {
 
   /** The kind in which decisions are recorded. */
   public static final String DECISION_KIND = NewestReport.DECISION_KIND;
@@ -91,9 +96,12 @@ public record Question(
   /** A unit's last records. */
   public record UnitTail(String unit, long last) implements Subject {}
 
-  public Question(Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor) { this(subject, limit, blobs, rendered, cursor, QueryVersion.LATEST); }
+  public Question(
+      Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor) {
+    this(subject, limit, blobs, rendered, cursor, QueryVersion.LATEST);
+  }
 
-public static Question of(Subject subject) {
+  public static Question of(Subject subject) {
     return new Question(subject, 0, false, true, null);
   }
 
@@ -161,10 +169,13 @@ public static Question of(Subject subject) {
   }
 
   public Question withCursor(String next) {
-    return new Question(subject, limit, blobs, rendered, next, version); }
+    return new Question(subject, limit, blobs, rendered, next, version);
+  }
 
-/** For a checker, or for hubs, that know no later version. */
-public Question in(QueryVersion other) { return new Question(subject, limit, blobs, rendered, cursor, other); }
+  /** For a checker, or for hubs, that know no later version. */
+  public Question in(QueryVersion other) {
+    return new Question(subject, limit, blobs, rendered, cursor, other);
+  }
 
   void addTo(Map<String, @Nullable Object> parameters) {
     switch (subject) {

@@ -1,7 +1,5 @@
 package muster.client.read;
 
-import muster.api.SelectParameters;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.client.read.HubReplies.MAX_REPLY_BYTES;
 import static muster.client.read.HubReplies.NOT_A_HUB;
@@ -15,9 +13,11 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import muster.api.SelectParameters;
 import muster.api.Words;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadRequests {
   private static final String VERSION = "query_version";
-private static final Duration LAG_WAIT = Duration.ofSeconds(5);
+  private static final Duration LAG_WAIT = Duration.ofSeconds(5);
 
   private volatile @Nullable HeldProof lastProof;
 
@@ -50,24 +50,49 @@ private static final Duration LAG_WAIT = Duration.ofSeconds(5);
   Reading query(HubConnection hub, Question question, ReadOptions options) throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
-parameters.put(VERSION, question.version().number());
-while (true) {
-try { return read(hub, "/v1/query", parameters, options); } catch (ApiException refusal) { reword(question, parameters, refusal); } } }
+    parameters.put(VERSION, question.version().number());
+    while (true) {
+      try {
+        return read(hub, "/v1/query", parameters, options);
+      } catch (ApiException refusal) {
+        reword(question, parameters, refusal);
+      }
+    }
+  }
 
-/** Throws the refusal unless other parameters may get an answer. */
-private static void reword(Question question, Map<String, @Nullable Object> parameters, ApiException refusal) throws ApiException {
-String message = String.valueOf(refusal.getMessage());
-if (question.subject() instanceof Question.Selected some && message.contains(unknown(VERSION)) && some.filter().where().stream().anyMatch(SelectParameters::needsQuotes)) {
-throw new ApiException(refusal.httpStatus(), "This hub cannot filter by a value that starts with a sign. Ask a newer hub."); }
-for (String newer : List.of(VERSION, "causes")) {
-// An older hub has only its own rules, and signs which those are.
-if (message.contains(unknown(newer)) && parameters.remove(newer) != null) { return; } }
-if (question.subject() instanceof Question.Selected && message.contains("Unknown parameter")) {
-throw new ApiException(refusal.httpStatus(), "This hub runs release 0.3, which cannot filter or count. Ask a newer hub."); }
-// Only now, since a hub that does not ask for this parameter may not know it.
-if (refusal.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE || parameters.put("abridged", true) != null) { throw refusal; } }
+  /** Throws the refusal unless other parameters may get an answer. */
+  private static void reword(
+      Question question, Map<String, @Nullable Object> parameters, ApiException refusal)
+      throws ApiException {
+    String message = String.valueOf(refusal.getMessage());
+    if (question.subject() instanceof Question.Selected some
+        && message.contains(unknown(VERSION))
+        && some.filter().where().stream().anyMatch(SelectParameters::needsQuotes)) {
+      throw new ApiException(
+          refusal.httpStatus(),
+          "This hub cannot filter by a value that starts with a sign. Ask a newer hub.");
+    }
+    for (String newer : List.of(VERSION, "causes")) {
+      // An older hub has only its own rules, and signs which those are.
+      if (message.contains(unknown(newer)) && parameters.remove(newer) != null) {
+        return;
+      }
+    }
+    if (question.subject() instanceof Question.Selected && message.contains("Unknown parameter")) {
+      throw new ApiException(
+          refusal.httpStatus(),
+          "This hub runs release 0.3, which cannot filter or count. Ask a newer hub.");
+    }
+    // Only now, since a hub that does not ask for this parameter may not know it.
+    if (refusal.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE
+        || parameters.put("abridged", true) != null) {
+      throw refusal;
+    }
+  }
 
-private static String unknown(String parameter) { return "Unknown parameter " + parameter + "."; }
+  private static String unknown(String parameter) {
+    return "Unknown parameter " + parameter + ".";
+  }
 
   static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)
       throws IOException {
@@ -169,7 +194,9 @@ private static String unknown(String parameter) { return "Unknown parameter " + 
         return readAtAnyRelease(hub, path, parameters, options);
       }
       // A hub of 0.3 refuses the parameter.
-      if (!options.confirmable() || String.valueOf(e.getMessage()).contains(unknown(VERSION)) || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
+      if (!options.confirmable()
+          || String.valueOf(e.getMessage()).contains(unknown(VERSION))
+          || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
         throw e;
       }
       return readOnce(hub, path, parameters, options.withConfirmable(false));

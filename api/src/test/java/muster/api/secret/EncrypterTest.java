@@ -9,12 +9,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import muster.client.read.KeyState;
-import muster.merge.Content;
 import muster.merge.Retries;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -114,8 +112,6 @@ class EncrypterTest {
                 .mapToObj(value -> Retries.digest(encrypted("" + value, "r1"))))
         .doesNotHaveDuplicates();
   }
-
-  
 
   @Test
   void aFileKeyGivesTheSameBytesHoweverTheFileIsCut() throws Exception {

@@ -56,8 +56,11 @@ final class FileAnswers {
         examined.add(keys);
         continue;
       }
-      if (query instanceof Query.Values values) { doubts.addAll(KeyDoubt.among(answer));
-if (answer.summary() != null) { doubted.add(values.keys()); }
+      if (query instanceof Query.Values values) {
+        doubts.addAll(KeyDoubt.among(answer));
+        if (answer.summary() != null) {
+          doubted.add(values.keys());
+        }
       }
       groups.addAll(RowTotals.groupsOf(query, answer));
       Stream.ofNullable(RowTotals.of(query, answer)).forEach(summaries::add);

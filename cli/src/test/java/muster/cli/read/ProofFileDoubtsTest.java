@@ -4,7 +4,9 @@ import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import muster.proof.file.ProofFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,20 @@ class ProofFileDoubtsTest {
   @Test
   void aCleanSumBesideItIsNot() {
     assertThat(verified("--key", "fuel")).contains("fuel 7").doesNotContainIgnoringCase("doubt");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--key,water", "--prefix,''"})
+  void aFileWhoseDoubtsAreCutOffStillSaysThatItHasSome(String option, String keys)
+      throws IOException {
+    verified(option, keys);
+    ProofFile whole = ProofFile.fromBytes(Files.readAllBytes(temp.resolve("stock.proof")));
+    Path cut =
+        Files.write(
+            temp.resolve("cut.proof"),
+            new ProofFile(whole.proof(), whole.reads().subList(0, 1)).toBytes());
+
+    assertThat(muster("verify", cut, "--trust", cluster.folder.trust()).out()).contains("IN DOUBT");
   }
 
   private static String verified(String option, String keys) {

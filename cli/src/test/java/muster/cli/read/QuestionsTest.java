@@ -58,7 +58,11 @@ class QuestionsTest {
         record("casualty", "c3", "log", "{'at':{'district':'Doti'}},'time':'2026-05-01T00:00:00Z'"),
         record("supply", "d1/water", "add", "9007199254740993"),
         record("supply", "d2/water", "add", "2"),
-        record("supply", "d2/rice", "add", "40"));
+        record("supply", "d2/rice", "add", "40"),
+        record("fuel", "diesel", "add", "500"),
+        record("fuel", "diesel", "add", "20,'time':'2026-05-01T00:00:00Z'"),
+        record("patient", "p1", "set", "{'age':'<5','ward':'East'}"),
+        record("patient", "p2", "set", "{'age':'>60','ward':'West'}"));
     cluster.save(1, record("road", "R2", "set", "{'state':'open','lat':27.7,'lon':83.2}"));
     cluster.awaitCurrent(0);
   }
@@ -91,6 +95,41 @@ class QuestionsTest {
   void aReportThatAWrongClockHidesStillBringsItsKeyUp() {
     assertThat(query("--kind=bridge", "--where=state=closed").exitedWith(0).out())
         .contains("B1 open", "IN DOUBT: B1", "1 in doubt");
+  }
+
+  @Test
+  void aListIsInDoubtOfAHiddenReport() {
+    assertThat(query("--kind=bridge").exitedWith(0).out()).contains("IN DOUBT: B1");
+  }
+
+  @Test
+  void aLateEntryDoesNotSetBackTheTimeOfItsSum() {
+    assertThat(query("--kind=fuel", "--after=1h", "--total").out()).startsWith("520 in 1 row");
+    assertThat(query("--kind=fuel", "--before=1h", "--count").out()).startsWith("0 rows");
+  }
+
+  @Test
+  void aRowThatAnyComparisonOfAFieldCannotJudgeIsCountedOnce() {
+    assertThat(query("--kind=patient", "--where=ward!=east", "--where=ward!=west").out())
+        .contains("that can be compared: 2 rows.");
+  }
+
+  @Test
+  void aValueThatStartsWithASignGoesInQuotes() throws IOException {
+    assertThat(query("--kind=patient", "--where=age=\"<5\"").out())
+        .contains("p1")
+        .doesNotContain("p2");
+    Filter band = Filter.NONE.and("age", Comparison.Operator.EQUAL, ">60");
+    Reading found =
+        HubClient.open(hub).query(Question.ofPrefix("patient", "").where(band), ReadOptions.RECENT);
+    assertThat(found.summary().count()).isEqualTo(1);
+  }
+
+  @Test
+  void aProgramThatDecodesAnswersAndNamesNoVersionGetsTheFirst() throws Exception {
+    assertThat(get("/v1/query?kind=road").evidence().query()).startsWith(2);
+    assertThat(get("/v1/query?kind=road&canonical_only=true").evidence().query()).startsWith(1);
+    assertThat(get("/v1/query?kind=road&query_version=1").evidence().query()).startsWith(1);
   }
 
   @Test

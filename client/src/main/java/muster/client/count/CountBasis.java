@@ -1,6 +1,5 @@
 package muster.client.count;
 
-import muster.merge.QueryVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import muster.client.unit.UnitFolder;
 import muster.merge.Answer;
 import muster.merge.Keys;
 import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.merge.Result;
 import muster.merge.Series;
@@ -75,7 +75,8 @@ public final class CountBasis {
       if (read.attestation().hasQuery()
           && Query.decode(read.attestation().query().toArray()) instanceof Query.Values) {
         for (Result row : Answer.decode(read.answer().toArray()).results()) {
-          if (row instanceof Result.Latest set && set.winner().content().mayBeWholeNumber(QueryVersion.LATEST)) {
+          if (row instanceof Result.Latest set
+              && set.winner().content().mayBeWholeNumber(QueryVersion.LATEST)) {
             setAmounts.put(Keys.one(set.series().kind(), set.series().key()), set.ids().toList());
           }
         }

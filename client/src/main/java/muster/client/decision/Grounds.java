@@ -1,11 +1,10 @@
 package muster.client.decision;
 
 import java.util.EnumSet;
-import muster.merge.QueryVersion;
-import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.Names;
@@ -16,6 +15,7 @@ import muster.merge.DoubtRules;
 import muster.merge.Page;
 import muster.merge.Part;
 import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.merge.Result;
 import muster.proof.check.Verdict;
@@ -37,7 +37,7 @@ public final class Grounds {
   private final Map<Query, Bytes> firstPages = new LinkedHashMap<>();
 
   private final Set<QueryVersion> versions = EnumSet.noneOf(QueryVersion.class);
-private final LaterRecords later;
+  private final LaterRecords later;
   private final OpenedReports opened;
 
   Grounds(ProofFile file, Verdict.Valid verdict) {
@@ -59,7 +59,7 @@ private final LaterRecords later;
     for (int i = 0; i < queries.size(); i++) {
       Query query = Query.decode(queries.get(i).toArray());
       versions.add(query.version());
-if (query.page().after() == null) {
+      if (query.page().after() == null) {
         firstPages.putIfAbsent(query.with(Page.FIRST), answers.get(i));
       }
     }
@@ -144,15 +144,24 @@ if (query.page().after() == null) {
   Answer standingValues(Item item, Occasion now) {
     Answer all = values(item);
     Predicate<Result> stands =
-        row -> (KeyDoubt.isOpen(row) && (now.isBeforeFifthVersion() || !hasOnlyFiles(row))) || (row instanceof Result.Sum && !isSetSinceItsSum(item, now));
+        row ->
+            (KeyDoubt.isOpen(row) && (now.isBeforeFifthVersion() || !hasOnlyFiles(row)))
+                || (row instanceof Result.Sum && !isSetSinceItsSum(item, now));
     return new Answer(all.results().stream().filter(stands).toList(), all.next());
   }
 
   /** A phone's late photo is a log entry beside its report, and says nothing of the key. */
-private static boolean hasOnlyFiles(Result row) {
-return row instanceof Result.Log log && log.reports().stream().filter(KeyDoubt::isOpen).allMatch(entry -> entry.details().name().endsWith("/files") && (entry.content().protection() != null || entry.content().valueText().equals("null"))); }
+  private static boolean hasOnlyFiles(Result row) {
+    return row instanceof Result.Log log
+        && log.reports().stream()
+            .filter(KeyDoubt::isOpen)
+            .allMatch(entry ->
+                entry.details().name().endsWith("/files")
+                    && (entry.content().protection() != null
+                        || entry.content().valueText().equals("null")));
+  }
 
-/** Whether the values alone cannot tell if the key was set after its sum came to zero. */
+  /** Whether the values alone cannot tell if the key was set after its sum came to zero. */
   static boolean needsLastChange(Answer values) {
     long setMillis = setMillis(values);
     return values.results().stream()
@@ -255,9 +264,12 @@ return row instanceof Result.Log log && log.reports().stream().filter(KeyDoubt::
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
       return doubts.getFirst().text() + more + " To go ahead all the same, give --override REASON";
     }
-    if (versions.contains(QueryVersion.V1) && !occasion.isBeforeFifthVersion() && verdict.roster().allows(ReleaseLevel.V0_4)) {
-return "this hub answers by the rules of release 0.4.0, which miss some doubts; upgrade it, or ask another hub"; }
-// A thief may also have brought a look-alike sum to zero.
+    if (versions.contains(QueryVersion.V1)
+        && !occasion.isBeforeFifthVersion()
+        && verdict.roster().allows(ReleaseLevel.V0_4)) {
+      return "this hub answers by the rules of release 0.4.0, which miss some doubts; upgrade it, or ask another hub";
+    }
+    // A thief may also have brought a look-alike sum to zero.
     Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);
     return answer.next() == null
         ? theft(Stream.concat(authors(item), others))

@@ -30,6 +30,8 @@ record Occasion(int version, long timeMillis) {
     return version < 4;
   }
 
-/** Whether it was made by 0.4.0 or an earlier release, whose queries have version 1. */
-boolean isBeforeFifthVersion() { return version < 5; }
+  /** Whether it was made by 0.4.0 or an earlier release, whose queries have version 1. */
+  boolean isBeforeFifthVersion() {
+    return version < 5;
+  }
 }

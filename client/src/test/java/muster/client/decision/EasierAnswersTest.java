@@ -1,6 +1,5 @@
 package muster.client.decision;
 
-import muster.merge.QueryVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.merge.Keys;
+import muster.merge.QueryVersion;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofFile;
@@ -106,16 +106,28 @@ class EasierAnswersTest {
   }
 
   @Test
-void theFirstVersionOfAQueryWillDoOnlyUntilTheUpgrade() throws IOException {
-HubReads hub = new ChoosingHub(cluster.hub, asked -> asked.subject() instanceof Question.DoubtsOn ? asked.in(QueryVersion.V1) : asked);
-assertThat(take("T1", hub).unmet()).isEmpty();
-upgrade();
+  void theFirstVersionOfAQueryWillDoOnlyUntilTheUpgrade() throws IOException {
+    HubReads hub =
+        new ChoosingHub(
+            cluster.hub,
+            asked ->
+                asked.subject() instanceof Question.DoubtsOn ? asked.in(QueryVersion.V1) : asked);
+    assertThat(take("T1", hub).unmet()).isEmpty();
+    upgrade();
 
-assertThat(take("T2", hub).unmet().getFirst().why()).contains("rules of release 0.4.0");
-assertThat(take("T3", cluster.hub).unmet()).isEmpty();
-}
+    assertThat(take("T2", hub).unmet().getFirst().why()).contains("rules of release 0.4.0");
+    assertThat(take("T3", cluster.hub).unmet()).isEmpty();
+  }
 
-@Test
+  @Test
+  void aPhonesLatePhotoIsNoLogThatBlocksAGo() throws IOException {
+    upgrade();
+    desk.save("{'kind':'supply','key':'water','op':'log','value':null,'name':'uuid:1/files'}");
+
+    assertThat(take("T1", cluster.hub).unmet()).isEmpty();
+  }
+
+  @Test
   void aShortPageCannotBeGivenInAnotherQuestionsPlace() throws IOException {
     desk.save("{'kind':'supply','key':'water','op':'log','value':'spoiled'}");
     assertThat(take("T1", cluster.hub).tookStock()).isFalse();

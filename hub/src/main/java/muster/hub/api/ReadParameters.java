@@ -1,6 +1,5 @@
 package muster.hub.api;
 
-import muster.merge.QueryVersion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.merge.Filter;
 import muster.merge.Page;
+import muster.merge.QueryVersion;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
@@ -42,16 +42,22 @@ final class ReadParameters {
         limit(request),
         request.flag("blobs"),
         !request.flag("canonical_only"),
-        request.text("cursor"), version(request)); }
+        request.text("cursor"),
+        version(request));
+  }
 
-/** A program that decodes the signed bytes, and names no version, was written for the first. */
-private static QueryVersion version(Request request) throws ApiException {
-Long asked = request.number("query_version", QueryVersion.LATEST.number());
-if (asked == null) {
-boolean decodes = request.flag("canonical_only") || "split".equals(request.text("format"));
-return decodes ? QueryVersion.V1 : QueryVersion.LATEST; }
-if (asked == 0) { throw ApiException.badRequest("query_version must be at least 1."); }
-return QueryVersion.of(asked.intValue()); }
+  /** A program that decodes the signed bytes, and names no version, was written for the first. */
+  private static QueryVersion version(Request request) throws ApiException {
+    Long asked = request.number("query_version", QueryVersion.LATEST.number());
+    if (asked == null) {
+      boolean decodes = request.flag("canonical_only") || "split".equals(request.text("format"));
+      return decodes ? QueryVersion.V1 : QueryVersion.LATEST;
+    }
+    if (asked == 0) {
+      throw ApiException.badRequest("query_version must be at least 1.");
+    }
+    return QueryVersion.of(asked.intValue());
+  }
 
   /** 0 if the request leaves it to the hub. */
   static int limit(Request request) throws ApiException {

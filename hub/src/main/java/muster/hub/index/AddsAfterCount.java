@@ -93,7 +93,8 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
   }
 
   private static boolean has(Posting add, ListedLogs covers, Verdicts verdicts) {
-    return (covers.hasItOrACopy(add, verdicts) && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
+    return (covers.hasItOrACopy(add, verdicts)
+            && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
         || isListed(add, covers, verdicts);
   }
 
@@ -109,20 +110,30 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
     LinkResolver tracer = verdicts.tracer();
     byte[] series = add.series();
     FieldRecord own = source.read(add.address());
-    
+
     Predicate<Posting> heeded = other -> isHeeded(other, covers, verdicts);
-    
+
     RecordId origin = verdicts.originOf(add);
-    
+
     FactLabel byName = FactLabel.ofName(series, own.nameOrRequestId());
     return tracer.anyWith(series, byName, true, heeded)
         || tracer.anyWithOrigin(series, source.idAt(add.address()), true, heeded)
         || (origin != null && tracer.anyWithOrigin(series, origin, true, heeded))
-        || hasCoveredRetry(add, covers, verdicts); }
+        || hasCoveredRetry(add, covers, verdicts);
+  }
 
-static boolean hasCoveredRetry(Posting add, ListedLogs covers, Verdicts verdicts) {
-QuerySource source = verdicts.source();
-String requestId = source.read(add.address()).requestId();
-Predicate<Posting> coveredRepeat = other -> source.scope().unitOf(other.segment()) == source.scope().unitOf(add.segment()) && !verdicts.stands(other) && covers.has(other, verdicts) && source.read(other.address()).requestId().equals(requestId);
-return !requestId.isEmpty() && verdicts.tracer().anyWith(add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat); }
+  static boolean hasCoveredRetry(Posting add, ListedLogs covers, Verdicts verdicts) {
+    QuerySource source = verdicts.source();
+    String requestId = source.read(add.address()).requestId();
+    Predicate<Posting> coveredRepeat =
+        other ->
+            source.scope().unitOf(other.segment()) == source.scope().unitOf(add.segment())
+                && !verdicts.stands(other)
+                && covers.has(other, verdicts)
+                && source.read(other.address()).requestId().equals(requestId);
+    return !requestId.isEmpty()
+        && verdicts
+            .tracer()
+            .anyWith(add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat);
+  }
 }

@@ -1,9 +1,8 @@
 package muster.hub.index;
 
-import muster.merge.QueryVersion;
-import java.util.Collections;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +18,7 @@ import muster.merge.BatchName;
 import muster.merge.Cause;
 import muster.merge.Content;
 import muster.merge.ImportTraits;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.merge.Series;
 import muster.merge.SheetChoice;
@@ -73,7 +73,7 @@ final class BatchDoubts {
   private final OpenSeries series;
   private final QuerySource source;
   private final AddsAfterCount onTop;
-private final Map<Series, Set<BigInteger>> amounts = new HashMap<>();
+  private final Map<Series, Set<BigInteger>> amounts = new HashMap<>();
   private final BiConsumer<Cause, RecordAddress> found;
 
   BatchDoubts(OpenSeries series, AddsAfterCount onTop, BiConsumer<Cause, RecordAddress> found) {
@@ -243,15 +243,31 @@ private final Map<Series, Set<BigInteger>> amounts = new HashMap<>();
         source.scope().ownerOf(one.first.segment()).branches().stream()
             .anyMatch(
                 branch -> Span.include(branch, one.first) && Span.include(branch, other.first));
-    return !together && (one.traits.mayOverlap(other.traits, other.firstOnTop != null) || (source.version() != QueryVersion.V1 && one.traits.needsRows(other.traits, source.read(one.first).isProtected() || source.read(other.first).isProtected()) && !Collections.disjoint(amountsBeside(one.first), amountsBeside(other.first)))); }
+    return !together
+        && (one.traits.mayOverlap(other.traits, other.firstOnTop != null)
+            || (source.version() != QueryVersion.V1
+                && one.traits.needsRows(
+                    other.traits,
+                    source.read(one.first).isProtected() || source.read(other.first).isProtected())
+                && !Collections.disjoint(amountsBeside(one.first), amountsBeside(other.first))));
+  }
 
-/** Those of the counted rows of that row's sheet, but for 0. */
-private Set<BigInteger> amountsBeside(RecordAddress row) {
-if (amounts.isEmpty()) {
-sheets().forEach(sheet -> amounts.put(sheet, new HashSet<>()));
-series.selector().walk(new AddsAfterCount(null).without(Trait.ZERO), some -> {
-Set<BigInteger> ofSheet = amounts.get(sheetOf(some.group()));
-if (ofSheet != null && some.count() == 1) { ofSheet.add(some.sum()); }
-return ofSheet != null; }); }
-return Objects.requireNonNull(amounts.get(sheetOf(source.postingAt(row).group()))); }
+  /** Those of the counted rows of that row's sheet, but for 0. */
+  private Set<BigInteger> amountsBeside(RecordAddress row) {
+    if (amounts.isEmpty()) {
+      sheets().forEach(sheet -> amounts.put(sheet, new HashSet<>()));
+      series
+          .selector()
+          .walk(
+              new AddsAfterCount(null).without(Trait.ZERO),
+              some -> {
+                Set<BigInteger> ofSheet = amounts.get(sheetOf(some.group()));
+                if (ofSheet != null && some.count() == 1) {
+                  ofSheet.add(some.sum());
+                }
+                return ofSheet != null;
+              });
+    }
+    return Objects.requireNonNull(amounts.get(sheetOf(source.postingAt(row).group())));
+  }
 }

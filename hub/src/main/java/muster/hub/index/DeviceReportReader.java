@@ -1,22 +1,22 @@
 package muster.hub.index;
 
-import java.util.function.ToLongFunction;
-import muster.merge.Content;
-import muster.proof.log.Device;
-import java.util.function.Function;
-import muster.merge.Series;
-import java.util.ArrayList;
-import muster.merge.Keys;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import muster.hub.index.Selector.Range;
+import muster.merge.Content;
 import muster.merge.DeviceReports;
+import muster.merge.Keys;
+import muster.merge.Series;
+import muster.proof.log.Device;
 
 /** Finds the last reports of each phone on a {@code set} value, from their subtotals. */
 final class DeviceReportReader {
@@ -26,17 +26,29 @@ final class DeviceReportReader {
   private record SupersededName(FactLabel name) {}
 
   /** The counted reports that are superseded by a record which {@link DeviceReports#resolves}. */
-private record Resolved() implements Selection {
-private record Resolving(Keys key) implements Verdicts.Heed {
-@Override public boolean heeds(Superseder by, long writer, Verdicts verdicts) { return DeviceReports.resolves(key, IndexKeys.parse(by.series()), by.ofDevice() && by.unit() == writer); } }
+  private record Resolved() implements Selection {
+    private record Resolving(Keys key) implements Verdicts.Heed {
+      @Override
+      public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
+        return DeviceReports.resolves(
+            key, IndexKeys.parse(by.series()), by.ofDevice() && by.unit() == writer);
+      }
+    }
 
-@Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) { return HiddenReportReader.Settled.RECORDS.ruleFor(series, all, verdicts); }
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return HiddenReportReader.Settled.RECORDS.ruleFor(series, all, verdicts);
+    }
 
-@Override public boolean includes(Posting record, Verdicts verdicts) {
-Series own = IndexKeys.parse(record.series());
-return verdicts.isSuperseded(record, new Resolving(Keys.one(own.kind(), own.key()))) && verdicts.counts(record); } }
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      Series own = IndexKeys.parse(record.series());
+      return verdicts.isSuperseded(record, new Resolving(Keys.one(own.kind(), own.key())))
+          && verdicts.counts(record);
+    }
+  }
 
-private final QuerySource source;
+  private final QuerySource source;
   private final Selector selector;
 
   /** One branch of each of some units. */
@@ -49,18 +61,26 @@ private final QuerySource source;
   }
 
   /** A phone with no candidate gives a superseded record. */
-  static Set<RecordAddress> lastsIn(OpenSeries set) { return onEachBranch(set, DeviceReportReader::lasts); }
+  static Set<RecordAddress> lastsIn(OpenSeries set) {
+    return onEachBranch(set, DeviceReportReader::lasts);
+  }
 
-/** The reports that nothing has ended, that are no candidates, and from which one differs. */
-static List<RecordAddress> buriedIn(SetReader set) {
-Set<RecordAddress> unended = onEachBranch(set.series(), DeviceReportReader::unended);
-List<SetReader.Tip> candidates = unended.isEmpty() ? List.of() : set.candidates();
-candidates.forEach(one -> unended.remove(one.posting().address()));
-return unended.stream().filter(one -> {
-Content said = Content.of(set.series().source().read(one), false);
-return candidates.stream().anyMatch(other -> !set.contentOf(other, false).agreesWith(said)); }).toList(); }
+  /** The reports that nothing has ended, that are no candidates, and from which one differs. */
+  static List<RecordAddress> buriedIn(SetReader set) {
+    Set<RecordAddress> unended = onEachBranch(set.series(), DeviceReportReader::unended);
+    List<SetReader.Tip> candidates = unended.isEmpty() ? List.of() : set.candidates();
+    candidates.forEach(one -> unended.remove(one.posting().address()));
+    return unended.stream()
+        .filter(one -> {
+          Content said = Content.of(set.series().source().read(one), false);
+          return candidates.stream()
+              .anyMatch(other -> !set.contentOf(other, false).agreesWith(said));
+        })
+        .toList();
+  }
 
-private static Set<RecordAddress> onEachBranch(OpenSeries set, Function<DeviceReportReader, Stream<RecordAddress>> finder) {
+  private static Set<RecordAddress> onEachBranch(
+      OpenSeries set, Function<DeviceReportReader, Stream<RecordAddress>> finder) {
     Map<Integer, Map<Long, List<Span>>> rounds = new HashMap<>();
     for (int segment : set.fold().segmentsWithDevices()) {
       UnitScope unit = set.source().scope().ownerOf(segment);
@@ -69,7 +89,9 @@ private static Set<RecordAddress> onEachBranch(OpenSeries set, Function<DeviceRe
       }
     }
     Set<RecordAddress> found = new HashSet<>();
-    rounds.values().forEach(some -> finder.apply(new DeviceReportReader(set, some)).forEach(found::add));
+    rounds
+        .values()
+        .forEach(some -> finder.apply(new DeviceReportReader(set, some)).forEach(found::add));
     return found;
   }
 
@@ -94,30 +116,44 @@ private static Set<RecordAddress> onEachBranch(OpenSeries set, Function<DeviceRe
   }
 
   private Range range() {
-Map<Integer, Long> ends = new HashMap<>();
-branches.values().forEach(spans -> spans.forEach(span -> ends.put(span.segment(), span.end())));
-return new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L)); }
+    Map<Integer, Long> ends = new HashMap<>();
+    branches.values().forEach(spans -> spans.forEach(span -> ends.put(span.segment(), span.end())));
+    return new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L));
+  }
 
-/** Goes back through each phone's reports, for as long as an earlier one may be unended. */
-private Stream<RecordAddress> unended() {
-Range range = range();
-Map<AtUnit, Subtotal> resolved = totals(new Resolved(), range);
-Map<AtUnit, List<DeviceReports.Sent<RecordAddress>>> searched = new HashMap<>();
-Map<AtUnit, DeviceReports<RecordAddress>> left = between(resolved, _ -> Long.MAX_VALUE, range);
-while (!left.isEmpty()) {
-Map<AtUnit, Long> ends = new HashMap<>();
-left.forEach((phone, rest) -> {
-var later = searched.computeIfAbsent(phone, _ -> new ArrayList<>());
-boolean allEnded = rest.lastEdit() == null && later.stream().anyMatch(one -> one.madeMillis() > rest.newestMillis());
-if (!allEnded && later.size() < DeviceReports.MAX_SEARCHED) {
-later.add(DeviceReports.Sent.of(rest.last(), rest.last().position(), deviceAt(rest.last())));
-ends.put(phone, rest.last().position()); } });
-left = ends.isEmpty() ? Map.of() : between(resolved, phone -> ends.getOrDefault(phone, 0L), range); }
-return searched.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream()); }
+  /** Goes back through each phone's reports, for as long as an earlier one may be unended. */
+  private Stream<RecordAddress> unended() {
+    Range range = range();
+    Map<AtUnit, Subtotal> resolved = totals(new Resolved(), range);
+    Map<AtUnit, List<DeviceReports.Sent<RecordAddress>>> searched = new HashMap<>();
+    Map<AtUnit, DeviceReports<RecordAddress>> left = between(resolved, _ -> Long.MAX_VALUE, range);
+    while (!left.isEmpty()) {
+      Map<AtUnit, Long> ends = new HashMap<>();
+      left.forEach((phone, rest) -> {
+        var later = searched.computeIfAbsent(phone, _ -> new ArrayList<>());
+        boolean allEnded =
+            rest.lastEdit() == null
+                && later.stream().anyMatch(one -> one.madeMillis() > rest.newestMillis());
+        if (!allEnded && later.size() < DeviceReports.MAX_SEARCHED) {
+          later.add(
+              DeviceReports.Sent.of(rest.last(), rest.last().position(), deviceAt(rest.last())));
+          ends.put(phone, rest.last().position());
+        }
+      });
+      left =
+          ends.isEmpty()
+              ? Map.of()
+              : between(resolved, phone -> ends.getOrDefault(phone, 0L), range);
+    }
+    return searched.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream());
+  }
 
-private Device deviceAt(RecordAddress report) { return requireNonNull(source.read(report).details().device()); }
+  private Device deviceAt(RecordAddress report) {
+    return requireNonNull(source.read(report).details().device());
+  }
 
-private Stream<RecordAddress> lasts() { Range range = range();
+  private Stream<RecordAddress> lasts() {
+    Range range = range();
     Map<AtUnit, Subtotal> settled = totals(HiddenReportReader.Settled.RECORDS, range);
     Map<AtUnit, DeviceReports<RecordAddress>> open = between(settled, _ -> Long.MAX_VALUE, range);
     return totals(ByStatus.COUNTED, range).entrySet().stream()
@@ -135,15 +171,18 @@ private Stream<RecordAddress> lasts() { Range range = range();
     return selector.totals(selection.with(Trait.OF_DEVICE), range, this::phoneOf);
   }
 
-  private Map<AtUnit, DeviceReports<RecordAddress>> between(Map<AtUnit, Subtotal> settled, ToLongFunction<AtUnit> ends, Range range) {
+  private Map<AtUnit, DeviceReports<RecordAddress>> between(
+      Map<AtUnit, Subtotal> settled, ToLongFunction<AtUnit> ends, Range range) {
     Map<AtUnit, DeviceReports<RecordAddress>> open = new HashMap<>();
     selector.walk(
         ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.OF_DEVICE),
         range,
         some -> {
           long end = ends.applyAsLong(phoneOf(some));
-if (some.last() >= end) { return some.first() < end; }
-Subtotal past = settled.get(phoneOf(some));
+          if (some.last() >= end) {
+            return some.first() < end;
+          }
+          Subtotal past = settled.get(phoneOf(some));
           if (past != null && some.first() < past.last()) {
             return some.last() > past.last();
           }

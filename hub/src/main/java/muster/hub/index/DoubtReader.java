@@ -1,14 +1,12 @@
 package muster.hub.index;
 
-import muster.proof.log.SheetRow;
-import java.util.HashSet;
-import java.util.Set;
-import muster.merge.QueryVersion;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import muster.merge.Cause;
@@ -17,10 +15,12 @@ import muster.merge.Mention;
 import muster.merge.PageBuilder;
 import muster.merge.Place;
 import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.merge.Result;
 import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
 
 /** Puts on a page the rows that one series gives a {@link Query.Doubts}. */
 final class DoubtReader {
@@ -79,7 +79,10 @@ final class DoubtReader {
       if (isPossible(Cause.ENTERED_TWICE)) {
         findFirst(Cause.ENTERED_TWICE, new RecordDoubts.LoggedTwice());
       }
-if (mayRevive()) { findFirst(Cause.REVIVED, RevivalReader.Rows.of(series)); findFirst(Cause.REVIVED, new RevivalReader.Namesakes()); }
+      if (mayRevive()) {
+        findFirst(Cause.REVIVED, RevivalReader.Rows.of(series));
+        findFirst(Cause.REVIVED, new RevivalReader.Namesakes());
+      }
     }
   }
 
@@ -97,11 +100,17 @@ if (mayRevive()) { findFirst(Cause.REVIVED, RevivalReader.Rows.of(series)); find
           .map(SetReader.Tip::posting)
           .filter(one -> DeviceReportReader.isWithdrawn(one, source.verdicts()))
           .forEach(one -> note(Cause.STILL_COUNTED, one.address()));
-if (!candidates.isEmpty() && mayRevive()) { RecordAddress winner = winnerOf(candidates).posting().address();
-if (RevivalReader.Rows.of(series).has(source.read(winner))) { note(Cause.REVIVED, winner); } }
+      if (!candidates.isEmpty() && mayRevive()) {
+        RecordAddress winner = winnerOf(candidates).posting().address();
+        if (RevivalReader.isRevived(winner, set)) {
+          note(Cause.REVIVED, winner);
+        }
+      }
     }
-    if (own && source.version() != QueryVersion.V1) { DeviceReportReader.buriedIn(set).forEach(one -> note(Cause.HIDDEN_REPORT, one)); }
-if (own && query.findsHiddenReports()) {
+    if (own && source.version() != QueryVersion.V1) {
+      DeviceReportReader.buriedIn(set).forEach(one -> note(Cause.HIDDEN_REPORT, one));
+    }
+    if (own && query.findsHiddenReports()) {
       HiddenReportReader.in(set).forEach(address -> note(Cause.HIDDEN_REPORT, address));
       if (!candidates.isEmpty()
           && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries())) {
@@ -110,9 +119,12 @@ if (own && query.findsHiddenReports()) {
     }
   }
 
-  private boolean mayRevive() { return source.version() != QueryVersion.V1 && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries()); }
+  private boolean mayRevive() {
+    return source.version() != QueryVersion.V1
+        && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries());
+  }
 
-private void findRevived(RecordAddress winner) {
+  private void findRevived(RecordAddress winner) {
     FieldRecord again = source.read(winner);
     long unit = source.scope().unitOf(winner.segment());
     if (again.requestId().isEmpty()
@@ -123,7 +135,8 @@ private void findRevived(RecordAddress winner) {
             .stream()
             .map(source::read)
             .anyMatch(settled ->
-                settled.timeMillis() == again.timeMillis() && Content.mayBeSame(settled, again, source.version()))) {
+                settled.timeMillis() == again.timeMillis()
+                    && Content.mayBeSame(settled, again, source.version()))) {
       note(Cause.HIDDEN_REPORT, winner);
     }
   }
@@ -154,7 +167,11 @@ private void findRevived(RecordAddress winner) {
     AddsAfterCount onTop = sum.onTop();
     if (maybeSuperseded || series.hasFlags()) {
       findFirst(
-          Cause.STILL_COUNTED, new SumRecordDoubts.StillCounted(onTop, series.hasAny(Trait.COPY)));
+          Cause.STILL_COUNTED,
+          new SumRecordDoubts.StillCounted(onTop, source.relations().hasOrigins(series.key())));
+    }
+    if (source.version() != QueryVersion.V1 && (maybeSuperseded || series.hasFlags())) {
+      findRivalCorrections(onTop);
     }
     if (!doubtful) {
       return;
@@ -165,7 +182,7 @@ private void findRevived(RecordAddress winner) {
     }
     if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) {
       findDeniedTakes(onTop);
-findFirst(Cause.PARTLY_DENIED, new SumRecordDoubts.HalfMoved(onTop.covers()));
+      findFirst(Cause.PARTLY_DENIED, new SumRecordDoubts.HalfMoved(onTop.covers()));
     }
     if (series.hasAny(Trait.OLD_CORRECTION)) {
       findFirst(Cause.OLD_CORRECTION, onTop.with(Trait.OLD_CORRECTION));
@@ -177,6 +194,16 @@ findFirst(Cause.PARTLY_DENIED, new SumRecordDoubts.HalfMoved(onTop.covers()));
       sum.countsInDoubt().forEach(count -> note(Cause.RIVAL_COUNTS, count));
       findAroundCount(sum.counts().getFirst());
     }
+  }
+
+  private void findRivalCorrections(AddsAfterCount onTop) {
+    var twice =
+        new SumRecordDoubts.CorrectedTwice(onTop, source.relations().hasOrigins(series.key()));
+    selector
+        .first(twice, Slot.of(null), Integer.MAX_VALUE)
+        .addresses()
+        .flatMap(add -> twice.addedRivals(source.postingAt(add), source.verdicts()).stream())
+        .forEach(one -> note(Cause.ENTERED_TWICE, one));
   }
 
   private void findDeniedTakes(AddsAfterCount onTop) {
@@ -200,8 +227,10 @@ findFirst(Cause.PARTLY_DENIED, new SumRecordDoubts.HalfMoved(onTop.covers()));
     ListedLogs covers = new ListedLogs(count, false);
     boolean lostRow = series.hasBatches() && hasAny(new SumRecordDoubts.LostRows(covers));
     FactsAtCount facts = new FactsAtCount(count, source.read(count).timeMillis());
-findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(facts, lostRow));
-if (source.version() != QueryVersion.V1) { findFirst(Cause.PRESUMED_COUNTED, new FactsAtCount.Presumed(facts)); }
+    findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(facts, lostRow));
+    if (source.version() != QueryVersion.V1) {
+      findFirst(Cause.PRESUMED_COUNTED, new FactsAtCount.Presumed(facts));
+    }
     if (covers.lacksAny(source.verdicts())
         && (hasAny(new SumRecordDoubts.MaybeCovered(covers)) || hasNameOrRowOnTop(count))) {
       note(Cause.LACKED_RECORDS, count);
@@ -231,14 +260,28 @@ if (source.version() != QueryVersion.V1) { findFirst(Cause.PRESUMED_COUNTED, new
         .firstExcluded(new RecordDoubts.MissedRows(onTop.covers()), pageStart(), slotsWanted())
         .addresses()
         .forEach(row -> note(Cause.EXCLUDED_ROW, row));
-if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) { findDeniedRows(onTop); } }
+    if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) {
+      findDeniedRows(onTop);
+    }
+  }
 
-private void findDeniedRows(AddsAfterCount onTop) {
-if (selector.lastDeniedOfEachUnit().isEmpty()) { return; }
-Set<String> displaced = new HashSet<>();
-for (Group group : selector.totalsByGroup(ByStatus.STANDING).keySet()) {
-if (source.batchOf(group) instanceof ImportBatch.Part(SheetRow row) && source.verdicts().isLeftOut(series.key(), group)) { displaced.add(row.sheet()); } }
-selector.firstDenied(new RecordDoubts.DeniedRows(displaced, onTop.covers()), pageStart(), slotsWanted()).addresses().forEach(row -> note(Cause.PARTLY_DENIED, row)); }
+  private void findDeniedRows(AddsAfterCount onTop) {
+    if (selector.lastDeniedOfEachUnit().isEmpty()) {
+      return;
+    }
+    Set<String> displaced = new HashSet<>();
+    for (Group group : selector.totalsByGroup(ByStatus.STANDING).keySet()) {
+      if (source.batchOf(group) instanceof ImportBatch.Part(SheetRow row)
+          && source.verdicts().isLeftOut(series.key(), group)) {
+        displaced.add(row.sheet());
+      }
+    }
+    selector
+        .firstDenied(
+            new RecordDoubts.DeniedRows(displaced, onTop.covers()), pageStart(), slotsWanted())
+        .addresses()
+        .forEach(row -> note(Cause.PARTLY_DENIED, row));
+  }
 
   private void findOnSuspects(boolean set) {
     Scope scope = source.scope();

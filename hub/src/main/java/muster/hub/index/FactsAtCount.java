@@ -1,17 +1,23 @@
 package muster.hub.index;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import muster.merge.Withdrawals;
 import java.util.Optional;
-import muster.merge.UnseenAdds;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.merge.Inclusions;
-import muster.proof.log.RecordId;
+import muster.merge.QueryVersion;
 import muster.merge.Report.Status;
+import muster.merge.UnseenAdds;
+import muster.merge.Withdrawals;
+import muster.proof.log.RecordId;
 
 /** Judges single adds by the rules of {@link UnseenAdds}. Each fact is searched once in a read. */
 record FactsAtCount(RecordAddress count, long countedMillis) {
-  private enum Search { KNOWN, CROSSED, FIRST_COVERED, UNCLEAR }
+  private enum Search {
+    KNOWN,
+    CROSSED,
+    FIRST_COVERED,
+    UNCLEAR
+  }
 
   private record Asked(RecordAddress count, Search search, FactLabel fact, int renamings) {}
 
@@ -19,21 +25,31 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
   record Presumed(FactsAtCount facts) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      return all.group().has(Trait.ZERO) ? Rule.NEVER : facts.onTop().ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED);
+      return all.group().has(Trait.ZERO)
+          ? Rule.NEVER
+          : facts.onTop().ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED);
     }
 
     @Override
     public boolean includes(Posting add, Verdicts verdicts) {
-      return !facts.covers().has(add, verdicts) && isLive(add, verdicts) && facts.onTop().takesIn(add, verdicts)
+      return !facts.covers().has(add, verdicts)
+          && isLive(add, verdicts)
+          && facts.onTop().takesIn(add, verdicts)
           && (!facts.isSameAgain(add, verdicts) || facts.mayMeanAnother(add, verdicts));
     }
   }
 
-  boolean isLate(Posting add, Verdicts verdicts) { return add.timeMillis() <= countedMillis && !checked().has(add, verdicts); }
+  boolean isLate(Posting add, Verdicts verdicts) {
+    return add.timeMillis() <= countedMillis && !checked().has(add, verdicts);
+  }
 
-  ListedLogs checked() { return new ListedLogs(count, true); }
+  ListedLogs checked() {
+    return new ListedLogs(count, true);
+  }
 
-  AddsAfterCount onTop() { return new AddsAfterCount(count); }
+  AddsAfterCount onTop() {
+    return new AddsAfterCount(count);
+  }
 
   /** For an added record. */
   boolean isPlainlyNew(Posting add, Verdicts verdicts) {
@@ -44,81 +60,196 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
   static boolean supersedesAny(Posting record, Verdicts verdicts, Predicate<Posting> test) {
     byte[] series = record.series();
     LinkResolver tracer = verdicts.tracer();
-    Predicate<Posting> wanted = add -> add.isAdd() && record.position() < tracer.endOfRightOver(tracer.targetOf(add), record.segment()) && test.test(add);
+    Predicate<Posting> wanted =
+        add ->
+            add.isAdd()
+                && record.position() < tracer.endOfRightOver(tracer.targetOf(add), record.segment())
+                && test.test(add);
     for (RecordId id : verdicts.source().read(record.address()).supersedes()) {
       Posting listed = tracer.find(series, id);
-      RecordId origin = listed != null && verdicts.stands(listed) ? verdicts.originOf(listed) : null;
-      if (verdicts.anyWithIdentity(series, id, wanted) || (origin != null && verdicts.anyWithIdentity(series, origin, wanted))) { return true; }
+      RecordId origin =
+          listed != null
+                  && (verdicts.source().version() == QueryVersion.V1
+                      ? verdicts.stands(listed)
+                      : !verdicts.source().scope().denies(listed))
+              ? verdicts.originOf(listed)
+              : null;
+      if (verdicts.anyWithIdentity(series, id, wanted)
+          || (origin != null && verdicts.anyWithIdentity(series, origin, wanted))) {
+        return true;
+      }
     }
     return false;
   }
 
   private boolean isCrossed(Posting add, int renamings, Verdicts verdicts) {
     FactLabel fact = factOf(add, verdicts);
-    return remembering(Search.CROSSED, add, renamings, verdicts, own -> isKnown(add, own) || onTop().takesIn(add, own)
-        || (renamings > 0 && anyOfItsFact(add, own, one -> supersedesAny(one, own, earlier -> !factOf(earlier, own).equals(fact) && isCrossed(earlier, renamings - 1, own)))));
+    return remembering(
+        Search.CROSSED,
+        add,
+        renamings,
+        verdicts,
+        own ->
+            isKnown(add, own)
+                || onTop().takesIn(add, own)
+                || (renamings > 0
+                    && anyOfItsFact(
+                        add,
+                        own,
+                        one ->
+                            supersedesAny(
+                                one,
+                                own,
+                                earlier ->
+                                    !factOf(earlier, own).equals(fact)
+                                        && isCrossed(earlier, renamings - 1, own)))));
   }
 
   /** Whether an add of its fact is late or covered, or the count itself includes one. */
   private boolean isKnown(Posting add, Verdicts verdicts) {
     QuerySource source = verdicts.source();
-    return remembering(Search.KNOWN, add, 0, verdicts, own ->
-        anyOfItsFact(add, own, one -> isLate(one, own) || covers().has(one, own) || AddsAfterCount.hasCoveredRetry(one, covers(), own) || covers().inclusions(own).has(source.idAt(one.address()), source.read(one.address())))
-        || (add.has(Trait.NAMED) && own.tracer().anyAtAll(add.series(), factOf(add, own), one -> own.statusByItself(one) == Status.EXCLUDED && covers().has(one, own))));
+    return remembering(
+        Search.KNOWN,
+        add,
+        0,
+        verdicts,
+        own ->
+            anyOfItsFact(
+                    add,
+                    own,
+                    one ->
+                        isLate(one, own)
+                            || covers().hasItOrACopy(one, own)
+                            || AddsAfterCount.hasCoveredRetry(one, covers(), own)
+                            || covers()
+                                .inclusions(own)
+                                .has(source.idAt(one.address()), source.read(one.address())))
+                || (add.has(Trait.NAMED)
+                    && own.tracer()
+                        .anyAtAll(
+                            add.series(),
+                            factOf(add, own),
+                            one ->
+                                own.statusByItself(one) == Status.EXCLUDED
+                                    && covers().has(one, own))));
   }
 
   private static boolean isNamedByAnyCount(Posting add, Verdicts verdicts) {
     byte[] series = add.series();
     QuerySource source = verdicts.source();
     Predicate<Posting> live = one -> ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(one, verdicts);
-    return Inclusions.textsOf(source.read(add.address())).anyMatch(text -> verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true, live))
-        || Stream.of(source.idAt(add.address()), verdicts.identityOf(add)).anyMatch(id -> verdicts.tracer().anyWithOrigin(series, id, true, live));
+    return Inclusions.textsOf(source.read(add.address()))
+            .anyMatch(text ->
+                verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true, live))
+        || Stream.of(source.idAt(add.address()), verdicts.identityOf(add))
+            .anyMatch(id -> verdicts.tracer().anyWithOrigin(series, id, true, live));
   }
 
   private boolean isSameAgain(Posting add, Verdicts verdicts) {
-    return hasTheCoveredAmount(add, verdicts) || (isKnown(add, verdicts) && !isUnclear(add, verdicts));
+    return hasTheCoveredAmount(add, verdicts)
+        || (isKnown(add, verdicts) && !isUnclear(add, verdicts));
   }
 
   private boolean hasTheCoveredAmount(Posting add, Verdicts verdicts) {
     FactLabel fact = factOf(add, verdicts);
     QuerySource source = verdicts.source();
-    return add.has(Trait.NAMED) && verdicts.tracer().remembering(new Asked(count, Search.FIRST_COVERED, fact, 0),
-        own -> own.tracer().firstOnEachSegment(add.series(), fact, one -> !one.has(Trait.ZERO) && covers().has(one, own) && isLive(one, own)).stream().min(source.idOrder()))
-        .filter(first -> source.postingAt(first).amount().equals(add.amount())).isPresent();
+    return add.has(Trait.NAMED)
+        && verdicts
+            .tracer()
+            .remembering(
+                new Asked(count, Search.FIRST_COVERED, fact, 0),
+                own ->
+                    own
+                        .tracer()
+                        .firstOnEachSegment(
+                            add.series(),
+                            fact,
+                            one ->
+                                !one.has(Trait.ZERO) && covers().has(one, own) && isLive(one, own))
+                        .stream()
+                        .min(source.idOrder()))
+            .filter(first -> source.postingAt(first).amount().equals(add.amount()))
+            .isPresent();
   }
 
   /** Whether the fact of a live add has a second amount, or an add that another fact supersedes. */
   private boolean isUnclear(Posting add, Verdicts verdicts) {
     QuerySource source = verdicts.source();
-    return remembering(Search.UNCLEAR, add, 0, verdicts, own -> anyOfItsFact(add, own, one -> (!one.amount().equals(add.amount()) && isLive(one, own))
-        || own.anySuperseding(one, by -> Withdrawals.isByAnotherFact(source.read(one.address()), source.read(by.address())))));
+    return remembering(
+        Search.UNCLEAR,
+        add,
+        0,
+        verdicts,
+        own ->
+            anyOfItsFact(
+                add,
+                own,
+                one ->
+                    (!one.amount().equals(add.amount()) && isLive(one, own))
+                        || own.anySuperseding(
+                            one,
+                            by ->
+                                Withdrawals.isByAnotherFact(
+                                    source.read(one.address()), source.read(by.address())))));
   }
 
   private boolean mayMeanAnother(Posting add, Verdicts verdicts) {
     QuerySource source = verdicts.source();
     String text = source.read(add.address()).nameOrRequestId();
-    return covers().inclusions(verdicts).names().contains(text) && verdicts.counts(add)
-        && verdicts.tracer().anyWith(add.series(), FactLabel.ofFold(add.series(), text), false, other ->
-            other.isAdd() && verdicts.stands(other) && !other.amount().equals(add.amount()) && !factOf(other, verdicts).equals(factOf(add, verdicts))
-            && Inclusions.textsOf(source.read(other.address())).anyMatch(text::equals) && !(isLate(add, verdicts) && covers().has(other, verdicts)));
+    return covers().inclusions(verdicts).names().contains(text)
+        && verdicts.counts(add)
+        && verdicts
+            .tracer()
+            .anyWith(
+                add.series(),
+                FactLabel.ofFold(add.series(), text),
+                false,
+                other ->
+                    other.isAdd()
+                        && verdicts.stands(other)
+                        && !other.amount().equals(add.amount())
+                        && !factOf(other, verdicts).equals(factOf(add, verdicts))
+                        && Inclusions.textsOf(source.read(other.address())).anyMatch(text::equals)
+                        && !(isLate(add, verdicts) && covers().has(other, verdicts)));
   }
 
-  private boolean remembering(Search search, Posting add, int renamings, Verdicts verdicts, Predicate<Verdicts> test) {
-    return verdicts.tracer().remembering(new Asked(count, search, factOf(add, verdicts), renamings), own -> Optional.of(count).filter(_ -> test.test(own))).isPresent();
+  private boolean remembering(
+      Search search, Posting add, int renamings, Verdicts verdicts, Predicate<Verdicts> test) {
+    return verdicts
+        .tracer()
+        .remembering(
+            new Asked(count, search, factOf(add, verdicts), renamings),
+            own -> Optional.of(count).filter(_ -> test.test(own)))
+        .isPresent();
   }
 
   /** Among the standing adds. */
   private static boolean anyOfItsFact(Posting add, Verdicts verdicts, Predicate<Posting> test) {
     return add.has(Trait.NAMED)
-        ? verdicts.tracer().anyWith(add.series(), factOf(add, verdicts), false, one -> verdicts.stands(one) && test.test(one))
-        : verdicts.anyWithIdentity(add.series(), verdicts.identityOf(add), one -> one.isAdd() && !one.has(Trait.NAMED) && test.test(one));
+        ? verdicts
+            .tracer()
+            .anyWith(
+                add.series(),
+                factOf(add, verdicts),
+                false,
+                one -> verdicts.stands(one) && test.test(one))
+        : verdicts.anyWithIdentity(
+            add.series(),
+            verdicts.identityOf(add),
+            one -> one.isAdd() && !one.has(Trait.NAMED) && test.test(one));
   }
 
   private static FactLabel factOf(Posting add, Verdicts verdicts) {
-    return add.has(Trait.NAMED) ? FactLabel.ofName(add.series(), verdicts.nameOf(add)) : FactLabel.ofOrigin(add.series(), verdicts.identityOf(add));
+    return add.has(Trait.NAMED)
+        ? FactLabel.ofName(add.series(), verdicts.nameOf(add))
+        : FactLabel.ofOrigin(add.series(), verdicts.identityOf(add));
   }
 
-  private static boolean isLive(Posting add, Verdicts verdicts) { return verdicts.statusByItself(add) == Status.COUNTED; }
+  private static boolean isLive(Posting add, Verdicts verdicts) {
+    return verdicts.statusByItself(add) == Status.COUNTED;
+  }
 
-  ListedLogs covers() { return new ListedLogs(count, false); }
+  ListedLogs covers() {
+    return new ListedLogs(count, false);
+  }
 }

@@ -46,7 +46,8 @@ public record FilteredChanges(List<Report> listed, Set<RecordId> unmatched, int 
     for (Report record : records) {
       RowReport report = RowReport.of(record);
       Op op = record.series().op();
-      int lacked = op == Op.SET || op == Op.LOG ? filter.lacked(report, source.version()) : Filter.FAILS;
+      int lacked =
+          op == Op.SET || op == Op.LOG ? filter.lacked(report, source.version()) : Filter.FAILS;
       if (lacked == 0) {
         listed.add(record);
       } else if (!record.supersedes().isEmpty()

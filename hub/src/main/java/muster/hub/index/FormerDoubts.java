@@ -26,7 +26,8 @@ final class FormerDoubts {
     if (asked.rules() != DoubtRules.SECOND || !keys.exact()) {
       throw new OutdatedQueryException();
     }
-    Query.Doubts today = new Query.Doubts(keys, Page.first(1).abridging().in(asked.version()), DoubtRules.THIRD);
+    Query.Doubts today =
+        new Query.Doubts(keys, Page.first(1).abridging().in(asked.version()), DoubtRules.THIRD);
     boolean clear = new Lookup(today, source).answer().results().isEmpty();
     try (SpellingScan spellings = new SpellingScan(source.store(), keys, Op.OF_VALUES)) {
       for (Series series; clear && (series = spellings.next()) != null; ) {

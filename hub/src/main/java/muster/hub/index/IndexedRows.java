@@ -139,9 +139,14 @@ final class IndexedRows implements RowSource {
       return new SumReader(open()).value();
     }
 
-    @Override public long newestMillis() { return open().selector().totals(ByStatus.COUNTED).values().stream().mapToLong(Subtotal::newestMillis).reduce(Long.MIN_VALUE, Math::max); }
+    @Override
+    public long newestMillis() {
+      return open().selector().totals(ByStatus.COUNTED).values().stream()
+          .mapToLong(Subtotal::newestMillis)
+          .reduce(Long.MIN_VALUE, Math::max);
+    }
 
-@Override
+    @Override
     public Answer doubts(Query.Doubts asked) {
       if (search == DoubtSearch.ALL_SPELLINGS) {
         source.pace();

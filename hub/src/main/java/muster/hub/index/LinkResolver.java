@@ -191,9 +191,11 @@ final class LinkResolver {
   }
 
   /** Whether a record with a label passes a test, excluded or not. */
-boolean anyAtAll(byte[] series, FactLabel label, Predicate<Posting> test) { return !with(series, label, false, scope::end, test, 1).isEmpty(); }
+  boolean anyAtAll(byte[] series, FactLabel label, Predicate<Posting> test) {
+    return !with(series, label, false, scope::end, test, 1).isEmpty();
+  }
 
-/** At least each segment's first record with a label that passes a test, and is not excluded. */
+  /** At least each segment's first record with a label that passes a test, and is not excluded. */
   List<RecordAddress> firstOnEachSegment(byte[] series, FactLabel label, Predicate<Posting> test) {
     return with(series, label, false, scope::standingEnd, test, Integer.MAX_VALUE);
   }
@@ -205,7 +207,12 @@ boolean anyAtAll(byte[] series, FactLabel label, Predicate<Posting> test) { retu
 
   /** A new record with a label touches the first that had it, so that one is always noted. */
   private List<RecordAddress> with(
-      byte[] series, FactLabel label, boolean includers, IntToLongFunction ends, Predicate<Posting> test, int limit) {
+      byte[] series,
+      FactLabel label,
+      boolean includers,
+      IntToLongFunction ends,
+      Predicate<Posting> test,
+      int limit) {
     LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
     holders.first().forEach(holder -> note(holder.link().slot()));
     Predicate<RecordLink> wanted = unlessDenied(series, test);
@@ -213,7 +220,9 @@ boolean anyAtAll(byte[] series, FactLabel label, Predicate<Posting> test) { retu
         holders.first().stream()
             .filter(holder -> holder.includer() == includers)
             .map(LabelHolders.Holder::link)
-            .filter(link -> link.address().position() < ends.applyAsLong(link.address().segment()) && wanted.test(link))
+            .filter(link ->
+                link.address().position() < ends.applyAsLong(link.address().segment())
+                    && wanted.test(link))
             .limit(limit)
             .map(RecordLink::address)
             .collect(Collectors.toCollection(ArrayList::new));
@@ -253,8 +262,6 @@ boolean anyAtAll(byte[] series, FactLabel label, Predicate<Posting> test) { retu
       return !scope.denies(record) && test.test(record);
     };
   }
-
-  
 
   /** Records can name any number of units that do not exist, so those share one condition. */
   void note(Slot slot) {

@@ -1,7 +1,5 @@
 package muster.hub.index;
 
-import muster.merge.Inclusions;
-import muster.merge.QueryVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,8 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import muster.hub.index.Selection.Rule;
+import muster.merge.Inclusions;
+import muster.merge.QueryVersion;
 import muster.proof.log.Count;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
@@ -59,13 +59,13 @@ record ListedLogs(RecordAddress count, boolean checked) {
   static final class Located {
     private final Map<Long, List<Entry>> entries;
     private final Inclusions inclusions;
-private final Map<Entry, List<Span>> paths = new HashMap<>();
+    private final Map<Entry, List<Span>> paths = new HashMap<>();
     private final Map<Integer, Long> ends = new HashMap<>();
 
     Located(QuerySource source, ListedLogs logs) {
       Count count = Objects.requireNonNull(source.read(logs.count).details().count());
       inclusions = Inclusions.of(count);
-entries =
+      entries =
           (logs.checked ? count.checked() : count.covers())
               .stream()
                   .filter(entry -> entry.unit() != UnitId.ROSTER && entry.size() > 0)
@@ -95,13 +95,21 @@ entries =
   }
 
   /** The same for the record or any copy of it that is not denied. */
-boolean hasItOrACopy(Posting record, Verdicts verdicts) {
-return has(record, verdicts) || verdicts.tracer().anyCopyAtAll(record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts)); }
+  boolean hasItOrACopy(Posting record, Verdicts verdicts) {
+    return has(record, verdicts)
+        || verdicts
+            .tracer()
+            .anyCopyAtAll(
+                record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts));
+  }
 
-boolean hasSheetRecord(Posting record, Verdicts verdicts) {
-return verdicts.source().version() == QueryVersion.V1 ? has(record, verdicts) : hasItOrACopy(record, verdicts); }
+  boolean hasSheetRecord(Posting record, Verdicts verdicts) {
+    return verdicts.source().version() == QueryVersion.V1
+        ? has(record, verdicts)
+        : hasItOrACopy(record, verdicts);
+  }
 
-/** Whether the record or its origin is in an entry that the frontier has. */
+  /** Whether the record or its origin is in an entry that the frontier has. */
   boolean surelyHas(RecordAddress address, @Nullable RecordId origin, Verdicts verdicts) {
     return surelyHas(address, verdicts) || (origin != null && surelyHas(origin, verdicts));
   }
@@ -124,9 +132,11 @@ return verdicts.source().version() == QueryVersion.V1 ? has(record, verdicts) : 
         || (origin != null && origin.position() < lackedEnd(origin.unit(), verdicts));
   }
 
-  Inclusions inclusions(Verdicts verdicts) { return verdicts.source().locate(this).inclusions; }
+  Inclusions inclusions(Verdicts verdicts) {
+    return verdicts.source().locate(this).inclusions;
+  }
 
-boolean lacksAny(Verdicts verdicts) {
+  boolean lacksAny(Verdicts verdicts) {
     return verdicts.source().locate(this).entries.keySet().stream()
         .anyMatch(unit -> lackedEnd(unit, verdicts) > 0);
   }

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.merge.QueryVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import muster.merge.Keys;
 import muster.merge.PageBuilder;
 import muster.merge.Place;
 import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.merge.Result;
 import muster.merge.Series;
@@ -70,12 +70,18 @@ final class Lookup {
       }
     }
     Answer rows = page.build();
-return query instanceof Query.Values values && values.version() != QueryVersion.V1 ? rows.noting(firstDoubt(values, rows.next())) : rows; }
+    return query instanceof Query.Values values && values.version() != QueryVersion.V1
+        ? rows.noting(firstDoubt(values, rows.next()))
+        : rows;
+  }
 
-private Answer firstDoubt(Query.Values values, @Nullable Place next) {
-return values.keys().exact() ? new Lookup(values.firstDoubt(), source).answer() : doubtsBetween(values.firstDoubt(), after.series(), Place.seriesOf(next), source); }
+  private Answer firstDoubt(Query.Values values, @Nullable Place next) {
+    return values.keys().exact()
+        ? new Lookup(values.firstDoubt(), source).answer()
+        : doubtsBetween(values.firstDoubt(), after.series(), Place.seriesOf(next), source);
+  }
 
-/** See {@link QueryIndex#doubtsBetween}. */
+  /** See {@link QueryIndex#doubtsBetween}. */
   static Answer doubtsBetween(
       Query.Doubts query, @Nullable Series after, @Nullable Series last, QuerySource source) {
     Lookup lookup = new Lookup(query, source);
@@ -157,7 +163,7 @@ return values.keys().exact() ? new Lookup(values.firstDoubt(), source).answer() 
         boolean maybeSuperseded =
             series.op() == Op.ADD && source.relations().hasFlagsOfUnknownSeries();
         boolean mayHide = series.op() == Op.SET && asked.findsHiddenReports();
-if (mayHide || twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
+        if (mayHide || twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
           visit(scan.view(), series);
         }
       }

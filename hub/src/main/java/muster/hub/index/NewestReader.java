@@ -1,12 +1,12 @@
 package muster.hub.index;
 
-import muster.merge.Withdrawals;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import muster.merge.BatchName;
 import muster.merge.NewestReport;
 import muster.merge.Query;
+import muster.merge.Withdrawals;
 import muster.proof.log.OldImport;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,9 @@ final class NewestReader {
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       QuerySource source = verdicts.source();
-return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts) && !(record.has(Trait.ZERO) && Withdrawals.onlyWithdraws(source.read(record.address()), source.version()));
+      return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts)
+          && !(record.has(Trait.ZERO)
+              && Withdrawals.onlyWithdraws(source.read(record.address()), source.version()));
     }
   }
 

@@ -1,7 +1,5 @@
 package muster.hub.index;
 
-import muster.merge.Query;
-import muster.merge.QueryVersion;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.merge.Series;
 import muster.proof.cache.BoundedCache;
@@ -46,7 +46,7 @@ final class QuerySource implements AutoCloseable {
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
   private QueryVersion version = QueryVersion.LATEST;
-private long workLeft = Long.MAX_VALUE;
+  private long workLeft = Long.MAX_VALUE;
   private @Nullable Prefetch prefetch;
   private Runnable pace = () -> {};
 
@@ -97,11 +97,16 @@ private long workLeft = Long.MAX_VALUE;
   }
 
   /** It must come before any read, since all that is judged depends on it. */
-QuerySource answering(Query query) { version = query.version(); return this; }
+  QuerySource answering(Query query) {
+    version = query.version();
+    return this;
+  }
 
-QueryVersion version() { return version; }
+  QueryVersion version() {
+    return version;
+  }
 
-/** See {@link QuestionThreads#run}. */
+  /** See {@link QuestionThreads#run}. */
   QuerySource pacedBy(Runnable check) {
     pace = check;
     return this;

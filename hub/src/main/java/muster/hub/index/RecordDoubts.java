@@ -229,17 +229,35 @@ final class RecordDoubts {
     }
   }
 
-/** For {@link Cause#PARTLY_DENIED}, among the denied rows of these sheets. */
-record DeniedRows(Set<String> sheets, @Nullable ListedLogs covers) implements Selection {
-private record Listed(String kind, SheetRow row, long writer) implements Dependencies.Condition {
-@Override public boolean holdsIn(QuerySource source) { return source.sheets().choice(SheetReader.seriesOf(kind, row)).listsOwn(row, writer); } }
+  /** For {@link Cause#PARTLY_DENIED}, among the denied rows of these sheets. */
+  record DeniedRows(Set<String> sheets, @Nullable ListedLogs covers) implements Selection {
+    private record Listed(String kind, SheetRow row, long writer)
+        implements Dependencies.Condition {
+      @Override
+      public boolean holdsIn(QuerySource source) {
+        return source.sheets().choice(SheetReader.seriesOf(kind, row)).listsOwn(row, writer);
+      }
+    }
 
-@Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-long writer = verdicts.source().scope().unitOf(all.segment());
-return verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part(SheetRow row) && sheets.contains(row.sheet()) && verdicts.tracer().holds(new Listed(IndexKeys.kindOf(series), row, writer)) ? Rule.MIXED : Rule.NEVER; }
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      long writer = verdicts.source().scope().unitOf(all.segment());
+      return verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part(SheetRow row)
+              && sheets.contains(row.sheet())
+              && verdicts.tracer().holds(new Listed(IndexKeys.kindOf(series), row, writer))
+          ? Rule.MIXED
+          : Rule.NEVER;
+    }
 
-@Override public boolean includes(Posting record, Verdicts verdicts) { return !isSettled(record, covers, verdicts); } }
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return !isSettled(record, covers, verdicts);
+    }
+  }
 
-private static boolean isSettled(Posting record, @Nullable ListedLogs covers, Verdicts verdicts) {
-return IndexKeys.opOf(record.series()) == Op.ADD ? covers != null && covers.has(record, verdicts) : verdicts.isSuperseded(record); }
+  private static boolean isSettled(Posting record, @Nullable ListedLogs covers, Verdicts verdicts) {
+    return IndexKeys.opOf(record.series()) == Op.ADD
+        ? covers != null && covers.has(record, verdicts)
+        : verdicts.isSuperseded(record);
+  }
 }

@@ -1,56 +1,118 @@
 package muster.hub.index;
 
-import muster.proof.log.FieldRecord;
+import java.util.Set;
+import java.util.stream.Collectors;
+import muster.merge.Report;
 import muster.merge.Withdrawals;
 import muster.proof.crypto.Hash;
-import java.util.stream.Collectors;
-import java.util.Set;
-import muster.merge.Report;
+import muster.proof.log.FieldRecord;
+
 /** The selections of reports and log entries that may only say again what was withdrawn. */
 final class RevivalReader {
   private RevivalReader() {}
 
+  static boolean isRevived(RecordAddress winner, SetReader set) {
+    QuerySource source = set.series().source();
+    FieldRecord report = source.read(winner);
+    return Rows.of(set.series()).has(report)
+        || set.tips().stream()
+            .map(SetReader.Tip::posting)
+            .filter(last -> last.has(Trait.COPY) && source.verdicts().isSuperseded(last))
+            .anyMatch(last ->
+                Withdrawals.isCarriedPast(
+                    source.read(last.address()), source.idAt(winner), report));
+  }
+
   /** The void rows that are superseded. */
   private record WithdrawnRows() implements Selection {
-    @Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      return isOfRows(all, verdicts) && verdicts.isLeftOut(series, all.group()) ? Rule.ONLY_IF_FLAGGED : Rule.NEVER; }
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return isOfRows(all, verdicts) && verdicts.isLeftOut(series, all.group())
+          ? Rule.ONLY_IF_FLAGGED
+          : Rule.NEVER;
+    }
 
-    @Override public boolean includes(Posting record, Verdicts verdicts) { return verdicts.isSuperseded(record) && verdicts.statusOf(record) == Report.Status.VOID; }
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return verdicts.isSuperseded(record) && verdicts.statusOf(record) == Report.Status.VOID;
+    }
   }
 
   /** The shown rows that have the {@link Withdrawals#markOf} of a withdrawn one. */
   record Rows(Set<Hash> marks) implements Selection {
     static Rows of(OpenSeries series) {
-      return new Rows(series.selector().first(new WithdrawnRows(), Slot.of(null), Integer.MAX_VALUE).addresses().map(series.source()::read).map(Withdrawals::markOf).collect(Collectors.toSet())); }
+      return new Rows(
+          series
+              .selector()
+              .first(new WithdrawnRows(), Slot.of(null), Integer.MAX_VALUE)
+              .addresses()
+              .map(series.source()::read)
+              .map(Withdrawals::markOf)
+              .collect(Collectors.toSet()));
+    }
 
-    boolean has(FieldRecord record) { return record.details().row() != null && marks.contains(Withdrawals.markOf(record)); }
+    boolean has(FieldRecord record) {
+      return record.details().row() != null && marks.contains(Withdrawals.markOf(record));
+    }
 
-    @Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      return !marks.isEmpty() && isOfRows(all, verdicts) ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.MIXED) : Rule.NEVER; }
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return !marks.isEmpty() && isOfRows(all, verdicts)
+          ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.MIXED)
+          : Rule.NEVER;
+    }
 
-    @Override public boolean includes(Posting record, Verdicts verdicts) {
-      return has(verdicts.source().read(record.address())) && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts); }
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return has(verdicts.source().read(record.address()))
+          && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts);
+    }
   }
 
   /** The shown log entries that have the name of a withdrawn one. */
   record Namesakes() implements Selection {
     private record FirstWithdrawn(FactLabel name) {}
 
-    @Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      return all.group().has(Trait.NAMED) ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED) : Rule.NEVER; }
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.NAMED)
+          ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
+          : Rule.NEVER;
+    }
 
-    @Override public boolean includes(Posting record, Verdicts verdicts) {
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
       QuerySource source = verdicts.source();
       FactLabel name = FactLabel.ofName(record.series(), verdicts.nameOf(record));
-      return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts) && verdicts.tracer().remembering(new FirstWithdrawn(name),
-          own -> own.tracer().firstOnEachSegment(record.series(), name, one -> isWithdrawn(one, own)).stream().min(source.idOrder()))
-          .filter(first -> Withdrawals.mayRevive(source.read(record.address()), source.read(first))).isPresent(); }
+      return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts)
+          && verdicts
+              .tracer()
+              .remembering(
+                  new FirstWithdrawn(name),
+                  own ->
+                      own
+                          .tracer()
+                          .firstOnEachSegment(record.series(), name, one -> isWithdrawn(one, own))
+                          .stream()
+                          .min(source.idOrder()))
+              .filter(
+                  first -> Withdrawals.mayRevive(source.read(record.address()), source.read(first)))
+              .isPresent();
+    }
 
     private static boolean isWithdrawn(Posting entry, Verdicts verdicts) {
       QuerySource source = verdicts.source();
       long unit = source.scope().unitOf(entry.segment());
-      return verdicts.stands(entry) && verdicts.anySuperseding(entry, by -> Withdrawals.endsEntry(source.read(entry.address()), source.read(by.address()), by.unit() == unit)); }
+      return verdicts.stands(entry)
+          && verdicts.anySuperseding(
+              entry,
+              by ->
+                  Withdrawals.endsEntry(
+                      source.read(entry.address()), source.read(by.address()), by.unit() == unit));
+    }
   }
 
-  private static boolean isOfRows(Subtotal all, Verdicts verdicts) { return verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part; }
+  private static boolean isOfRows(Subtotal all, Verdicts verdicts) {
+    return verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part;
+  }
 }

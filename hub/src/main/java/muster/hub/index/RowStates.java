@@ -90,7 +90,8 @@ final class RowStates {
           ends[i] > 0 && source.scope().isAlone(segment) && !origin.group().has(Trait.OF_DEVICE);
       anyUnsure |=
           ifStanding[i] == State.UNSURE
-              || (Math.min(standingEnds[i], allowedEnds[i]) < ends[i] && ifExcluded[i] == State.UNSURE);
+              || (Math.min(standingEnds[i], allowedEnds[i]) < ends[i]
+                  && ifExcluded[i] == State.UNSURE);
       segments = Math.max(segments, segment + 1);
     }
     lastPlusOne = new int[segments];
@@ -136,7 +137,9 @@ final class RowStates {
         && position
             >= source
                 .scope()
-                .allowedEnd(table.name(table.seriesOf(row)), origins.get(origin).group())) { return ifExcluded[origin]; }
+                .allowedEnd(table.name(table.seriesOf(row)), origins.get(origin).group())) {
+      return ifExcluded[origin];
+    }
     return table.isFlagged(row)
         ? State.UNSURE
         : position < standingEnds[origin] ? ifStanding[origin] : ifExcluded[origin];

@@ -71,7 +71,8 @@ final class SheetReader {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      return ByStatus.STANDING_ONCE.includes(record, verdicts) && logs.hasSheetRecord(record, verdicts);
+      return ByStatus.STANDING_ONCE.includes(record, verdicts)
+          && logs.hasSheetRecord(record, verdicts);
     }
   }
 

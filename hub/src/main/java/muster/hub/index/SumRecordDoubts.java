@@ -1,11 +1,12 @@
 package muster.hub.index;
 
-import muster.merge.QueryVersion;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.ListedLogs.Extent;
 import muster.merge.OldTakes;
+import muster.merge.QueryVersion;
 import muster.merge.Report.Status;
 import muster.merge.Spelling;
 import muster.merge.Subtraction;
@@ -14,6 +15,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /** The selections behind the causes of doubt that only a sum can have. */
 final class SumRecordDoubts {
@@ -156,9 +158,16 @@ final class SumRecordDoubts {
         return onTop.and(Rule.ONLY_IF_FLAGGED);
       }
       // A covered row is added if the count did not cover its sheet record.
-Extent covered = verdicts.source().version() == QueryVersion.V1 ? Extent.OUTSIDE : facts.covers().extentOf(all, verdicts);
-if (covered == Extent.INSIDE || replacesLostRow(all.group(), verdicts)) { return onTop; }
-if (covered == Extent.ACROSS) { return Rule.MIXED; }
+      Extent covered =
+          verdicts.source().version() == QueryVersion.V1
+              ? Extent.OUTSIDE
+              : facts.covers().extentOf(all, verdicts);
+      if (covered == Extent.INSIDE || replacesLostRow(all.group(), verdicts)) {
+        return onTop;
+      }
+      if (covered == Extent.ACROSS) {
+        return Rule.MIXED;
+      }
       Extent checked = facts.checked().extentOf(all, verdicts);
       if (all.oldestMillis() > facts.countedMillis() || checked == Extent.INSIDE) {
         return onTop.and(Rule.ONLY_IF_FLAGGED);
@@ -170,12 +179,17 @@ if (covered == Extent.ACROSS) { return Rule.MIXED; }
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      if (!facts.onTop().includes(record, verdicts)) { return false; }
-return record.has(Trait.ZERO) ? record.has(Trait.CANCEL) && corrects(record, verdicts)
-: replacesLostRow(record.group(), verdicts) || facts.isLate(record, verdicts) || corrects(record, verdicts) || (verdicts.source().version() != QueryVersion.V1 && !facts.isPlainlyNew(record, verdicts));
+      if (!facts.onTop().includes(record, verdicts)) {
+        return false;
+      }
+      return record.has(Trait.ZERO)
+          ? record.has(Trait.CANCEL) && corrects(record, verdicts)
+          : replacesLostRow(record.group(), verdicts)
+              || facts.isLate(record, verdicts)
+              || corrects(record, verdicts)
+              || (verdicts.source().version() != QueryVersion.V1
+                  && !facts.isPlainlyNew(record, verdicts));
     }
-
-    
 
     private boolean replacesLostRow(Group group, Verdicts verdicts) {
       return lostRow && verdicts.source().batchOf(group) instanceof ImportBatch.Part;
@@ -185,12 +199,20 @@ return record.has(Trait.ZERO) ? record.has(Trait.CANCEL) && corrects(record, ver
      * Whether it supersedes an add that is late or taken in, or cancels one that does not stand.
      */
     private boolean corrects(Posting record, Verdicts verdicts) {
-      return FactsAtCount.supersedesAny(record, verdicts, add -> facts.isLate(add, verdicts) || facts.onTop().takesIn(add, verdicts))
-|| (record.has(Trait.CANCEL) && !verdicts.source().read(record.address()).supersedes().stream().allMatch(id -> namesStanding(record.series(), id, verdicts))); }
+      return FactsAtCount.supersedesAny(
+              record,
+              verdicts,
+              add -> facts.isLate(add, verdicts) || facts.onTop().takesIn(add, verdicts))
+          || (record.has(Trait.CANCEL)
+              && !verdicts.source().read(record.address()).supersedes().stream()
+                  .allMatch(id -> namesStanding(record.series(), id, verdicts)));
+    }
 
-private static boolean namesStanding(byte[] series, RecordId id, Verdicts verdicts) {
-Posting listed = verdicts.tracer().find(series, id);
-return (listed != null && verdicts.stands(listed)) || verdicts.anyCopyOf(series, id, _ -> true); }
+    private static boolean namesStanding(byte[] series, RecordId id, Verdicts verdicts) {
+      Posting listed = verdicts.tracer().find(series, id);
+      return (listed != null && verdicts.stands(listed))
+          || verdicts.anyCopyOf(series, id, _ -> true);
+    }
   }
 
   /** The rows that a sheet or an old import has dropped since a count, and nothing repeats. */
@@ -200,17 +222,24 @@ return (listed != null && verdicts.stands(listed)) || verdicts.anyCopyOf(series,
       Group group = all.group();
       boolean dropped =
           Stream.of(Trait.REPEAT, Trait.COUNT, Trait.ZERO).noneMatch(group::has)
-              && verdicts.isLeftOut(series, group)
-              ;
-if (!dropped) { return Rule.NEVER; }
-Extent covered = covers.extentOf(all, verdicts);
-return SheetReader.leavesOut(verdicts, series, group, covers) ? covered.beyond().and(Rule.ONLY_IF_FLAGGED) : covered.within();
+              && verdicts.isLeftOut(series, group);
+      if (!dropped) {
+        return Rule.NEVER;
+      }
+      Extent covered = covers.extentOf(all, verdicts);
+      return SheetReader.leavesOut(verdicts, series, group, covers)
+          ? covered.beyond().and(Rule.ONLY_IF_FLAGGED)
+          : covered.within();
     }
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       return verdicts.stands(record)
-          && (covers.has(record, verdicts) ? AddsAfterCount.wasThere(record, covers, verdicts) : verdicts.source().version() != QueryVersion.V1 && new AddsAfterCount(covers.count()).takesIn(record, verdicts)) && (!record.has(Trait.NAMED)
+          && (covers.has(record, verdicts)
+              ? AddsAfterCount.wasThere(record, covers, verdicts)
+              : verdicts.source().version() != QueryVersion.V1
+                  && new AddsAfterCount(covers.count()).takesIn(record, verdicts))
+          && (!record.has(Trait.NAMED)
               || verdicts.holderOf(record.series(), verdicts.nameOf(record)) == null);
     }
   }
@@ -229,16 +258,73 @@ return SheetReader.leavesOut(verdicts, series, group, covers) ? covered.beyond()
     }
   }
 
-/** For {@link Cause#PARTLY_DENIED}. {@code covers} is null unless the sum has a count. */
-record HalfMoved(@Nullable ListedLogs covers) implements Selection {
-@Override public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-return Stream.of(Trait.REPEAT, Trait.COUNT, Trait.ZERO).anyMatch(all.group()::has) ? Rule.NEVER : Rule.ONLY_IF_FLAGGED; }
+  /** For {@link Cause#PARTLY_DENIED}. {@code covers} is null unless the sum has a count. */
+  record HalfMoved(@Nullable ListedLogs covers) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return Stream.of(Trait.REPEAT, Trait.COUNT, Trait.ZERO).anyMatch(all.group()::has)
+          ? Rule.NEVER
+          : Rule.ONLY_IF_FLAGGED;
+    }
 
-@Override public byte[] flagsOf(byte[] series) { return IndexKeys.supersededIn(series); }
+    @Override
+    public byte[] flagsOf(byte[] series) {
+      return IndexKeys.supersededIn(series);
+    }
 
-@Override public boolean includes(Posting record, Verdicts verdicts) {
-QuerySource source = verdicts.source();
-RecordId id = source.idAt(record.address());
-return verdicts.tracer().any(IndexKeys.superseded(id), by -> by.unit() == id.unit() && source.scope().denies(source.postingAt(by.address())))
-&& verdicts.statusOf(record) == Status.VOID && (covers == null || !covers.has(record, verdicts)); } }
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      RecordId id = source.idAt(record.address());
+      return verdicts
+              .tracer()
+              .any(
+                  IndexKeys.superseded(id),
+                  by ->
+                      by.unit() == id.unit()
+                          && source.scope().denies(source.postingAt(by.address())))
+          && verdicts.statusOf(record) == Status.VOID
+          && (covers == null || !covers.has(record, verdicts));
+    }
+  }
+
+  /**
+   * For {@link Cause#ENTERED_TWICE}: the adds that two units have corrected under different names.
+   */
+  record CorrectedTwice(AddsAfterCount onTop, boolean hasCopies) implements Selection {
+    @Override
+    public byte[] flagsOf(byte[] series) {
+      return hasCopies ? series : IndexKeys.supersededIn(series);
+    }
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.COUNT) ? Rule.NEVER : Rule.ONLY_IF_FLAGGED;
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      return !addedRivals(add, verdicts).isEmpty() && verdicts.statusOf(add) == Status.VOID;
+    }
+
+    List<RecordAddress> addedRivals(Posting add, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      List<Posting> corrections =
+          verdicts.superseding(add).stream()
+              .map(by -> source.postingAt(by.address()))
+              .filter(by ->
+                  by.isAdd()
+                      && Arrays.equals(by.series(), add.series())
+                      && by.has(Trait.NAMED)
+                      && !by.has(Trait.ZERO)
+                      && verdicts.counts(by))
+              .toList();
+      long units =
+          corrections.stream().map(by -> source.scope().unitOf(by.segment())).distinct().count();
+      return corrections.stream()
+          .filter(by -> units > 1 && !onTop.takesIn(by, verdicts))
+          .map(Posting::address)
+          .toList();
+    }
+  }
 }

@@ -60,11 +60,14 @@ final class TableScan {
 
   void run() {
     BitSet opaque = states.opaque(query.history());
-IntStream.concat(opaque.stream(),
-            query.history() ? IntStream.empty() : states.withLookAlikes())
+    IntStream.concat(opaque.stream(), query.history() ? IntStream.empty() : states.withLookAlikes())
         .filter(this::isWanted)
         .filter(series -> query.reads(IndexKeys.opOf(table.name(series))))
-        .forEach(series -> (IndexKeys.opOf(table.name(series)) == Op.LOG && !opaque.get(series) ? whole : undecided).set(series));
+        .forEach(series ->
+            (IndexKeys.opOf(table.name(series)) == Op.LOG && !opaque.get(series)
+                    ? whole
+                    : undecided)
+                .set(series));
     for (int start = 0; start < states.rows(); start += KindTable.ZONE_ROWS) {
       if (table.newestIn(start / KindTable.ZONE_ROWS) >= afterMillis) {
         source.pace();

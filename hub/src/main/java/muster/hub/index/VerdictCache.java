@@ -1,8 +1,8 @@
 package muster.hub.index;
 
-import muster.merge.QueryVersion;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.merge.QueryVersion;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Bytes;
 import org.jspecify.annotations.Nullable;

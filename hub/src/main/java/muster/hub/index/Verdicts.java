@@ -1,9 +1,12 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import muster.merge.QueryVersion;
 import muster.merge.Report.Status;
 import muster.merge.Restatement;
 import muster.proof.codec.Bytes;
@@ -199,12 +202,28 @@ final class Verdicts {
       return false;
     }
     RecordId origin = originOf(record);
-    return (origin != null && tracer.anySuperseding(origin, tracer.targetOf(record), test))
-        || (source.relations().hasOrigins(record.series())
-            && anyCopyOf(
-                record.series(),
-                identityOf(record),
-                copy -> tracer.anySuperseding(copy.address(), record, test)));
+    if (origin != null && tracer.anySuperseding(origin, tracer.targetOf(record), test)) {
+      return true;
+    }
+    Predicate<Posting> superseded =
+        copy ->
+            (source.version() != QueryVersion.V1 || stands(copy))
+                && tracer.anySuperseding(copy.address(), record, test);
+    return source.relations().hasOrigins(record.series())
+        && tracer.anyCopyAtAll(record.series(), identityOf(record), superseded);
+  }
+
+  /** The records that have the right to supersede it and list it, whether or not they stand. */
+  List<Superseder> superseding(Posting record) {
+    List<Superseder> all = new ArrayList<>();
+    var _ =
+        anySuperseding(
+            record,
+            by -> {
+              all.add(by);
+              return false;
+            });
+    return all;
   }
 
   /** Whether others may bear on it. One that is not flagged is alone with its name and identity. */

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.merge.QueryVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import muster.hub.index.Interest;
 import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
 import muster.merge.Page;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
@@ -187,7 +187,9 @@ final class FeedPages {
                 changes.unmatched().contains(one.id()) ? json.unmatched(one) : json.utf8(one))
             .toList();
     List<KeyDoubt> doubts =
-        reports.isEmpty() ? List.of() : new PageDoubts(index, proof, QueryVersion.LATEST).ofChanges(reports);
+        reports.isEmpty()
+            ? List.of()
+            : new PageDoubts(index, proof, QueryVersion.LATEST).ofChanges(reports);
     return new Made(
         rows.stream().<JsonNode>map(row -> new POJONode(new WrittenJson(row))).toList(),
         doubts,

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.merge.QueryVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -17,12 +16,12 @@ import muster.merge.Keys;
 import muster.merge.Page;
 import muster.merge.Place;
 import muster.merge.Query;
+import muster.merge.QueryVersion;
 import muster.merge.Report;
 import muster.merge.Series;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.roster.Roster;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The doubts that go with a page, at a proof that is indexed. A list that is cut short ends by
@@ -36,7 +35,8 @@ final class PageDoubts {
   private final Roster roster;
   private final Names names;
 
-  PageDoubts(QueryIndex index, ReadPoint proof, QueryVersion version) { this.firstRows = Page.first(KeyDoubt.ROWS).abridging().in(version);
+  PageDoubts(QueryIndex index, ReadPoint proof, QueryVersion version) {
+    this.firstRows = Page.first(KeyDoubt.ROWS).abridging().in(version);
     this.index = index;
     this.frontier = proof.frontier();
     this.roster = proof.roster();
@@ -48,12 +48,15 @@ final class PageDoubts {
     Keys keys = query.keys();
     Place after = query.page().after();
     Stream<KeyDoubt> indexed;
-    if (query.version() != QueryVersion.V1 && values.summary() == null) { indexed = Stream.empty(); } else if (keys.exact()) {
+    if (query.version() != QueryVersion.V1 && values.summary() == null) {
+      indexed = Stream.empty();
+    } else if (keys.exact()) {
       indexed = after == null ? onKey(keys) : Stream.empty();
     } else {
       Query.Doubts doubts = new Query.Doubts(keys, firstRows, DoubtRules.THIRD);
       Answer found =
-          index.doubtsBetween(doubts, Place.seriesOf(after), Place.seriesOf(values.next()), frontier, roster);
+          index.doubtsBetween(
+              doubts, Place.seriesOf(after), Place.seriesOf(values.next()), frontier, roster);
       indexed = KeyDoubt.firstIn(found, keys, names).stream();
     }
     Stream<KeyDoubt> onPage = KeyDoubt.among(values).stream();
@@ -129,6 +132,4 @@ final class PageDoubts {
   private Answer ask(Query query) {
     return index.answer(query, frontier, roster, Duration.ZERO);
   }
-
-  
 }

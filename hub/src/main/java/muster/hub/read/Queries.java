@@ -27,7 +27,9 @@ final class Queries {
     Names names = new Names(proof.roster());
     try {
       int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
-      Page page = new Page(limit, question.blobs(), cursor == null ? null : cursor.after()).in(question.version());
+      Page page =
+          new Page(limit, question.blobs(), cursor == null ? null : cursor.after())
+              .in(question.version());
       return switch (question.subject()) {
         case Question.Keyed(String kind, String text, boolean exact, boolean history) -> {
           Keys keys = new Keys(kind, text, exact);
@@ -68,7 +70,10 @@ final class Queries {
             new Query.History(
                 Keys.one(kind, key),
                 new Page(
-                    1, question.blobs(), new Place(new Series(kind, key, Op.SET), justBefore(id))).in(question.version()));
+                        1,
+                        question.blobs(),
+                        new Place(new Series(kind, key, Op.SET), justBefore(id)))
+                    .in(question.version()));
         case Question.ContestedKeys(String kind, String prefix) ->
             new Query.Contested(Keys.prefix(kind, prefix), page);
         case Question.UnitFrom(String unit, long from) ->

@@ -12,10 +12,13 @@ import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.merge.DoubtRules;
+import muster.merge.Filter;
+import muster.merge.Grouping;
 import muster.merge.Keys;
 import muster.merge.Page;
 import muster.merge.Query;
 import muster.merge.Restatement;
+import muster.merge.RowSummary;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
@@ -229,6 +232,25 @@ class BoundedReadsTest {
 
     assertThat(writer.home.cursorMoves + writer.logs.recordsRead.get() - before)
         .isLessThan(20L * writer.n);
+  }
+
+  @Test
+  void aMistypedKeyDoesNotHaveACountReadTheLogThatItLooksLike() {
+    Writer writer =
+        new Writer(LONG)
+            .append(0, LONG, i -> withId(entry(i), i))
+            .append(1, 1, i -> record("Water", Op.LOG, i, "1", null));
+    Cut at = RandomLogs.cut(writer.branches, writer.roster);
+    IndexTest.catchUp(writer.index, writer.logs.holdings(at));
+    Query count = new Query.Select(Keys.all("stock"), false, Filter.NONE, Grouping.COUNT, PAGE);
+    writer.index.answer(count, at.frontier(), at.roster());
+    long before = writer.logs.recordsRead.get();
+
+    RowSummary summary = writer.index.answer(count, at.frontier(), at.roster()).summary();
+
+    assertThat(summary.groups().getFirst().count()).isEqualTo(LONG + 1);
+    assertThat(summary.doubted()).containsExactly("Water", "water");
+    assertThat(writer.logs.recordsRead.get() - before).isLessThan(SHORT);
   }
 
   /** Reading it all would take sixteen times the work. A deeper tree and chance may take four. */

@@ -1,19 +1,19 @@
 package muster.hub.index;
 
-import muster.merge.QueryVersion;
-import muster.hub.index.kv.MemoryHome;
-import java.util.List;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Answer;
-import org.junit.jupiter.params.ParameterizedTest;
-import muster.proof.codec.Encoder;
-import muster.merge.DoubtRules;
-import muster.merge.Keys;
-import muster.proof.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.kv.MemoryHome;
+import muster.merge.Answer;
+import muster.merge.DoubtRules;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.QueryVersion;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.log.Op;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +31,7 @@ import muster.merge.RowReport;
 import muster.merge.RowSummary;
 import muster.merge.Series;
 import muster.merge.scratch.Scratch;
+import muster.proof.log.Op;
 
 /** Answers a question as a script would: from all plain values, and each key's own doubts. */
 final class NaiveSelection {
@@ -40,13 +40,14 @@ final class NaiveSelection {
       Result shown, List<RowReport> reports, boolean contested, List<Result> behind) {}
 
   private final Query.Select query;
-private final RandomLogs.Cut at;
+  private final RandomLogs.Cut at;
   private final Map<String, List<Result>> doubts = new TreeMap<>();
   private final Set<String> valued = new HashSet<>();
   private final List<Row> rows = new ArrayList<>();
 
   NaiveSelection(Query.Select query, RandomLogs.Cut at) {
-    this.query = query; this.at = at;
+    this.query = query;
+    this.at = at;
     Page all = new Page(Page.MAX_LIMIT, query.page().blobs(), null);
     List<Result> history = at.merge(new Query.History(query.keys(), all)).results();
     List<Query> asked =
@@ -100,7 +101,9 @@ private final RandomLogs.Cut at;
                         .filter(_ -> !query.filter().contested())
                         .filter(
                             one -> isOwn(key, one) || query.keys().exact() || valued.contains(key))
-                        .anyMatch(one -> isOfLongLookAlike(key, one) || reportsAs(key, one).anyMatch(query::matches)))
+                        .anyMatch(one ->
+                            isOfLongLookAlike(key, one)
+                                || reportsAs(key, one).anyMatch(query::matches)))
             .limit(RowSummary.MAX_DOUBTED)
             .toList());
   }
@@ -155,7 +158,8 @@ private final RandomLogs.Cut at;
 
   private static boolean areOneFact(Report one, Report other) {
     String name = one.details().name();
-    return one.series().equals(other.series()) && (one.sharesRequestId(other) || (!name.isEmpty() && name.equals(other.details().name())));
+    return one.series().equals(other.series())
+        && (one.sharesRequestId(other) || (!name.isEmpty() && name.equals(other.details().name())));
   }
 
   private Stream<Result> behind(String key) {
@@ -165,17 +169,29 @@ private final RandomLogs.Cut at;
   }
 
   private boolean isOfLongLookAlike(String key, Result one) {
-return one.series().op() == Op.LOG && !isOwn(key, one) && behind(key).filter(other -> other.series().equals(one.series())).count() > 100; }
+    return one.series().op() == Op.LOG
+        && !isOwn(key, one)
+        && behind(key).filter(other -> other.series().equals(one.series())).count() > 100;
+  }
 
-private boolean isOwn(String key, Result one) {
+  private boolean isOwn(String key, Result one) {
     return Keys.one(query.keys().kind(), key).contains(one.series());
   }
 
   private RowReport reportOf(Result.Sum sum) {
-Keys key = Keys.one(sum.series().kind(), sum.series().key());
-return RowReport.of(sum, at.merge(new Query.History(key, Page.first(Page.MAX_LIMIT))).results().stream().map(Report.class::cast).filter(one -> one.series().equals(sum.series()) && one.status() == Report.Status.COUNTED).mapToLong(Report::timeMillis).max().orElse(Long.MIN_VALUE)); }
+    Keys key = Keys.one(sum.series().kind(), sum.series().key());
+    return RowReport.of(
+        sum,
+        at.merge(new Query.History(key, Page.first(Page.MAX_LIMIT))).results().stream()
+            .map(Report.class::cast)
+            .filter(
+                one -> one.series().equals(sum.series()) && one.status() == Report.Status.COUNTED)
+            .mapToLong(Report::timeMillis)
+            .max()
+            .orElse(Long.MIN_VALUE));
+  }
 
-private Stream<RowReport> reportsAs(String key, Result subject) {
+  private Stream<RowReport> reportsAs(String key, Result subject) {
     Stream<RowReport> reports =
         switch (subject) {
           case Result.Sum sum -> Stream.of(reportOf(sum));
@@ -193,8 +209,14 @@ private Stream<RowReport> reportsAs(String key, Result subject) {
         .anyMatch(query::matches);
   }
 
-  private boolean lacks(Row row, int condition) { List<String> fields = query.filter().fields();
-return IntStream.range(0, fields.size()).filter(i -> fields.indexOf(fields.get(i)) == condition).anyMatch(i -> row.reports.stream().mapToInt(query::lacked).anyMatch(bits -> bits > 0 && (bits >> i) % 2 == 1));
+  private boolean lacks(Row row, int condition) {
+    List<String> fields = query.filter().fields();
+    return IntStream.range(0, fields.size())
+        .filter(i -> fields.indexOf(fields.get(i)) == condition)
+        .anyMatch(i ->
+            row.reports.stream()
+                .mapToInt(query::lacked)
+                .anyMatch(bits -> bits > 0 && (bits >> i) % 2 == 1));
   }
 
   private List<RowReport> goingBy(Row row) {

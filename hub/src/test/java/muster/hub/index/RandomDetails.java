@@ -167,12 +167,7 @@ final class RandomDetails {
     int turn = written.size();
     return percent.get(Feature.BLOB) != 8 || turn % 5 == 0 || op == Op.SHEET
         ? null
-        : new RecordProtection(
-            Hash.ZERO,
-            null,
-            turn % 3L,
-            
-            Bytes.utf8("cipher" + turn % 2));
+        : new RecordProtection(Hash.ZERO, null, turn % 3L, Bytes.utf8("cipher" + turn % 2));
   }
 
   private FieldRecord old(String key, Op op) {

@@ -24,15 +24,16 @@ public final class Circle {
   private static final long MAX_METRES = 20_000_000;
 
   /** About 600 m. Half an edge of this length is within centimetres of its great circle. */
-private static final double SHORT_RADIANS = 1e-4;
+  private static final double SHORT_RADIANS = 1e-4;
 
-/** How an edge runs from one position to the next. */
-public enum Edges {
-GREAT_CIRCLES,
-/** On a flat map of longitude and latitude, as in GeoJSON, unless it crosses the date line. */
-STRAIGHT }
+  /** How an edge runs from one position to the next. */
+  public enum Edges {
+    GREAT_CIRCLES,
+    /** On a flat map of longitude and latitude, as in GeoJSON, unless it crosses the date line. */
+    STRAIGHT
+  }
 
-/** A point on the unit sphere, or a product of such. */
+  /** A point on the unit sphere, or a product of such. */
   public record Vector(double x, double y, double z) {
     public static Vector at(double latitude, double longitude) {
       double width = sine((90 - latitude) * RADIANS_IN_A_DEGREE);
@@ -116,9 +117,11 @@ STRAIGHT }
       case "Point" -> has(Vector.at(coordinates));
       case "MultiPoint" -> coordinates.valueStream().anyMatch(one -> has(Vector.at(one)));
       case "LineString" -> touchesLine(coordinates, edges);
-      case "MultiLineString" -> coordinates.valueStream().anyMatch(line -> touchesLine(line, edges));
+      case "MultiLineString" ->
+          coordinates.valueStream().anyMatch(line -> touchesLine(line, edges));
       case "Polygon" -> touchesPolygon(coordinates, edges);
-      case "MultiPolygon" -> coordinates.valueStream().anyMatch(rings -> touchesPolygon(rings, edges));
+      case "MultiPolygon" ->
+          coordinates.valueStream().anyMatch(rings -> touchesPolygon(rings, edges));
       default -> geometry.path("geometries").valueStream().anyMatch(part -> touches(part, edges));
     };
   }
@@ -131,30 +134,51 @@ STRAIGHT }
     return new Circle(in.i64(), in.i64(), in.varint());
   }
 
-  private boolean has(Vector point) { return isWithin(point, chord); }
+  private boolean has(Vector point) {
+    return isWithin(point, chord);
+  }
 
-private boolean isWithin(Vector point, double reach) { Vector gap = point.minus(centre); return gap.dot(gap) <= reach * reach; }
+  private boolean isWithin(Vector point, double reach) {
+    Vector gap = point.minus(centre);
+    return gap.dot(gap) <= reach * reach;
+  }
 
   private boolean touchesLine(JsonNode positions, Edges edges) {
-JsonNode last = null;
-for (JsonNode next : positions) {
-if (has(Vector.at(next)) || (last != null && touchesEdge(last, next, edges))) { return true; }
-last = next; }
-return false; }
+    JsonNode last = null;
+    for (JsonNode next : positions) {
+      if (has(Vector.at(next)) || (last != null && touchesEdge(last, next, edges))) {
+        return true;
+      }
+      last = next;
+    }
+    return false;
+  }
 
-private boolean touchesEdge(JsonNode from, JsonNode to, Edges edges) {
-boolean overDateLine = Math.abs(to.get(0).doubleValue() - from.get(0).doubleValue()) > 180;
-return edges == Edges.GREAT_CIRCLES || overDateLine ? passesThrough(Vector.at(from), Vector.at(to))
-: touchesStraight(from.get(1).doubleValue(), from.get(0).doubleValue(), to.get(1).doubleValue(), to.get(0).doubleValue()); }
+  private boolean touchesEdge(JsonNode from, JsonNode to, Edges edges) {
+    boolean overDateLine = Math.abs(to.get(0).doubleValue() - from.get(0).doubleValue()) > 180;
+    return edges == Edges.GREAT_CIRCLES || overDateLine
+        ? passesThrough(Vector.at(from), Vector.at(to))
+        : touchesStraight(
+            from.get(1).doubleValue(),
+            from.get(0).doubleValue(),
+            to.get(1).doubleValue(),
+            to.get(0).doubleValue());
+  }
 
-/** Halves an edge until each piece is out of reach, or short. */
-private boolean touchesStraight(double lat0, double lon0, double lat1, double lon1) {
-double lat = (lat0 + lat1) / 2;
-double lon = (lon0 + lon1) / 2;
-double half = (Math.abs(lat1 - lat0) + Math.abs(lon1 - lon0)) / 2 * RADIANS_IN_A_DEGREE;
-if (half < SHORT_RADIANS) { return passesThrough(Vector.at(lat0, lon0), Vector.at(lat1, lon1)); }
-Vector middle = Vector.at(lat, lon);
-return isWithin(middle, chord + half) && (has(middle) || touchesStraight(lat0, lon0, lat, lon) || touchesStraight(lat, lon, lat1, lon1)); }
+  /** Halves an edge until each piece is out of reach, or short. */
+  private boolean touchesStraight(double lat0, double lon0, double lat1, double lon1) {
+    double lat = (lat0 + lat1) / 2;
+    double lon = (lon0 + lon1) / 2;
+    double half = (Math.abs(lat1 - lat0) + Math.abs(lon1 - lon0)) / 2 * RADIANS_IN_A_DEGREE;
+    if (half < SHORT_RADIANS) {
+      return passesThrough(Vector.at(lat0, lon0), Vector.at(lat1, lon1));
+    }
+    Vector middle = Vector.at(lat, lon);
+    return isWithin(middle, chord + half)
+        && (has(middle)
+            || touchesStraight(lat0, lon0, lat, lon)
+            || touchesStraight(lat, lon, lat1, lon1));
+  }
 
   /** Whether the great circle of two points comes nearest between them, and near enough. */
   private boolean passesThrough(Vector from, Vector to) {

@@ -25,8 +25,13 @@ class CircleTest {
       JsonNode point = place("{'lat':" + otherLatitude + ",'lon':" + otherLongitude + "}");
       String centre = latitude + "," + longitude + ",";
 
-      assertThat(Circle.parse(centre + (metres + 1) + "m").touches(point, Circle.Edges.STRAIGHT)).isTrue();
-      assertThat(metres > 1 && Circle.parse(centre + (metres - 1) + "m").touches(point, Circle.Edges.STRAIGHT)).isFalse();
+      assertThat(Circle.parse(centre + (metres + 1) + "m").touches(point, Circle.Edges.STRAIGHT))
+          .isTrue();
+      assertThat(
+              metres > 1
+                  && Circle.parse(centre + (metres - 1) + "m")
+                      .touches(point, Circle.Edges.STRAIGHT))
+          .isFalse();
     }
   }
 

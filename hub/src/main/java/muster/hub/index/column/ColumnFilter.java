@@ -1,22 +1,24 @@
 package muster.hub.index.column;
 
-import muster.merge.Query;
 import java.util.ArrayList;
 import java.util.List;
 import muster.merge.Comparison;
 import muster.merge.Filter;
 import muster.merge.Match;
+import muster.merge.Query;
 import muster.merge.field.Circle;
 
 /** A filter on a table's rows, for one thread. */
 public final class ColumnFilter {
   private final Query.Select query;
-private final Filter filter;
+  private final Filter filter;
   private final ColumnRows rows;
   private final boolean timed;
   private final List<CellMeanings<Match>> comparisons = new ArrayList<>();
 
-  public ColumnFilter(Query.Select query, ColumnRows rows) { this.query = query; this.filter = query.filter();
+  public ColumnFilter(Query.Select query, ColumnRows rows) {
+    this.query = query;
+    this.filter = query.filter();
     this.rows = rows;
     timed = filter.afterMillis() != null || filter.beforeMillis() != null;
     filter
