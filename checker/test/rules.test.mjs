@@ -3,13 +3,14 @@ import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { test } from 'node:test';
 import { check } from '../check.mjs';
-import { Invalid, hex, join, parse } from '../codec.mjs';
+import { Invalid, bytes, hex, join, parse } from '../codec.mjs';
 import { hasPrimeOrder, verifies } from '../ed25519.mjs';
 import { fold } from '../merge/fold.mjs';
+import { keyedRecord } from '../record.mjs';
 import { Roster } from '../roster.mjs';
 import { CHALLENGE, anchored, goodProof } from './cases.mjs';
 import { GENESIS, ZERO, forge, publicKey, setRelease } from './forge.mjs';
-import { parseRecord } from './story.mjs';
+import { Story, parseRecord } from './story.mjs';
 
 const P = 2n ** 255n - 19n;
 const L = 2n ** 252n + 27742317777372353535851937790883648493n;
@@ -69,4 +70,12 @@ test('deltas read as in the example, and only with zero padding', () => {
   const read = (text) => parse(Buffer.from(text, 'hex'), (r) => r.deltas(5));
   assert.deepEqual(read('057950'), [0n, 0n, 1n, 5n, 0n]);
   assert.throws(() => read('057951'), /padded/);
+});
+
+test('in an export, a key follows each protected record', () => {
+  const story = new Story();
+  ['a: A set R {} sealed=x', 'b: A set R 1'].forEach((line) => story.play(line.split(' ')));
+  const [sealed, plain] = story.entries()[0].map(({ encoded }) => bytes(encoded));
+  const read = parse(join([2], sealed, Buffer.alloc(20, 7), plain), (r) => r.list(2, keyedRecord));
+  assert.deepEqual(read.map(({ value }) => `${value}`), ['{}', '1']);
 });

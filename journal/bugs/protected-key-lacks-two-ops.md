@@ -9,7 +9,8 @@ none, and `--total` gives 50 with no row in doubt. A query of the key still list
 
 **Cause.** The rule asks whether the `set` value is a whole number, and hubs see only its clear fields.
 
-**Fix.** The writer says in the record's `protection` whether it hides a whole number. The rule, and `count` when it supersedes that number, go by that.
+**Fix.** A protected `set` with no clear field is taken for a number, by the rule and by `count`. A first fix had the writer
+say so in a flag, which [hubs of 0.4.0 could not read](../query-version-2.md).
 [Every other rule that looks at a value](../sealing.md#rules-that-look-at-a-value) was checked too.
 
-**Test.** The transcripts of `protected.txt`, in Java and JavaScript; `EncrypterTest`; the index's twin tests.
+**Test.** The transcripts of `protected.txt`, in Java and JavaScript; the index's twin tests.

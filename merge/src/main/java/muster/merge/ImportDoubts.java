@@ -142,8 +142,8 @@ final class ImportDoubts {
             sum.counted()
                 .filter(one ->
                     one.record().op() == Op.ADD
-                        && one.details().row() instanceof SheetRow own
-                        && own.sheet().equals(sheet))
+                        && one.details().row() != null
+                        && one.details().row().sheet().equals(sheet))
                 .map(PlacedRecord::amount)
                 .filter(amount -> amount.signum() != 0)
                 .collect(Collectors.toSet()));

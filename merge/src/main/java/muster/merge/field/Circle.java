@@ -156,7 +156,7 @@ public final class Circle {
 
   private boolean touchesEdge(JsonNode from, JsonNode to, Edges edges) {
     boolean overDateLine = Math.abs(to.get(0).doubleValue() - from.get(0).doubleValue()) > 180;
-    return edges == Edges.GREAT_CIRCLES || overDateLine
+    return (edges == Edges.GREAT_CIRCLES || overDateLine)
         ? passesThrough(Vector.at(from), Vector.at(to))
         : touchesStraight(
             from.get(1).doubleValue(),

@@ -1,0 +1,15 @@
+# A value such as `<5` could not be filtered
+
+Status: fixed
+
+**Found by** a tester, with the script `age-band-cannot-be-filtered`.
+
+**How it showed.** `age=<5` was refused as an unknown operator, also from Java.
+
+**Cause.** Every sign after the field was taken for the operator.
+
+**Fix.** Such a value goes in double quotes, which the Java client adds. `=<` is still refused, since it is mostly a slip for `<=`.
+
+**Test.** `QuestionsTest.aValueThatStartsWithASignGoesInQuotes`. The script imports the package `muster.proof.merge`, so it gives a verdict only once that is changed to `muster.merge`.
+
+**Cost.** The client refuses to send such a filter to an older hub, which would look for the quotes too.
