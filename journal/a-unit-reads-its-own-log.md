@@ -34,3 +34,8 @@ Should `backup` mark its copy, so that a restored unit can say that it lost queu
 backup, of which only one then queued a record that reached no hub. Their restored folders are the same, with or without a mark, and so are the
 hubs. So a mark could only warn at every restore, of what the operator has just done. Nor can it make the unit settle first, since a unit with no
 link must still write. Only a memory outside the folder can tell, which is `expect`.
+
+## A test that changed
+
+`DecisionAuditTest.aSumThatLeavesOutARecordUnderAReusedIdIsANoGo` had a restored unit use an id again. With a hub in reach that is now refused,
+so the test writes that record with no hub. Its assertion is the same.
