@@ -15,6 +15,7 @@ These come from the OpenRosa pages and from stored versions of Collect's source,
 | HEAD comes first, and any success but 204 is an error | HEAD gives 204 or 401 |
 | Basic is used only over TLS, and Digest always | TLS with Basic. Digest needs a stored secret that is as good as the password |
 | It trusts the system's authorities and Let's Encrypt, and none that the user installs | A unit's own authority would be useless. Real phones need a public name and certificate |
+| It edits a finished form only from 2025.2, if that has `odk:client-editable` and a preloaded `instanceID`. Read in its test form `one-question-editable.xml`, its tracker, the ODK manual and pyxform. The code that reads the attribute was not found | The shipped forms have both. In 0.4.0 they lacked the first, so no real phone could have edited them |
 | It waits 60 s for a reply | The unit waits 25 s for `saved` |
 
 Plain HTTP with Digest would need no domain name, but would put casualty reports on open Wi-Fi. It was not built.
@@ -26,7 +27,7 @@ Plain HTTP with Digest would need no domain name, but would put casualty reports
 - **The road form writes two records,** for the same reason: the state is set, and the place, remark and photo are logged.
 - **A note for each submission, and not only request ids.** Ids make a retry harmless, but each retry would add permanent repeats and send the photos again.
   An edit also needs the ids of the records that it replaces. A note written after the append could be lost in a crash, and the retry would then note the repeats.
-  So it is written inside the append, and is believed only if the log has its root.
+  So it was written inside the append. [It is now made from the log](notes-from-the-log.md).
 - **A missing photo.** Refusing the form would hold up a closure for a file that may be gone. Accepting it would let the phone delete a photo that was never saved.
   The records are written and the phone gets an error. If the file comes later, the submission is an edit of itself.
 - **An edit at another unit is refused.** It could take the original's name there, but one that changed the key would then count twice, with no doubt.

@@ -11,6 +11,6 @@ The key is now contested until someone resolves it. In a plain kind it stays clo
 
 A plain kind had the same fault if the `set` had a file, or if the form made no other record.
 
-**Fix.** The unit's note of a submission has a keyed hash of what each `set` said, with its files, in every kind. An edit that changes nothing writes no record.
+**Fix.** The unit compares the new value with the retry digest of its earlier record. See [the design](../notes-from-the-log.md). An edit that changes nothing writes no record.
 
 **Test.** `PhonesTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne`.

@@ -127,7 +127,8 @@ public final class Encrypter {
         .getLong();
   }
 
-  private long keyedDigest(FieldRecord record) {
+  /** The retry digest that a plain record states once it is encrypted. */
+  public long keyedDigest(FieldRecord record) {
     return tag(new Encoder().text(record.requestId()).i64(Retries.digest(record)));
   }
 }

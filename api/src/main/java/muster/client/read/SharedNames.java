@@ -1,15 +1,21 @@
 package muster.client.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.api.secret.ProtectedJson;
 import muster.merge.Page;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +41,9 @@ final class SharedNames {
             .filter(Objects::nonNull)
             .distinct()
             .toList()) {
-      if (allAgree(hub.query(history, same))) {
+      Reading records = hub.query(history, same);
+      if (allAgree(records)) {
+        listAllFiles(page, records);
         doubts.removeIf(doubt -> history.equals(historyBehind(doubt)));
       }
     }
@@ -48,16 +56,38 @@ final class SharedNames {
         : null;
   }
 
+  /** Each unit encrypted the files for itself, and any one of them may have failed to send them. */
+  private static void listAllFiles(Reading page, Reading history) {
+    Map<String, JsonNode> entries = new HashMap<>();
+    page.results().stream()
+        .filter(result -> result.path("op").asText().equals(Op.LOG.text()))
+        .flatMap(log -> log.has("record_id") ? Stream.of(log) : log.path("value").valueStream())
+        .forEach(entry -> entries.put(entry.path("record_id").asText(), entry));
+    for (List<JsonNode> namesakes : byName(history)) {
+      for (JsonNode record : namesakes) {
+        if (entries.get(record.path("record_id").asText()) instanceof ObjectNode entry
+            && entry.has("attachments")) {
+          Stream<JsonNode> files =
+              namesakes.stream().flatMap(each -> each.path("attachments").valueStream());
+          entry.putArray("attachments").addAll(files.distinct().toList());
+        }
+      }
+    }
+  }
+
+  private static Collection<List<JsonNode>> byName(Reading history) {
+    return history.results().stream()
+        .filter(record ->
+            record.has("name")
+                && Set.of("counted", "duplicate").contains(record.path("state").asText()))
+        .collect(Collectors.groupingBy(record -> List.of(record.path("op"), record.path("name"))))
+        .values();
+  }
+
   private static boolean allAgree(Reading history) {
     return history.cursor() == null
         && history.evidence() != null
-        && history.results().stream()
-            .filter(record ->
-                record.has("name")
-                    && Set.of("counted", "duplicate").contains(record.path("state").asText()))
-            .collect(Collectors.groupingBy(record -> record.path("name").asText()))
-            .values()
-            .stream()
+        && byName(history).stream()
             .allMatch(namesakes ->
                 ProtectedJson.agree(namesakes)
                     && namesakes.stream().map(SharedNames::filesOf).distinct().count() == 1);

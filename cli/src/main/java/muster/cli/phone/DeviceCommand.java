@@ -7,8 +7,14 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
+import muster.cli.write.Delivery;
+import muster.cli.write.Spool;
+import muster.cli.write.Submitter;
+import muster.client.input.RefusedException;
+import muster.client.outbox.Outbox.Span;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
+import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,6 +91,7 @@ public final class DeviceCommand {
       @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.") Path folder,
       @Option(names = "--name", required = true, paramLabel = "N", description = "Which phone.")
           String name,
+      @Mixin Delivery delivery,
       @Mixin Output output)
       throws IOException {
     Devices devices = devicesOf(folder);
@@ -92,9 +99,30 @@ public final class DeviceCommand {
       throw CommandFailure.badInput(
           "No phone is named " + name + ".", "`muster device list` names them.");
     }
-    devices.revoke(name);
-    output.result(Map.of("revoked", name), "Revoked " + name + ".");
+    try (Submitter submitter = delivery.submitter(folder, output)) {
+      FieldRecord revocation = devices.revocationOf(name, System.currentTimeMillis());
+      devices.revoke(name);
+      String obstacle = save(revocation, submitter, delivery);
+      if (obstacle != null) {
+        output.progress(
+            "warning: If the unit is restored from a backup, revoke the phone again. " + obstacle);
+      }
+      output.result(Map.of("revoked", name, "saved", obstacle == null), "Revoked " + name + ".");
+    }
     return Exit.DONE;
+  }
+
+  /** Says why hubs do not have the record yet, or null if they have. */
+  private static @Nullable String save(FieldRecord record, Submitter submitter, Delivery delivery) {
+    try (Spool spool = submitter.newSpool()) {
+      spool.add(record);
+      Span span = submitter.append(spool);
+      return delivery.await(submitter, span.from(), span.to()).status().saved() >= span.to()
+          ? null
+          : "That is needless once the unit has reached a hub.";
+    } catch (IOException | RefusedException | CommandFailure e) {
+      return "The revocation could not be put in its log. " + e.getMessage();
+    }
   }
 
   private static Devices devicesOf(Path folder) throws IOException {

@@ -6,15 +6,19 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
 import muster.api.ApiJson;
+import muster.client.unit.GrantCheck;
 import muster.hub.api.PrivateJson;
 import muster.io.disk.FolderDisk;
 import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Devices {
   static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._-]{0,63}");
+  static final String NOT_ADMITTED =
+      "The username or password is wrong, or this phone has been revoked.";
 
   private static final String SUFFIX = ".json";
   private static final int PASSWORD_DIGITS = 24;
@@ -47,8 +53,38 @@ final class Devices {
   }
 
   void revoke(String name) throws IOException {
-    Files.delete(folder.resolve(name + SUFFIX));
+    Files.deleteIfExists(folder.resolve(name + SUFFIX));
     FolderDisk.at(folder).syncFolder();
+  }
+
+  /** The record that ends a phone's present password in any copy of the unit's folder. */
+  FieldRecord revocationOf(String name, long nowMillis) throws IOException {
+    return FieldRecord.of(
+        GrantCheck.PHONE_REVOCATION,
+        name,
+        Op.LOG,
+        nowMillis,
+        revocationId(name),
+        List.of(),
+        "null".getBytes(UTF_8),
+        new byte[0]);
+  }
+
+  /** Takes a record of the unit's log, and obeys it if it is such a revocation. */
+  void follow(FieldRecord record) throws IOException {
+    if (record.kind().equals(GrantCheck.PHONE_REVOCATION) && NAME.matcher(record.key()).matches()) {
+      try {
+        if (record.requestId().equals(revocationId(record.key()))) {
+          revoke(record.key());
+        }
+      } catch (NoSuchFileException _) {
+        // This folder knows of it.
+      }
+    }
+  }
+
+  private String revocationId(String name) throws IOException {
+    return "revoked/" + Hash.of(Files.readAllBytes(folder.resolve(name + SUFFIX))).hex();
   }
 
   List<String> names() throws IOException {
@@ -74,6 +110,12 @@ final class Devices {
       return admits(login) ? login : null;
     } catch (IllegalArgumentException notBase64) {
       return null;
+    }
+  }
+
+  void require(Login login) {
+    if (!admits(login)) {
+      throw new PhoneRefusal(401, NOT_ADMITTED);
     }
   }
 

@@ -3,13 +3,14 @@ package muster.cli.phone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import muster.io.disk.FolderDisk;
 import muster.proof.crypto.Hash;
@@ -20,20 +21,24 @@ final class EarlyFiles {
   private static final long MAX_BYTES_OF_A_PHONE = 1L << 30;
   private static final Duration LIFE = Duration.ofDays(1);
 
+  /** It is never stored, so no guess of a form's answers can be tested against a file's name. */
+  private static final Hash SECRET = Hash.random(new SecureRandom());
+
   private final Path folder;
   private final Hash submission;
 
   /** The folder is the phone's own. */
   EarlyFiles(Path folder, Hash submission) {
     this.folder = folder;
-    this.submission = submission;
+    this.submission = disguised(submission.hex());
   }
 
   /** Where each of these files is, in this POST or from an earlier one, if it has come. */
-  Map<String, Path> with(PostedForm post, Set<String> names) {
+  Map<String, Path> with(PostedForm post, List<String> names) {
     Map<String, Path> found = new TreeMap<>();
     for (String name : names) {
-      Path file = Objects.requireNonNullElse(post.file(name), pathOf(name));
+      Path posted = post.file(name);
+      Path file = posted != null && Files.exists(posted) ? posted : pathOf(name);
       if (Files.exists(file)) {
         found.put(name, file);
       }
@@ -54,18 +59,26 @@ final class EarlyFiles {
       Files.move(file.getValue(), pathOf(file.getKey()), StandardCopyOption.ATOMIC_MOVE);
     }
     if (PathUtils.sizeOfDirectory(folder) > MAX_BYTES_OF_A_PHONE) {
-      delete(files.keySet());
+      delete();
       throw new PhoneRefusal(413, "Too large: a phone's unfinished submissions may have 1 GiB.");
     }
   }
 
-  void delete(Set<String> names) throws IOException {
-    for (String name : names) {
-      Files.deleteIfExists(pathOf(name));
+  void delete() throws IOException {
+    if (Files.isDirectory(folder)) {
+      try (DirectoryStream<Path> own = Files.newDirectoryStream(folder, submission.hex() + "-*")) {
+        for (Path file : own) {
+          Files.deleteIfExists(file);
+        }
+      }
     }
   }
 
   private Path pathOf(String name) {
-    return folder.resolve(Hash.of((submission.hex() + name).getBytes(UTF_8)).hex());
+    return folder.resolve(submission.hex() + "-" + disguised(submission.hex() + name).hex());
+  }
+
+  private static Hash disguised(String text) {
+    return Hash.of((SECRET.hex() + text).getBytes(UTF_8));
   }
 }

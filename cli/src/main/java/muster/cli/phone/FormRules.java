@@ -1,5 +1,6 @@
 package muster.cli.phone;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.proof.codec.MalformedException.require;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -14,8 +15,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,6 +28,7 @@ import muster.api.ApiJson;
 import muster.api.Times;
 import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -44,6 +49,8 @@ final class FormRules {
    * What one record is to say.
    *
    * @param name empty unless the answers identify it, as a waybill does
+   * @param time null unless a question gives it
+   * @param value null if the answer is blank, so that there are only files
    * @param files by the names that the phone gave them
    */
   record Fact(
@@ -51,29 +58,43 @@ final class FormRules {
       String key,
       Op op,
       String name,
-      long timeMillis,
-      String value,
+      @Nullable AnsweredTime time,
+      @Nullable String value,
       List<String> files) {
     Target target() {
       return new Target(kind, key, op);
     }
 
-    Fact at(long millis) {
-      return new Fact(kind, key, op, name, millis, value, files);
+    private Fact plus(Fact other) {
+      String sum = amount().add(other.amount()).toString();
+      List<String> all = Stream.concat(files.stream(), other.files.stream()).distinct().toList();
+      require(all.size() <= Attachment.MAX_IN_A_RECORD, "a record may have 64 files");
+      boolean isFirst = other.time == null || (time != null && time.millis <= other.time.millis);
+      return new Fact(kind, key, op, name, isFirst ? time : other.time, sum, all);
     }
 
-    private Fact plus(Fact other) {
-      require(
-          WHOLE.matcher(value).matches() && WHOLE.matcher(other.value).matches(),
-          "an amount for " + key + " is not a whole number");
-      String sum = new BigInteger(value).add(new BigInteger(other.value)).toString();
-      List<String> all = Stream.concat(files.stream(), other.files.stream()).distinct().toList();
-      return new Fact(kind, key, op, name, Math.min(timeMillis, other.timeMillis), sum, all);
+    private BigInteger amount() {
+      String digits = value == null ? "0" : value;
+      require(WHOLE.matcher(digits).matches(), "an amount for " + key + " is not a whole number");
+      return new BigInteger(digits);
     }
   }
 
+  /** The answer to a question on when something was so. A date stands for the start of its day. */
+  record AnsweredTime(long millis, boolean isDate) {}
+
   /** Records merge with those that have the same target. */
-  record Target(String kind, String key, Op op) {}
+  record Target(String kind, String key, Op op) {
+    /** Where a record can go on the same key, and change no value. */
+    Target ofCarrier() {
+      return op == Op.SET ? new Target(kind, key, Op.LOG) : this;
+    }
+
+    /** The value of a record here that states nothing. */
+    String nothing() {
+      return op == Op.ADD ? "0" : "null";
+    }
+  }
 
   /** {@code each}, {@code time} and {@code attach} are paths in the form. */
   private record Rule(
@@ -87,6 +108,7 @@ final class FormRules {
       List<String> attach) {}
 
   private final XForm form;
+  private final String hash;
   private final List<String> sealed;
   private final List<Rule> rules = new ArrayList<>();
   private final Map<String, String> kindsByFile = new TreeMap<>();
@@ -105,6 +127,8 @@ final class FormRules {
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     }
+    String shape = form.types().toString() + new TreeSet<>(form.repeats());
+    hash = Hash.of((shape + json.path("records")).getBytes(UTF_8)).hex();
     requireOnly(json, List.of("records", "lists", "sealed"));
     require(
         json.path("records").isArray() && !json.path("records").isEmpty(),
@@ -147,13 +171,18 @@ final class FormRules {
     return kindsByFile;
   }
 
-  /** When the form was finished, by the phone's clock, or now if it does not say. */
-  long finishedMillis(Element filled, long nowMillis) {
-    long finished = timeMillis(form.endTime(), new FormNode(form, filled), Long.MAX_VALUE);
-    return finished == Long.MAX_VALUE ? nowMillis : finished;
+  /** It changes with anything that could make the same answers give other facts. */
+  String hash() {
+    return hash;
   }
 
-  List<Fact> facts(Element data, long nowMillis) {
+  /** When the form was finished, by the phone's clock, if it says. */
+  @Nullable Long finishedMillis(Element filled) {
+    AnsweredTime finished = time(form.endTime(), new FormNode(form, filled));
+    return finished == null ? null : finished.millis;
+  }
+
+  List<Fact> facts(Element data) {
     FormNode filled = new FormNode(form, data);
     List<Fact> facts = new ArrayList<>();
     long chars = 0;
@@ -162,9 +191,8 @@ final class FormRules {
       for (FormNode turn : filled.find(rule.each)) {
         JsonNode value =
             rule.value.isMissingNode() ? turn.answer(rule.each) : fill(rule.value, turn);
-        String json =
-            value.isMissingNode() ? "null" : rule.op == Op.ADD ? amount(value) : value.toString();
-        chars += json.length();
+        String json = json(rule, value);
+        chars += json == null ? 0 : json.length();
         require(
             ++turns <= MAX_RECORDS && chars <= MAX_VALUE_CHARS,
             "it makes over 1,000 records, or over 4 MiB of them");
@@ -175,15 +203,15 @@ final class FormRules {
                 .distinct()
                 .toList();
         require(files.size() <= Attachment.MAX_IN_A_RECORD, "a record may have 64 files");
-        if (!value.isMissingNode() || !files.isEmpty()) {
+        if (json != null || !files.isEmpty()) {
           facts.add(
               new Fact(
                   rule.kind,
                   label(rule.key, turn),
                   rule.op,
                   name(rule, turn),
-                  timeMillis(rule.time, turn, nowMillis),
-                  CanonicalJson.of(json),
+                  time(rule.time, turn),
+                  json == null && rule.op == Op.LOG ? "null" : json,
                   files));
         }
       }
@@ -199,6 +227,33 @@ final class FormRules {
       filled.requireAnswers();
     }
     return addedUp(facts);
+  }
+
+  /**
+   * Moves the files of each blank {@code set} to the form's first {@code log} entry. Those of a
+   * protected kind stay on their key, where an erasure finds them.
+   */
+  static List<Fact> withSpareFilesLogged(List<Fact> facts, Roster roster) {
+    Fact entry = facts.stream().filter(fact -> fact.op == Op.LOG).findFirst().orElse(null);
+    if (entry == null) {
+      return facts;
+    }
+    Predicate<Fact> isSpare =
+        fact -> fact.op == Op.SET && fact.value == null && roster.protection(fact.kind) == null;
+    List<String> files =
+        Stream.concat(Stream.of(entry), facts.stream().filter(isSpare))
+            .flatMap(fact -> fact.files.stream())
+            .distinct()
+            .toList();
+    if (files.size() > Attachment.MAX_IN_A_RECORD) {
+      return facts;
+    }
+    List<Fact> merged = new ArrayList<>(facts);
+    merged.set(
+        facts.indexOf(entry),
+        new Fact(entry.kind, entry.key, entry.op, entry.name, entry.time, entry.value, files));
+    merged.removeIf(isSpare);
+    return merged;
   }
 
   /** A name counts once on a key, so the amounts that share one become a single record. */
@@ -228,6 +283,7 @@ final class FormRules {
     requireQuestions(json.path("key"), each);
     requireQuestions(json.path("name"), each);
     requireQuestions(json.path("value"), each);
+    String time = json.has("time") ? singlePath(text(json, "time"), each) : null;
     return new Rule(
         text(json, "kind"),
         text(json, "key"),
@@ -235,7 +291,7 @@ final class FormRules {
         json.has("name") ? text(json, "name") : "",
         json.path("value"),
         each,
-        json.has("time") ? singlePath(text(json, "time"), each) : form.endTime(),
+        Objects.equals(time, form.endTime()) ? null : time,
         json.path("attach").valueStream().map(name -> form.pathNamed(name.asText())).toList());
   }
 
@@ -305,6 +361,18 @@ final class FormRules {
     return Table.tidy(typed);
   }
 
+  /** Null if the answers are blank. As a {@code set}, an object with none would wipe a report. */
+  private static @Nullable String json(Rule rule, JsonNode value) {
+    if (value.isMissingNode()
+        || (rule.op == Op.SET
+            && value.isObject()
+            && value.isEmpty()
+            && !value.equals(rule.value))) {
+      return null;
+    }
+    return CanonicalJson.of(rule.op == Op.ADD ? amount(value) : value.toString());
+  }
+
   private static String amount(JsonNode value) {
     require(
         !value.isTextual() || !TWO_READINGS.matcher(value.asText()).matches(),
@@ -316,10 +384,11 @@ final class FormRules {
     return turn.text(form.pathNamed(question));
   }
 
-  /** A phone's clock may be years ahead, and its report would then outrank all later ones. */
-  private static long timeMillis(@Nullable String path, FormNode turn, long nowMillis) {
+  private static @Nullable AnsweredTime time(@Nullable String path, FormNode turn) {
     String time = path == null ? "" : turn.text(path);
-    return time.isEmpty() ? nowMillis : Math.min(nowMillis, Times.ISO_UTC.millis(time));
+    return time.isEmpty()
+        ? null
+        : new AnsweredTime(Times.ISO_UTC.millis(time), !time.contains(":"));
   }
 
   private static String text(JsonNode json, String name) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +55,9 @@ public final class Gateway implements Closeable {
         .map(form -> form.rules().objection(unit.roster()))
         .filter(Objects::nonNull)
         .forEach(why -> log.accept("warning: " + why));
-    Submissions submissions = new Submissions(unit, forms, folder);
+    Submissions submissions =
+        new Submissions(
+            new UnitPhoneLog(unit), forms, unit.folder().path(), InstantSource.system());
     lists = new CarriedLists(folder.resolve("lists"), forms, hub, log);
     Devices devices = new Devices(unit.folder().path());
     connections = new PhoneConnections(devices);

@@ -32,12 +32,12 @@ record GatewayCertificate(SslContext context, @Nullable String host) {
   private static final String STORE_PASSWORD = "muster";
 
   static GatewayCertificate read(Path chain, Path key, Consumer<String> log) throws IOException {
-    ApiCertificate given = ApiCertificate.load(new ApiListener.Tls(chain, key), PROTOCOLS);
+    ApiCertificate given = ApiCertificate.load(new ApiListener.Tls(chain, key), PROTOCOLS, "");
     log.accept(
         (given.isValidAt(Instant.now()) ? "" : "warning: ")
             + "Phones accept the certificate only from %s to %s."
                 .formatted(given.validFrom(), given.validUntil()));
-    return new GatewayCertificate(given.context(), given.host());
+    return new GatewayCertificate(given.context(), given.host().isEmpty() ? null : given.host());
   }
 
   /** Makes one for this host, once, and leaves its public part in {@code certificate.pem}. */
@@ -79,7 +79,7 @@ record GatewayCertificate(SslContext context, @Nullable String host) {
   }
 
   /** The JDK has no API for this, and the Ed25519 certificates of links name no host. */
-  private static void keytool(Path store, String... arguments) throws IOException {
+  static void keytool(Path store, String... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of("-keystore", store.toString(), "-storepass", STORE_PASSWORD));

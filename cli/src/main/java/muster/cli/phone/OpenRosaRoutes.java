@@ -47,8 +47,6 @@ record OpenRosaRoutes(
     Consumer<String> log)
     implements UnitServer.Routes {
   private static final String XML = "text/xml; charset=utf-8";
-  private static final String NOT_ADMITTED =
-      "The username or password is wrong, or this phone has been revoked.";
   private static final int CHUNK_BYTES = 16 << 10;
   private static final int MAX_MESSAGE_CHARS = 500;
 
@@ -61,11 +59,12 @@ record OpenRosaRoutes(
   public void answer(HttpRequest request, LocalConnection app) throws IOException {
     Devices.Login phone = devices.senderOf(request);
     if (phone == null) {
-      tell(app, 401, NOT_ADMITTED);
+      tell(app, 401, Devices.NOT_ADMITTED);
       return;
     }
     connections.use(phone, app);
     try {
+      submissions.admit(phone);
       route(phone, request, app);
     } catch (LocalConnection.AppGoneException e) {
       throw e;
@@ -119,12 +118,7 @@ record OpenRosaRoutes(
       case "HEAD /submission", "GET /submission" ->
           send(app, 204, XML, InputStream::nullInputStream);
       case "POST /submission" -> {
-        Submissions.Outcome outcome =
-            submissions.take(
-                new Submissions.Sender(phone.name(), () -> requireAdmitted(phone)),
-                request,
-                app.body(),
-                saveWait);
+        Submissions.Outcome outcome = submissions.take(phone, request, app.body(), saveWait);
         if (outcome.status() == 403) {
           log.accept("warning: Phone " + phone.name() + ": " + outcome.message());
         }
@@ -133,12 +127,6 @@ record OpenRosaRoutes(
       default ->
           throw new PhoneRefusal(
               404, "This unit serves ODK Collect and KoboCollect, at /formList and /submission.");
-    }
-  }
-
-  private void requireAdmitted(Devices.Login phone) {
-    if (!devices.admits(phone)) {
-      throw new PhoneRefusal(401, NOT_ADMITTED);
     }
   }
 

@@ -1,154 +1,115 @@
 package muster.cli.phone;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import muster.api.secret.Encrypter;
-import muster.proof.codec.Encoder;
-import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a unit wrote for one version of a submission, so that a retry need write nothing and an edit
- * can replace it.
+ * What a unit has written for a submission and its edits, so that a retry need write nothing and an
+ * edit only what it changes.
  *
- * @param xmlTag a keyed hash of the answers, which tells a retry from other answers under the same
- *     id
- * @param files the hash of each file that had come, by its name
- * @param replaced the records that these supersede
- * @param kept the records of earlier versions that still stand
+ * @param key by which the request ids of its edits name it
+ * @param steps in the order of the log
  */
-record SubmissionNote(
-    String id,
-    Original original,
-    long xmlTag,
-    Map<String, String> files,
-    List<Written> replaced,
-    List<Written> kept,
-    List<Written> records) {
+record SubmissionNote(String key, Original original, List<Step> steps) {
   /**
    * The first version, whose id and time all edits keep.
    *
    * @param timeMillis no later than its arrival
    * @param clockMillis as the phone gave it
+   * @param isAhead whether that clock was far ahead of the unit's
    */
-  record Original(String id, long timeMillis, long clockMillis) {
-    /** When a fact of a version that was finished then was first made, by the phone's clock. */
-    long clockOf(FormRules.Fact fact, long finishedMillis) {
-      return fact.timeMillis() < finishedMillis
-          ? Math.min(fact.timeMillis(), clockMillis)
-          : clockMillis;
+  record Original(String id, long timeMillis, long clockMillis, boolean isAhead) {
+    private static final Duration CLOCK_SLACK = Duration.ofMinutes(10);
+
+    static Original of(String id, long clockMillis, long arrivedMillis) {
+      boolean isAhead = clockMillis - arrivedMillis > CLOCK_SLACK.toMillis();
+      return new Original(id, Math.min(clockMillis, arrivedMillis), clockMillis, isAhead);
     }
 
-    /** That fact, with the time of its record. */
-    FormRules.Fact dated(FormRules.Fact fact, long finishedMillis) {
-      return fact.at(Math.min(clockOf(fact, finishedMillis), timeMillis));
+    /** When a fact was first made, by the phone's clock. */
+    long madeMillis(FormRules.Fact fact) {
+      return fact.time() == null ? clockMillis : Math.min(fact.time().millis(), clockMillis);
+    }
+
+    /**
+     * A {@code set} keeps a date that is ahead, which passes no limit on age. An amount does not,
+     * since a count would never see that it came late.
+     */
+    long recordMillis(FormRules.Fact fact, Op op) {
+      return op == Op.SET ? madeMillis(fact) : Math.min(madeMillis(fact), timeMillis);
     }
   }
 
   /**
-   * A record that was written.
+   * What came of one sending of a version.
    *
-   * @param tag for a {@code set}, a keyed hash of all that its version said of that key
+   * @param number how many edits led to that version
+   * @param rules a hash of the form and rules by which it was read, which the log does not show
    */
-  record Written(
-      String kind, String key, Op op, String name, long tag, boolean hasFiles, String id) {
-    long position() {
-      return RecordId.parse(id).position();
-    }
+  record Step(
+      String version,
+      int number,
+      int missingFiles,
+      @Nullable String rules,
+      List<NotedRecord> records) {}
 
-    FormRules.Target target() {
-      return new FormRules.Target(kind, key, op);
-    }
+  SubmissionNote plus(Step step) {
+    return with(Stream.concat(steps.stream(), Stream.of(step)).toList());
   }
 
-  /**
-   * The note of a new version, with no records yet. It keeps each earlier {@code set} that it does
-   * not change. Written again, that would contest what has since replaced or settled it.
-   */
-  static SubmissionNote after(
-      List<SubmissionNote> versions,
-      String id,
-      Original original,
-      long xmlTag,
-      Map<String, String> files,
-      int facts,
-      Map<FormRules.Target, Long> tags) {
-
-    List<Written> replaced = new ArrayList<>();
-    if (!versions.isEmpty()) {
-      replaced.addAll(versions.getLast().kept);
-      replaced.addAll(versions.getLast().records);
-    }
-    List<Written> kept =
-        replaced.stream().filter(old -> Objects.equals(tags.get(old.target()), old.tag)).toList();
-    if (kept.size() == facts && kept.size() < replaced.size()) {
-      // Only a new record can withdraw those that this version drops.
-      FormRules.Target again = kept.getLast().target();
-      kept = kept.stream().filter(old -> !old.target().equals(again)).toList();
-    }
-    replaced.removeAll(kept);
-    return new SubmissionNote(id, original, xmlTag, files, replaced, kept, new ArrayList<>());
+  SubmissionNote with(List<Step> others) {
+    return new SubmissionNote(key, original, others);
   }
 
-  /**
-   * What a version says of each key that it sets, as a keyed hash. A note never holds a value,
-   * since that may be protected.
-   */
-  static Map<FormRules.Target, Long> tagsOf(
-      List<FormRules.Fact> facts,
-      Original original,
-      long finishedMillis,
-      Map<String, String> files,
-      Encrypter writer) {
-    Map<FormRules.Target, Long> tags = new HashMap<>();
-    for (FormRules.Fact fact : facts) {
-      if (fact.op() == Op.SET) {
-        Encoder said =
-            new Encoder()
-                .text(original.id)
-                .text(fact.kind())
-                .text(fact.key())
-                .i64(tags.getOrDefault(fact.target(), 0L))
-                .i64(original.dated(fact, finishedMillis).timeMillis())
-                .text(fact.value());
-        fact.files().stream().map(files::get).filter(Objects::nonNull).forEach(said::text);
-        tags.put(fact.target(), writer.tag(said));
-      }
-    }
-    return tags;
+  SubmissionNote with(Original other) {
+    return new SubmissionNote(key, other, steps);
   }
 
-  /** Notes the next record of this version. */
-  void add(FieldRecord record, RecordId written, Map<FormRules.Target, Long> tags) {
-    long tag =
-        tags.getOrDefault(new FormRules.Target(record.kind(), record.key(), record.op()), 0L);
-    records.add(
-        new Written(
-            record.kind(),
-            record.key(),
-            record.op(),
-            record.details().name(),
-            tag,
-            !record.details().attachments().isEmpty(),
-            written.text()));
+  @Nullable Step lastStepOf(String version) {
+    return steps.reversed().stream()
+        .filter(step -> step.version.equals(version))
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Whether this is the same submission, perhaps with more or fewer of its files. */
-  boolean agreesWith(long otherXmlTag, Map<String, String> otherFiles) {
-    return otherXmlTag == xmlTag
-        && otherFiles.entrySet().stream()
-            .allMatch(
-                file -> files.getOrDefault(file.getKey(), file.getValue()).equals(file.getValue()));
+  boolean hasVersion(int number) {
+    return steps.stream().anyMatch(step -> step.number == number);
   }
 
-  /** The unit's log just after the records of this version, or those that it keeps. */
-  Entry end() {
-    RecordId last = RecordId.parse((records.isEmpty() ? kept : records).getLast().id());
-    return new Entry(last.unit(), last.position() + 1, last.root());
+  /** The number of its newest version, or -1 if it has none. */
+  int newest() {
+    return steps.stream().mapToInt(Step::number).max().orElse(-1);
+  }
+
+  /** What the versions with numbers in this range wrote. */
+  List<NotedRecord> writtenBy(int first, int last) {
+    return steps.stream()
+        .filter(step -> step.number >= first && step.number <= last)
+        .flatMap(step -> step.records.stream())
+        .toList();
+  }
+
+  /** The records that make up a version: its own, and the earlier ones that it left alone. */
+  List<NotedRecord> standing(int number) {
+    return standing(number, _ -> false);
+  }
+
+  /** The same, with those that only a denied record supersedes, since they still count. */
+  List<NotedRecord> standing(int number, LongPredicate isDenied) {
+    List<NotedRecord> all = writtenBy(0, number);
+    Set<String> ended =
+        all.stream()
+            .filter(record -> !record.supersedes().isEmpty() && !isDenied.test(record.position()))
+            .flatMap(record -> record.supersedes().stream())
+            .collect(Collectors.toSet());
+    return all.stream()
+        .filter(record -> !ended.contains(record.id()) && !ended.contains(record.origin()))
+        .toList();
   }
 }

@@ -1,81 +1,65 @@
 package muster.cli.phone;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import muster.api.ApiJson;
-import muster.client.unit.Unit;
 import muster.hub.api.PrivateJson;
-import muster.proof.crypto.Hash;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
-/** A unit's notes of submissions, by id and by version. */
-record SubmissionNotes(Unit unit, Path folder) {
-  /** The first note of this id, or null if there is none or its records are gone from the log. */
-  @Nullable SubmissionNote first(String id) throws IOException {
-    return read(fileOf("id", id));
+/** The files of a unit's notes: one for each submission, and one that leads to it for each edit. */
+record SubmissionNotes(PhoneLog log, Path folder) {
+  private static final String NOTE = ".json";
+  private static final String EDIT = ".edit.json";
+
+  private record Edit(String submission) {}
+
+  /** The note that has, or once had, the version with this id. */
+  @Nullable SubmissionNote ofVersion(String id) throws IOException {
+    String key = PhoneRequestId.keyOf(id);
+    Edit edit = read(fileOf(key, EDIT), Edit.class);
+    return withKey(edit == null ? key : edit.submission);
   }
 
-  /** All versions of a submission, in the order in which they were written. */
-  List<SubmissionNote> versions(SubmissionNote.Original original) throws IOException {
-    List<SubmissionNote> versions = new ArrayList<>();
-    for (SubmissionNote next = first(original.id());
-        next != null;
-        next = read(fileOf("version" + versions.size(), original.id()))) {
-      versions.add(next);
-    }
-    return versions;
-  }
-
-  /**
-   * Takes the ids of an append. The note is on disk before the append is whole, so no crash leaves
-   * records with no note.
-   */
-  Consumer<RecordId> writer(
-      SubmissionNote note,
-      List<SubmissionNote> earlier,
-      List<FieldRecord> records,
-      Map<FormRules.Target, Long> tags) {
-    return id -> {
-      note.add(records.get(note.records().size()), id, tags);
-      if (note.records().size() == records.size()) {
-        try {
-          write(note, earlier);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
-    };
-  }
-
-  void write(SubmissionNote note, List<SubmissionNote> earlier) throws IOException {
-    if (!earlier.isEmpty()) {
-      PrivateJson.replace(fileOf("version" + earlier.size(), note.original().id()), note);
-    }
-    if (earlier.stream().noneMatch(version -> version.id().equals(note.id()))) {
-      PrivateJson.replace(fileOf("id", note.id()), note);
-    }
-  }
-
-  private @Nullable SubmissionNote read(Path file) throws IOException {
-    if (!Files.exists(file)) {
+  /** It ends before the first step that the log has lost, and is null if that leaves nothing. */
+  @Nullable SubmissionNote withKey(String key) throws IOException {
+    SubmissionNote note = read(fileOf(key, NOTE), SubmissionNote.class);
+    if (note == null) {
       return null;
     }
-    SubmissionNote note = ApiJson.MAPPER.readValue(file.toFile(), SubmissionNote.class);
-    return unit.place(note.end()).isLost() ? null : note;
+    int sound = note.steps().size();
+    for (int i = sound - 1; i >= 0; i--) {
+      List<NotedRecord> records = note.steps().get(i).records();
+      if (!records.isEmpty()) {
+        if (!log.place(records.getLast().end()).isLost()) {
+          break;
+        }
+        sound = i;
+      }
+    }
+    return sound == 0 ? null : note.with(note.steps().subList(0, sound));
   }
 
-  private Path fileOf(String index, String name) {
-    String hash = Hash.of(name.getBytes(UTF_8)).hex();
-    return folder.resolve(hash.substring(0, 2), hash + "." + index + ".json");
+  /** Stores a note, to which that version then leads. */
+  void write(SubmissionNote note, String version) throws IOException {
+    String key = PhoneRequestId.keyOf(version);
+    if (!key.equals(note.key())) {
+      PrivateJson.replace(fileOf(key, EDIT), new Edit(note.key()));
+    }
+    PrivateJson.replace(fileOf(note.key(), NOTE), note);
+  }
+
+  static <T> @Nullable T read(Path file, Class<T> type) throws IOException {
+    try {
+      return ApiJson.MAPPER.readValue(Files.readAllBytes(file), type);
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  private Path fileOf(String key, String ending) {
+    return folder.resolve(key.substring(0, 2), key + ending);
   }
 }

@@ -1,15 +1,20 @@
 package muster.cli.phone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import muster.cli.phone.FormRules.Fact;
+import muster.cli.phone.FormRules.Target;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.Device;
@@ -20,80 +25,213 @@ import org.jspecify.annotations.Nullable;
 
 /** The one place where a phone's answers become records. */
 final class SubmissionRecords {
-  private SubmissionRecords() {}
+  private static final String WITHDRAWAL = "phone-withdrawal";
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  private record Draft(
+      Target target,
+      long timeMillis,
+      String value,
+      Details details,
+      boolean isCarrier,
+      List<RecordId> supersedes) {}
+
+  private final SentVersion sent;
+  private final DeviceNumbers numbers;
+  private final PhoneLog log;
+  private final SubmissionNote.Original original;
+  private final int writtenBefore;
+  private final List<Draft> drafts = new ArrayList<>();
+
+  private SubmissionRecords(SentVersion sent, DeviceNumbers numbers, PhoneLog log) {
+    this.sent = sent;
+    this.log = log;
+    this.numbers = numbers;
+    original = sent.note().original();
+    writtenBefore = sent.note().writtenBy(sent.number(), sent.number()).size();
+  }
+
+  static List<FieldRecord> of(
+      SentVersion sent, Revision revision, DeviceNumbers numbers, PhoneLog log) throws IOException {
+    SubmissionRecords records = new SubmissionRecords(sent, numbers, log);
+    for (Revision.Slot slot : revision.changed()) {
+      records.state(slot);
+    }
+    revision
+        .withNewFiles()
+        .forEach(fact -> records.carry(fact, fact.target().ofCarrier(), sent.filesOf(fact)));
+    records.withdraw(revision);
+    return records.finish(revision.missingFiles());
+  }
+
+  private void state(Revision.Slot slot) throws IOException {
+    Fact fact = slot.fact();
+    Details details = Details.NONE.withAttachments(sent.filesOf(fact));
+    String id = original.id();
+    if (fact.op() == Op.SET) {
+      // A `set` is in doubt once a namesake is superseded, so one that replaces it needs a new
+      // name.
+      id = sent.form().id() + (writtenBefore == 0 ? "" : "/after-" + writtenBefore);
+      details = details.withDevice(deviceOf(fact, slot.old()));
+    }
+    drafts.add(
+        new Draft(
+            fact.target(),
+            original.recordMillis(fact, fact.op()),
+            requireNonNull(fact.value()),
+            details.withName(Revision.nameOf(fact, slot.turn(), id)),
+            false,
+            new ArrayList<>()));
+    if (slot.old() != null) {
+      drafts.getLast().supersedes.add(RecordId.parse(slot.old().id()));
+    }
+  }
+
+  /** Adds a record with a fact's time that changes no value. */
+  private Draft carry(Fact fact, Target target, List<Attachment> files) {
+    String name =
+        sent.form().id()
+            + "/"
+            + (writtenBefore + drafts.size() + 1)
+            + PhoneRequestId.CARRIER_ENDING;
+    drafts.add(
+        new Draft(
+            target,
+            original.recordMillis(fact, target.op()),
+            target.nothing(),
+            Details.NONE.withName(name).withAttachments(files),
+            true,
+            new ArrayList<>()));
+    return drafts.getLast();
+  }
+
+  private void withdraw(Revision revision) {
+    List<RecordId> others = new ArrayList<>();
+    List<RecordId> denied = new ArrayList<>();
+    for (NotedRecord old : revision.dropped()) {
+      RecordId id = RecordId.parse(old.id());
+      if (revision.isDenied(old)) {
+        denied.add(id);
+      } else if (old.target().op() == Op.ADD) {
+        // Should the amount be denied on its new key, that shows where it came from.
+        drafts.stream()
+            .filter(draft -> draft.target.op() == Op.ADD && !draft.value.equals("0"))
+            .filter(draft -> !draft.target.equals(old.target()) && draft.supersedes.isEmpty())
+            .findFirst()
+            .ifPresent(moved -> moved.supersedes.add(id));
+        // An amount is withdrawn only from its own key.
+        Details named = Details.NONE.withName(old.name());
+        drafts.add(
+            new Draft(
+                old.target(), old.timeMillis(), "0", named, false, new ArrayList<>(List.of(id))));
+      } else {
+        others.add(id);
+      }
+    }
+    if (!others.isEmpty()) {
+      bearerFor(others, revision).supersedes.addAll(others);
+    }
+    if (!denied.isEmpty()) {
+      // A wider grant would make them count. Until then, whatever lists them is denied in part.
+      Fact any = sent.form().facts().getLast();
+      carry(any, any.target().ofCarrier(), List.of()).supersedes.addAll(denied);
+    }
+  }
 
   /**
-   * Who sent a version of a submission.
-   *
-   * @param missingFiles how many of its files have not come
-   * @param editedMillis when an edit was finished, by the phone's clock
+   * The record that is to list withdrawn ones. One with no device would pass for someone's settling
+   * of its key, so it should not be of a withdrawn report's kind.
    */
-  record Sender(String phone, int number, int missingFiles, @Nullable Long editedMillis) {}
-
-  /** {@code files} are those that have come. */
-  static List<FieldRecord> of(
-      List<FormRules.Fact> facts,
-      SubmissionNote note,
-      Sender sender,
-      Map<String, Attachment> files) {
-    SubmissionNote.Original original = note.original();
-    Set<FormRules.Target> kept =
-        note.kept().stream().map(SubmissionNote.Written::target).collect(Collectors.toSet());
-    List<FormRules.Fact> all = new ArrayList<>(facts);
-    all.removeIf(fact -> kept.contains(fact.target()));
-    String version = note.id() + (sender.missingFiles == 0 ? "" : "/lacks-" + sender.missingFiles);
-    // A `set` is in doubt once a namesake is superseded, so one that replaces it needs a new name.
-    boolean setsHaveFiles =
-        all.stream().anyMatch(one -> one.op() == Op.SET && !one.files().isEmpty());
-    String setName = setsHaveFiles ? version : note.id();
-    List<String> names = new ArrayList<>();
-    Map<FormRules.Target, Integer> turns = new HashMap<>();
-    for (FormRules.Fact fact : all) {
-      String name = fact.op() == Op.SET ? setName : original.id();
-      // Two turns of a repeat on one key would count once if they had one name.
-      int turn = turns.merge(fact.target(), 1, Integer::sum);
-      names.add(fact.name().isEmpty() ? name + (turn == 1 ? "" : "/" + turn) : fact.name());
-    }
-    Map<Integer, List<RecordId>> supersedes = new HashMap<>();
-    for (SubmissionNote.Written old : note.replaced()) {
-      int heir =
-          IntStream.range(0, all.size())
-              .filter(
-                  i -> old.target().equals(all.get(i).target()) && old.name().equals(names.get(i)))
-              .findFirst()
-              .orElse(-1);
-      if (heir < 0 && old.op() == Op.ADD) {
-        // An amount is withdrawn only from its own key.
-        heir = all.size();
-        all.add(
-            new FormRules.Fact(
-                old.kind(), old.key(), Op.ADD, "", facts.getFirst().timeMillis(), "0", List.of()));
-        names.add(old.name());
+  private Draft bearerFor(List<RecordId> withdrawn, Revision revision) {
+    Set<String> reportKinds =
+        revision.dropped().stream()
+            .map(NotedRecord::target)
+            .filter(target -> target.op() == Op.SET)
+            .map(Target::kind)
+            .collect(Collectors.toSet());
+    for (Draft draft : drafts) {
+      if (draft.target.op() == Op.SET || !reportKinds.contains(draft.target.kind())) {
+        return draft;
       }
-      supersedes
-          .computeIfAbsent(Math.max(heir, 0), _ -> new ArrayList<>())
-          .add(RecordId.parse(old.id()));
     }
-    long finishedMillis = Objects.requireNonNullElse(sender.editedMillis, original.clockMillis());
+    Fact fact =
+        Collections.min(
+            sent.form().facts(), Comparator.comparing(each -> reportKinds.contains(each.kind())));
+    // A grant may keep the unit to the form's own keys.
+    boolean hasGrant = log.roster().grants(withdrawn.getFirst().unit()) != null;
+    Target apart = new Target(WITHDRAWAL, sent.form().phone(), Op.LOG);
+    return carry(fact, hasGrant ? fact.target().ofCarrier() : apart, List.of());
+  }
+
+  private Device deviceOf(Fact fact, @Nullable NotedRecord old) throws IOException {
+    SentVersion.Form form = sent.form();
+    int number = numbers.of(form.phone(), original.isAhead());
+    if (form.finishedMillis() == null && fact.time() == null) {
+      // It was made at any time up to now, so it ends no report, and only a later one ends it.
+      return new Device(number, 0, form.arrivedMillis());
+    }
+    long clockMillis = original.madeMillis(fact);
+    if (fact.time() != null && fact.time().isDate() && form.finishedMillis() != null) {
+      clockMillis += withinDay(original.clockMillis() - clockMillis);
+    }
+    if (old != null && old.valueSha256() == null && old.files() > 0) {
+      // Perhaps only its files differ, so it must end no report that the old record did not.
+      clockMillis = Math.min(clockMillis, earliestChangeSince(old, number));
+    }
+    return new Device(number, clockMillis, form.editOf().isEmpty() ? null : form.clockMillis());
+  }
+
+  /**
+   * Of that phone's later reports on the record's key, by its clock, which may have been set back.
+   */
+  private long earliestChangeSince(NotedRecord old, int number) throws IOException {
+    LongSummaryStatistics changes = new LongSummaryStatistics();
+    log.follow(
+        old.position() + 1,
+        (record, _) -> {
+          Device device = record.details().device();
+          if (device != null
+              && device.number() == number
+              && old.target().equals(new Target(record.kind(), record.key(), record.op()))) {
+            long madeMillis = device.clockMillis();
+            changes.accept(
+                Math.max(
+                    madeMillis, Objects.requireNonNullElse(device.editedMillis(), madeMillis)));
+          }
+        });
+    return changes.getMin();
+  }
+
+  /** Orders the reports of one date by their finish. Those of later days share its last hour. */
+  private static long withinDay(long finishedAfterMillis) {
+    long lateMillis = Math.max(0, finishedAfterMillis - (DAY_MILLIS - HOUR_MILLIS));
+    return finishedAfterMillis - lateMillis + Math.min(lateMillis / 1000, HOUR_MILLIS - 1);
+  }
+
+  private List<FieldRecord> finish(int missingFiles) {
     List<FieldRecord> records = new ArrayList<>();
-    for (int i = 0; i < all.size(); i++) {
-      FormRules.Fact fact = all.get(i);
-      List<Attachment> attached =
-          fact.files().stream().map(files::get).filter(Objects::nonNull).distinct().toList();
-      Details details = Details.NONE.withName(names.get(i)).withAttachments(attached);
-      long clockMillis = original.clockOf(fact, finishedMillis);
-      Device device = new Device(sender.number, clockMillis, sender.editedMillis);
+    for (Draft draft : drafts) {
+      var id =
+          new PhoneRequestId(
+              sent.form().phone(),
+              sent.form().id(),
+              sent.note().key(),
+              sent.number(),
+              missingFiles,
+              writtenBefore + records.size() + 1,
+              draft.isCarrier);
       records.add(
           FieldRecord.of(
-                  fact.kind(),
-                  fact.key(),
-                  fact.op(),
-                  original.dated(fact, finishedMillis).timeMillis(),
-                  "phone/" + sender.phone + "/" + version + "/" + (i + 1),
-                  supersedes.getOrDefault(i, List.of()),
-                  fact.value().getBytes(UTF_8),
+                  draft.target.kind(),
+                  draft.target.key(),
+                  draft.target.op(),
+                  draft.timeMillis,
+                  id.text(),
+                  draft.supersedes,
+                  draft.value.getBytes(UTF_8),
                   new byte[0])
-              .with(fact.op() == Op.SET ? details.withDevice(device) : details));
+              .with(draft.details));
     }
     return records;
   }

@@ -1,7 +1,8 @@
 /**
- * A unit's gateway for phones, which speak OpenRosa. {@code OpenRosaRoutes} reads a request into a
- * {@code PostedForm}, {@code FormRules} makes its records, and {@code Submissions} writes them
- * once.
+ * A unit's gateway for phones, which speak OpenRosa. {@code Submissions} takes what {@code
+ * OpenRosaRoutes} is posted, {@code FormRules} reads its facts, {@code Revision} finds which are
+ * new, and {@code SubmissionWriter} appends those. {@code LogFollower} makes the gateway's notes
+ * from the unit's log.
  */
 @NullMarked
 package muster.cli.phone;

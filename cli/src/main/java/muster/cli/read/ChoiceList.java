@@ -44,13 +44,22 @@ public final class ChoiceList {
         label.add(page);
         for (JsonNode result : page.results()) {
           List<ObjectNode> reports = rows.of(result);
-          if (!reports.isEmpty()) {
+          if (!reports.isEmpty() && !hasOnlyFiles(result)) {
             csv.writeRecord(choice(reports, ProtectedJson.isProtected(result), asked));
           }
         }
       }
     }
     csv.flush();
+  }
+
+  /** Whether it is a log of nothing but the late files of phones' reports. */
+  private static boolean hasOnlyFiles(JsonNode result) {
+    return result.path("op").asText().equals("log")
+        && result
+            .path("value")
+            .valueStream()
+            .allMatch(entry -> entry.path("name").asText().endsWith("/files"));
   }
 
   /** A list stays on the unit's disk and on phones, so it has no protected value. */

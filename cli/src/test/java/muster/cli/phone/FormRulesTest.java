@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.api.ApiJson;
 import muster.cli.CommandFailure;
+import muster.cli.phone.SubmissionNote.Original;
+import muster.proof.log.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -56,7 +58,7 @@ class FormRulesTest {
 
   @Test
   void theDefaultValueHasEveryAnswerAndARepeatIsAlwaysAList() throws IOException {
-    FormRules.Fact fact = facts(WHOLE, Long.MAX_VALUE).getFirst();
+    FormRules.Fact fact = facts(WHOLE).getFirst();
     assertThat(fact.value().replace('"', '\''))
         .contains(
             "'area':{'name':'$1 {beds}'}",
@@ -69,17 +71,19 @@ class FormRulesTest {
     String beds =
         "{'each': 'room', 'kind': 'beds', 'key': '{area/name}/${house/name}', 'op': 'add', 'value': '{beds}'}";
     assertThat(
-            facts(WHOLE + "," + beds, 0).stream()
-                .skip(1)
-                .map(fact -> fact.key() + "=" + fact.value()))
+            facts(WHOLE + "," + beds).stream().skip(1).map(fact -> fact.key() + "=" + fact.value()))
         .containsExactly("$1 {beds}/a=20", "$1 {beds}/b=10000000");
   }
 
   @Test
   void aRecordHasThePhonesTimeUnlessThatIsInTheFuture() throws IOException {
-    assertThat(facts(WHOLE, Long.MAX_VALUE).getFirst().timeMillis())
-        .isEqualTo(Instant.parse("2027-01-05T00:00:00Z").toEpochMilli());
-    assertThat(facts(WHOLE, 77).getFirst().timeMillis()).isEqualTo(77);
+    FormRules.Fact fact = facts(WHOLE).getFirst();
+    long finished = Instant.parse("2027-01-05T00:00:00Z").toEpochMilli();
+    FormRules rules = FormFolder.read(folder).find("survey", null).rules();
+    assertThat(rules.finishedMillis(Xml.parse(FILLED.getBytes(UTF_8)))).isEqualTo(finished);
+    assertThat(Original.of("i", finished, Long.MAX_VALUE).recordMillis(fact, Op.LOG))
+        .isEqualTo(finished);
+    assertThat(Original.of("i", finished, 77).recordMillis(fact, Op.LOG)).isEqualTo(77);
   }
 
   @ParameterizedTest
@@ -97,7 +101,7 @@ class FormRulesTest {
           'kind'    | 'key'          | Duplicate
           """)
   void aMistakeInTheRulesIsNamedAtTheStart(String right, String wrong, String words) {
-    assertThatThrownBy(() -> facts(WHOLE.replace(right, wrong), 0))
+    assertThatThrownBy(() -> facts(WHOLE.replace(right, wrong)))
         .isInstanceOf(CommandFailure.class)
         .hasMessageContainingAll("survey.json", words);
   }
@@ -117,15 +121,15 @@ class FormRulesTest {
     var filled = Xml.parse(FILLED.replace("<s ", "<s version=\"2\" ").getBytes(UTF_8));
     write(folder, strict, WHOLE);
     FormRules rules = FormFolder.read(folder).find("survey", null).rules();
-    assertThatThrownBy(() -> rules.facts(filled, 0))
+    assertThatThrownBy(() -> rules.facts(filled))
         .hasMessageContaining("\"house/room/beds\" is blank");
-    assertThat(rules.facts(Xml.parse(FILLED.getBytes(UTF_8)), 0)).as("another version").hasSize(1);
+    assertThat(rules.facts(Xml.parse(FILLED.getBytes(UTF_8)))).as("another version").hasSize(1);
 
     write(
         folder,
         strict.replace("</model>", "<bind nodeset=\"/s/house\" relevant=\"name = 'b'\"/></model>"),
         WHOLE);
-    assertThat(FormFolder.read(folder).find("survey", null).rules().facts(filled, 0)).hasSize(1);
+    assertThat(FormFolder.read(folder).find("survey", null).rules().facts(filled)).hasSize(1);
   }
 
   @Test
@@ -207,21 +211,16 @@ class FormRulesTest {
         .hasMessageContaining("too long for a key");
   }
 
-  private List<FormRules.Fact> facts(String records, long nowMillis) throws IOException {
-    return facts(records, FILLED, nowMillis);
+  private List<FormRules.Fact> facts(String records) throws IOException {
+    return facts(records, FILLED);
   }
 
   private List<FormRules.Fact> facts(String records, String filled) throws IOException {
-    return facts(records, filled, 0);
-  }
-
-  private List<FormRules.Fact> facts(String records, String filled, long nowMillis)
-      throws IOException {
     write(folder, FORM, records);
     return FormFolder.read(folder)
         .find("survey", null)
         .rules()
-        .facts(Xml.parse(filled.getBytes(UTF_8)), nowMillis);
+        .facts(Xml.parse(filled.getBytes(UTF_8)));
   }
 
   private static void write(Path folder, String form, String records) throws IOException {

@@ -28,7 +28,7 @@ import org.w3c.dom.Element;
 /** Does over a socket what Collect does. */
 record Phone(HttpClient http, String url, String name, String password) implements AutoCloseable {
   private static final String BOUNDARY = "5b1c7e0a-93d4-4f6e-8a21-7c3f0d9e4b62";
-  private static final String TYPE = "multipart/form-data; boundary=" + BOUNDARY;
+  static final String TYPE = "multipart/form-data; boundary=" + BOUNDARY;
 
   record Told(int status, String message) {
     void is(int expected, String words) {

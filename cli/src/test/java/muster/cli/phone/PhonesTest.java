@@ -317,6 +317,101 @@ class PhonesTest {
   }
 
   @Test
+  void anEditAfterADeniedOneReplacesWhatStillCounts() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    String first = fill(phone, "delivery", "depot=d", "item=rice", "amount=100").xml();
+    String moved = edit(first).replace(">d<", ">e<");
+    phone.send(first).is(201, "Saved");
+    phone.send(moved).is(201, "Saved");
+    publish("set", "--writes=delivery:d,supply:d/", "--keep=2");
+    eventually(() -> phone.send(moved).status(), status -> status == 403);
+
+    phone.send(edit(moved).replace(">e<", ">d<")).is(201, "Saved");
+
+    assertThat(query("supply", "d/rice").at("/results/0/value").asInt()).isEqualTo(100);
+  }
+
+  @Test
+  void aRetryIsRefusedOnceARevocationHasCutItsRecordsOff() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    String kept = fill(phone, "road", "unlisted=R1", "state=open").xml();
+    String cut = fill(phone, "road", "unlisted=R1", "state=closed").xml();
+    phone.send(kept).is(201, "Saved");
+    phone.send(cut).is(201, "Saved");
+
+    publish("revoke", "--keep=2");
+
+    eventually(() -> phone.send(cut).status(), status -> status == 403);
+    phone.send(kept).is(201, "Saved");
+  }
+
+  @Test
+  void aRestoredUnitKnowsTheFormsAndRevocationsSinceItsBackup() throws Exception {
+    start(0);
+    Path unit = cluster.folder.unit(0);
+    Phone phone = phone(0, "a");
+    Phone stolen = phone(0, "b");
+    muster("backup", unit, "-o", temp.resolve("copy")).exitedWith(0);
+    String xml = fill(phone, "delivery", "depot=d", "item=rice", "amount=100").xml();
+    phone.send(xml).is(201, "Saved");
+    muster("device", "revoke", unit, "--name", "b", "--wait", "60s").exitedWith(0);
+    kill(0);
+    PathUtils.deleteDirectory(unit);
+    Files.move(temp.resolve("copy"), unit);
+    muster("flush", unit, "--wait", "60s").exitedWith(0);
+    start(0);
+
+    stolen.post(Phone.body(xml, Map.of())).is(401, "revoked");
+    phone.send(edit(xml).replace(">100<", ">10<")).is(201, "Saved");
+    assertThat(value("supply", "d/rice").asInt()).isEqualTo(10);
+  }
+
+  @Test
+  void aLatePhotoOfAReportIsNoChoiceAndStopsNoGo() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path rules = temp.resolve("forms/road.json");
+    Files.writeString(
+        rules, Files.readString(rules).replace("\"set\",", "\"set\", \"attach\": [\"photo\"],"));
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml = fill(phone, "road", "unlisted=R1", "state=open", "photo=1.jpg").xml();
+    phone.send(xml).is(422, "without 1 file");
+    phone.send(xml, Map.of("1.jpg", photo(1, 9000))).is(201, "Saved");
+
+    assertThat(query("road", "R1").toString()).contains(Hash.of(photo(1, 9000)).hex());
+    var list = new ByteArrayOutputStream();
+    ChoiceList.write(cluster.client(1), "road", list);
+    assertThat(list.toString(UTF_8).lines().skip(1))
+        .singleElement()
+        .asString()
+        .contains("R1: open");
+    muster(
+            "decide",
+            cluster.folder.unit(2),
+            "--hub",
+            cluster.folder.hub(1),
+            "--ref=T",
+            "--require=road:R1:state=open")
+        .exitedWith(0);
+  }
+
+  @Test
+  void aSealedEntryThatWentToTwoUnitsListsThePhotoOfEach() throws Exception {
+    start(0);
+    start(1);
+    Phone phone = phone(0, "a");
+    String xml = fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg").xml();
+    for (Phone each : List.of(phone, phone(1, "a"))) {
+      each.send(xml, Map.of("1.jpg", photo(1, 9000))).is(201, "Saved");
+    }
+    assertThat(opened(value("casualty", "w/1").get(0)))
+        .hasSize(2)
+        .containsOnly(Hash.of(photo(1, 9000)));
+  }
+
+  @Test
   void aLatePhotoLeavesASealedValueOfItsFormAsItIs() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path rules = temp.resolve("forms/casualty.json");
@@ -647,6 +742,22 @@ class PhonesTest {
     } catch (IOException unitIsDown) {
       return false;
     }
+  }
+
+  private void publish(String command, String... options) {
+    Path change = temp.resolve("change");
+    Stream<Object> words =
+        Stream.of(
+            "roster",
+            command,
+            cluster.folder.authority(),
+            "u0",
+            "--hub",
+            cluster.folder.hub(0),
+            "-o",
+            change);
+    muster(Stream.concat(words, Stream.of(options)).toArray()).exitedWith(0);
+    muster("roster", "submit", cluster.folder.hub(0), change).exitedWith(0);
   }
 
   private void start(int unit) throws Exception {

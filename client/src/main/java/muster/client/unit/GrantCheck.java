@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses the records of one append that hubs would show as denied. Not thread-safe. */
 public final class GrantCheck {
+  /** The kind of the record that revokes a phone. Its unit obeys it even if it is denied. */
+  public static final String PHONE_REVOCATION = "phone-revocation";
+
   private final UnitFolder folder;
   private final long unit;
   private final Outbox outbox;
@@ -80,6 +83,9 @@ public final class GrantCheck {
   /** Takes each record in turn, as it will be signed. */
   FieldRecord admit(FieldRecord record, Roster roster) {
     addedBytes += WriteGrant.bytesOf(record);
+    if (record.kind().equals(PHONE_REVOCATION)) {
+      return record;
+    }
     require(roster, unit, record);
     Grants grants = roster.grants(unit);
     if (grants != null && grants.present().hasQuota()) {

@@ -16,6 +16,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import muster.api.secret.Encrypter;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RecordVersions;
@@ -24,11 +25,13 @@ import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
+import muster.client.outbox.OtherCopies;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
 import muster.io.disk.Attempts;
 import muster.io.disk.FolderLock;
+import muster.merge.Retries;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -223,6 +226,30 @@ public final class Unit implements Closeable {
     return !listed.isEmpty()
         && listed.getFirst().erasable() == null
         && attachments.addAgain(listed, file);
+  }
+
+  /**
+   * Gives the log from a position to its {@link #end}, as {@link #readLog} does, but for what this
+   * folder itself wrote and has trimmed. So only a restored unit needs a hub for it.
+   */
+  public void follow(long from, Duration timeout, LogVisitor visitor) throws IOException {
+    long to = end().size();
+    long ownFrom = Math.clamp(OtherCopies.end(folder.disk()), from, to);
+    readLog(from, ownFrom, timeout, visitor);
+    readLog(Math.min(outbox.keptFrom(ownFrom), to), to, timeout, visitor);
+  }
+
+  /** Compares a plain record with the first that had its request id, even an encrypted one. */
+  public Likeness likeness(FieldRecord record) throws IOException {
+    log.learnMissedIds(Deadline.after(ASK_HUBS_WAIT));
+    Long first = outbox.digestOf(record.requestId());
+    if (first == null) {
+      return Likeness.UNKNOWN;
+    }
+    return first == Retries.digest(record)
+            || first == new Encrypter(folder.key()).keyedDigest(record)
+        ? Likeness.SAME
+        : Likeness.DIFFERENT;
   }
 
   public RecordId append(FieldRecord record) throws IOException {

@@ -19,6 +19,7 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 import muster.io.disk.BoundedFile;
 import muster.io.folder.BadFolderException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The API's TLS identity, and what clients need to know of it.
@@ -36,11 +37,14 @@ public record ApiCertificate(
   }
 
   static ApiCertificate load(ApiListener.Tls files) throws IOException {
-    return load(files, List.of("TLSv1.3"));
+    return load(files, List.of("TLSv1.3"), null);
   }
 
-  public static ApiCertificate load(ApiListener.Tls files, List<String> protocols)
-      throws IOException {
+  /**
+   * {@code anyHost} stands in if it names no single host, as a wildcard does. Null refuses that.
+   */
+  public static ApiCertificate load(
+      ApiListener.Tls files, List<String> protocols, @Nullable String anyHost) throws IOException {
     byte[] chain = BoundedFile.read(files.certificate(), BoundedFile.SMALL_BYTES);
     byte[] key = BoundedFile.read(files.key(), BoundedFile.SMALL_BYTES);
     try {
@@ -61,7 +65,7 @@ public record ApiCertificate(
                   Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(leaf.getEncoded()));
       return new ApiCertificate(
           context,
-          hostOf(leaf),
+          hostOf(leaf, anyHost),
           pem,
           leaf.getNotBefore().toInstant(),
           leaf.getNotAfter().toInstant());
@@ -101,7 +105,8 @@ public record ApiCertificate(
     }
   }
 
-  private static String hostOf(X509Certificate certificate) throws CertificateException {
+  private static String hostOf(X509Certificate certificate, @Nullable String anyHost)
+      throws CertificateException {
     Collection<List<?>> names = certificate.getSubjectAlternativeNames();
     for (List<?> name : names == null ? List.<List<?>>of() : names) {
       if (name.getFirst() instanceof Integer type
@@ -111,6 +116,9 @@ public record ApiCertificate(
         return host;
       }
     }
-    throw new CertificateException("no subjectAltName names this host");
+    if (anyHost == null) {
+      throw new CertificateException("no subjectAltName names this host");
+    }
+    return anyHost;
   }
 }

@@ -1,0 +1,180 @@
+package muster.cli.phone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import muster.api.ApiJson;
+import muster.cli.cluster.ByteSearch;
+import muster.merge.Candidate;
+import muster.merge.Keys;
+import muster.merge.Page;
+import muster.merge.Query;
+import muster.merge.Report;
+import muster.merge.Result;
+import muster.proof.log.Details;
+import muster.proof.log.Device;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Cases that {@link PhoneStory} does not draw. */
+class SubmissionsTest {
+  private static final Instant NOW = Instant.parse("2027-01-06T12:00:00Z");
+
+  @TempDir Path temp;
+  private ModelGateway gateway;
+
+  @BeforeEach
+  void start() throws IOException {
+    CurrentForms forms = Patrol.serve(temp.resolve("forms"));
+    gateway = new ModelGateway(temp, 0, Patrol.roster(false), forms, () -> NOW);
+    gateway.add("a");
+  }
+
+  @Test
+  void reportsOfOneDateAreOrderedByWhenTheyWereFinished() throws IOException {
+    for (String date : List.of("2027-01-04", "2027-01-06")) {
+      send(Patrol.of("b" + date, "road=" + date, "state=closed", "seen=" + date, finished(-1)));
+      send(Patrol.of("a" + date, "road=" + date, "state=open", "seen=" + date, finished(-2)));
+      assertThat(heard(date)).containsExactly("closed", "open");
+
+      send(Patrol.of("c" + date, "road=" + date, "state=mended", "seen=" + date, finished(0)));
+      assertThat(heard(date)).containsExactly("mended");
+    }
+  }
+
+  @Test
+  void aReportOfAnEarlierDateThatIsTypedLaterEndsNone() throws IOException {
+    send(Patrol.of("1", "road=R", "state=closed", "seen=2027-01-05", finished(-2)));
+    send(Patrol.of("2", "road=R", "state=open", "seen=2027-01-04", finished(-1)));
+    assertThat(heard("R")).containsExactly("closed", "open");
+  }
+
+  @Test
+  void aReportWithNoTimeEndsNoneAndIsEndedOnlyByALaterOne() throws IOException {
+    send(Patrol.of("2", "road=R", "state=closed"));
+    send(Patrol.of("1", "road=R", "state=open"));
+    send(Patrol.of("0", "road=R", "state=open", finished(-1)));
+    assertThat(heard("R")).contains("closed");
+
+    send(Patrol.of("3", "road=R", "state=mended", "finished=" + NOW.plusSeconds(1)));
+    assertThat(heard("R")).containsExactly("mended");
+  }
+
+  @Test
+  void aReportFromAClockFarAheadKeepsItsDateAndAnAmountDoesNot() throws IOException {
+    send(Patrol.of("1", "road=R", "state=open", "depot=d", "amount=1", finished(24)));
+    assertThat(gateway.unit.log)
+        .extracting(each -> Instant.ofEpochMilli(each.plain().timeMillis()))
+        .containsExactly(NOW.plusSeconds(24 * 3600), NOW);
+  }
+
+  @Test
+  void anEditThatOnlyRemovesAReportTouchesNoOtherKey() throws IOException {
+    Patrol form = Patrol.of("1", "road=R", "state=open", "remark=mud", finished(-1));
+    send(form);
+    send(form.edit("2", "remark=", finished(0)));
+    assertThat(gateway.unit.log)
+        .extracting(each -> each.plain().kind())
+        .containsExactly("remark", "road", "phone-withdrawal");
+    assertThat(gateway.unit.log.getLast().plain().supersedes())
+        .containsExactly(gateway.unit.log.getFirst().id());
+  }
+
+  @Test
+  void aRetryUnderNewRulesWritesOnlyWhatTheyChange() throws IOException {
+    Patrol form = Patrol.of("1", "road=R", "state=open", "depot=d", "amount=1", finished(0));
+    send(form);
+    Path rules = temp.resolve("forms/patrol.json");
+    Files.writeString(rules, Files.readString(rules).replace("{state}", "{state}!"));
+    send(form);
+    send(form);
+    assertThat(heard("R")).containsExactly("open!");
+    assertThat(gateway.unit.log).hasSize(3);
+  }
+
+  @Test
+  void aRevocationInTheLogEndsOnlyThePasswordThatItNames() throws IOException {
+    Devices devices = new Devices(gateway.folder);
+    devices.add("b", "an earlier password");
+    gateway.unit.append(devices.revocationOf("b", 0));
+    gateway.unit.append(devices.revocationOf("a", 0));
+    gateway.add("b");
+    String xml = Patrol.of("1", "road=R", "state=open").xml();
+    assertThat(gateway.send("a", xml, Map.of())).isEqualTo(401);
+    assertThat(gateway.send("b", xml, Map.of())).isEqualTo(201);
+  }
+
+  @Test
+  void theNotesOfTheLastReleaseStillJoinEditsAndLoseTheirHashes() throws IOException {
+    Patrol first = Patrol.of("1", "road=R", "state=open", finished(0));
+    Patrol second = first.edit("2", "state=closed");
+    String replaced = writeAsLastRelease(first, "id", "");
+    writeAsLastRelease(second, "version1", replaced);
+    gateway.restart();
+
+    send(first);
+    send(second);
+    assertThat(gateway.unit.log).hasSize(2);
+    send(first.edit("3", "state=mended"));
+    assertThat(heard("R")).containsExactly("mended");
+    assertThat(ByteSearch.filesWith("0ff1ce", gateway.folder)).isEmpty();
+  }
+
+  private String writeAsLastRelease(Patrol form, String index, String replaced) throws IOException {
+    long millis = NOW.toEpochMilli();
+    String requestId = "phone/a/" + form.id() + "/1";
+    byte[] value = ("{\"state\":\"" + form.get("state") + "\"}").getBytes(UTF_8);
+    List<RecordId> earlier = gateway.unit.log.stream().map(ModelUnit.Logged::id).toList();
+    gateway.unit.append(
+        FieldRecord.of("road", "R", Op.SET, millis, requestId, earlier, value, new byte[0])
+            .with(Details.NONE.withName(form.id()).withDevice(new Device(1, millis, null))));
+    String written =
+        """
+        {"kind": "road", "key": "R", "op": "SET", "name": "%s", "time_millis": %d, "value": "?",
+         "request_id": "%s", "id": "%s"}
+        """
+            .formatted(form.id(), millis, requestId, gateway.unit.log.getLast().id().text());
+    Path folder = Files.createDirectories(gateway.folder.resolve("phones/submissions/6b"));
+    Files.writeString(
+        folder.resolve(NotedRecord.hashOf("1") + "." + index + ".json"),
+        """
+        {"id": "%s", "original": {"id": "1", "time_millis": %d, "clock_millis": %d},
+         "xml_hash": "0ff1ce", "files": {"1.jpg": "0ff1ce"}, "replaced": [%s], "kept": [], "records": [%s]}
+        """
+            .formatted(form.id(), millis, millis, replaced, written));
+    return written;
+  }
+
+  private void send(Patrol form) throws IOException {
+    assertThat(gateway.send("a", form.xml(), form.files())).isEqualTo(201);
+  }
+
+  /** The states of a road's candidates, and of the reports that put it in doubt. */
+  private List<String> heard(String road) {
+    Keys key = new Keys("road", road, true);
+    return Stream.of(new Query.Values(key, Page.FIRST), new Query.Doubts(key, Page.FIRST))
+        .flatMap(query ->
+            PhoneStory.merge(query, gateway.unit.roster(), List.of(gateway.unit.log)).stream())
+        .flatMap(row ->
+            row instanceof Result.Doubt doubt
+                ? Stream.of(((Report) doubt.subject()).content())
+                : ((Result.Latest) row).candidates().stream().map(Candidate::content))
+        .map(content -> ApiJson.valueOf(content.valueText()).path("state").asText())
+        .toList();
+  }
+
+  private static String finished(int hours) {
+    return "finished=" + NOW.plusSeconds(hours * 3600L);
+  }
+}
