@@ -6,7 +6,9 @@
 
 **Cause.** Every wipe first wrote a note, and its failure was dropped.
 
-**Fix.** The outbox gives up its spare room for the note. Even with no note, the slots that lie within one sector are wiped, since they cannot tear. `flush` reports a wipe that still fails.
+**Fix.** The outbox gives up its spare room for the note. `flush` reports a wipe that still fails.
+
+At first, slots that cannot tear were wiped even if the note failed. The simulator's seed 7100102 showed that when syncs fail, those then read as wiped while the disk has them. `KeyWipeTest.syncsThatFailForAWhileLeaveNoKeyThatOnlySeemsWiped` has the case.
 
 **Test.** `OutboxWipeTest.aFullDiskIsWiped`.
 

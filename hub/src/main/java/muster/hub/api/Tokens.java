@@ -153,6 +153,8 @@ public final class Tokens {
   /** Refuses a cluster token at this hub alone, for when the authority is out of reach. */
   public void block(long id) throws IOException {
     PrivateJson.replace(blockOf(id), "blocked");
+    // The file may be from an earlier try, whose sync failed.
+    FolderDisk.at(folder).syncFolder();
   }
 
   /** The token in {@code api.json} while it is good, so that copies outlive a restart. */

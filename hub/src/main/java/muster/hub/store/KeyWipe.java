@@ -59,6 +59,9 @@ final class KeyWipe {
       }
       awaitsRepair = false;
     }
+    if (running == null) {
+      pass.run(wiper::finish);
+    }
     tried = task;
     running = task;
     long end = Math.min(synced.address(), parts.segments.nextStart(address, synced.address()));
@@ -93,7 +96,6 @@ final class KeyWipe {
     if (known != null && !known.mayHaveAnyOf(orders)) {
       return;
     }
-    pass.run(wiper::finish);
     parts.segments.cutOverlap(start);
     KeySummary left = KeySummary.empty();
     SlotsToWipe slots = new SlotsToWipe(orders, left::add);

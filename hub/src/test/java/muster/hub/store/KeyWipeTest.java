@@ -159,6 +159,24 @@ class KeyWipeTest {
   }
 
   @Test
+  void syncsThatFailForAWhileLeaveNoKeyThatOnlySeemsWiped() throws IOException {
+    filled(60).close();
+    for (int call = 0; call < 300; call++) {
+      MemoryDisk failing = disk.afterPowerCut();
+      Store store = Stores.open(failing);
+      store.erase(ORDERS);
+      Stores.commitAll(store);
+      failing.failCall(failing.calls() + call);
+      wipe(store, ORDERS);
+      failing.setSyncsFail(true);
+      wipe(store, ORDERS);
+      failing.setSyncsFail(false);
+      assertThat(wipe(store, ORDERS)).isTrue();
+      assertThat(keysLeft(failing)).as("failure at %d", call).isEqualTo(kept());
+    }
+  }
+
+  @Test
   void keysGoFromTheFileThatRefusedTheirBatch() throws IOException {
     for (int call = 0; call < 8; call++) {
       Store store = filled(4);

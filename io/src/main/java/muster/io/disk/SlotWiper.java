@@ -24,9 +24,6 @@ public final class SlotWiper {
   /** So that a note fits the room that a full outbox keeps spare. */
   private static final int SLOTS_IN_A_NOTE = 1_000;
 
-  /** The least that any disk writes whole or not at all. */
-  private static final int SECTOR_BYTES = 512;
-
   private final Disk disk;
   private final Overwrite overwrite;
 
@@ -80,20 +77,11 @@ public final class SlotWiper {
     try (DiskFile file = disk.openExisting(name)) {
       List<Target> targets =
           offsets.stream().map(at -> new Target(at, before(file, at).orElse(UNREAD))).toList();
-      try {
-        disk.replace(
-            note, new Encoder().u8(VERSION).text(name).list(targets, Target::write).toByteArray());
-      } catch (IOException diskFull) {
-        zero(file, offsets.stream().filter(SlotWiper::cannotTear).toList());
-        throw diskFull;
-      }
+      disk.replace(
+          note, new Encoder().u8(VERSION).text(name).list(targets, Target::write).toByteArray());
       zero(file, offsets);
     }
     disk.delete(note);
-  }
-
-  private static boolean cannotTear(long offset) {
-    return offset % SECTOR_BYTES + KeySlot.BYTES <= SECTOR_BYTES;
   }
 
   /** Ends the wipes that were cut short, if any. Call it before the files are trusted. */
