@@ -119,6 +119,24 @@ class ShareHandOverTest {
     assertThat(awaited()).isEmpty();
   }
 
+  /** As {@code resolve-fork --force} recalls the hubs of the other branch. */
+  @Test
+  void aHubThatAForcedChangeEnrolsAndRetiresIsCalledBeforeItIsGivenUp() {
+    cluster.changeHubs(1, List.of(), 1, 0, true);
+    cluster.changeHubs(0, List.of(3), 1, 0, true);
+    Member recalled = cluster.hubs.getLast();
+    recalled.disk.shares.putAll(first.getFirst().disk.shares);
+    recalled.crash();
+    first.forEach(hub -> hub.disk.shares.clear());
+    cluster.run(2);
+    assertThat(awaited()).contains(3);
+
+    recalled.start();
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 60)).isTrue();
+    recalled.destroy();
+    assertThat(cluster.fetch(first.getFirst(), photo)).isEqualTo(cluster.bytesOf(photo));
+  }
+
   @Test
   void aHubWithFewOfManyFilesCanRetire() {
     IntStream.range(0, 1_300).forEach(_ -> cluster.attach(40));

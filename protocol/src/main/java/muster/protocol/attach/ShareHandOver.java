@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShareHandOver {
   private static final long ASK_MILLIS = 300;
 
-  /** For so long after a start, a hub that is out of reach may only have yet to be dialled. */
+  /** For so long after a start or a forced change, a hub that is out of reach may only have yet to be dialled. */
   private static final long LINKING_MILLIS = 3_000;
 
   private final ShareContext context;
@@ -110,6 +110,7 @@ final class ShareHandOver {
       if (context.roster.lastForcedEpoch() > excusedEpoch) {
         excusedEpoch = context.roster.lastForcedEpoch();
         owing.clear();
+        linkedAtMillis = context.millis + LINKING_MILLIS;
       }
     }
   }
