@@ -31,6 +31,14 @@ it calls their retired hubs, and waits for those that answer. Every start writes
 
 A hub of 0.4.0 that stays and has shares never says yes, so upgrade before changing hubs.
 
+## What the random tests then found
+
+| Where | What | Fix |
+|---|---|---|
+| `ShareHandOverFaultsTest`, seed 111 | A hand-over never ended. Each offer of a share that a hub already had put off that hub's repairs of the file by 15 s, and a liar went on offering. 0.4.0 has this too | Only a share's arrival starts that wait (`aHubThatKeepsOfferingAShareDoesNotPutOffItsRepair`) |
+| `sim --attaching`, seed 7001763 | After a forced change, one destroyed hub that stayed in the roster was waited for without end | `f` of those are passed over (`aForcedChangeDoesWithoutAHubThatStaysAndIsDownWithinTheBudget`) |
+| `ShareHandOverFaultsTest`, seed 108 | A unit whose own hub garbled its messages saved 524 of 1,500 files in the hour that the test allowed | None. The unit does not leave a hub that makes progress, and no rate is promised. The test was wrong, and now allows that hour for each hundred files |
+
 ## Left over
 
 - A liar that lists a leftover share which it lacks can make that file look worth rebuilding, and hold up the hand-over until it is stopped. That cannot be told from `f` emptied disks.

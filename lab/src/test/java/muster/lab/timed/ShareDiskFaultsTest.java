@@ -1,5 +1,6 @@
 package muster.lab.timed;
 
+import muster.protocol.share.Coding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -50,6 +51,19 @@ class ShareDiskFaultsTest {
     others.forEach(Member::destroy);
     hub.start();
     assertThat(cluster.fetch(hub, photo)).isEqualTo(cluster.bytesOf(photo));
+  }
+
+  @Test
+  void aHubThatKeepsOfferingAShareDoesNotPutOffItsRepair() {
+    Attached photo = save(cluster.attach(100));
+    Coding coding = Objects.requireNonNull(cluster.find(hub, photo)).coding();
+    others.getFirst().lie = _ -> null;
+    others.getLast().disk.shares.clear();
+    for (int i = 0; i < 12; i++) {
+      hub.node().fromHub(1, new AttachmentMessage.KeepShare(i, coding, false));
+      cluster.run(5);
+    }
+    assertThat(others.getLast().disk.shares).hasSize(1);
   }
 
   @Test

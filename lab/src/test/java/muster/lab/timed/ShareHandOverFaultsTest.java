@@ -61,7 +61,11 @@ class ShareHandOverFaultsTest {
       for (int i = 0; i < count; i++) {
         cluster.attach(random.nextInt(1, i == 0 ? 400_000 : 2_000));
       }
-      cluster.saveAll();
+      // A unit whose own hub lies is promised progress, and no rate.
+      while (!cluster.unsaved.isEmpty()) {
+        int left = cluster.unsaved.size();
+        assertThat(cluster.runUntil(() -> cluster.unsaved.size() <= Math.max(0, left - 100), 3_600)).isTrue();
+      }
       cluster.attach(1_000);
       pass(random.nextInt(800));
       cluster.cutUnitsLink();

@@ -138,6 +138,13 @@ class ShareHandOverTest {
   }
 
   @Test
+  void aForcedChangeDoesWithoutAHubThatStaysAndIsDownWithinTheBudget() {
+    first.subList(1, 3).forEach(Member::destroy);
+    cluster.changeHubs(1, List.of(2), 1, 0, true);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
   void aHubWithFewOfManyFilesCanRetire() {
     IntStream.range(0, 1_300).forEach(_ -> cluster.attach(40));
     cluster.saveAll();

@@ -54,6 +54,7 @@ final class OwnShares {
   private final ShareContext context;
   private final ShareRoom room;
   private final BoundedCache<ShareName, Long> keptAtMillis = new BoundedCache<>(4_096);
+  private final BoundedCache<ShareName, Long> checkedAtMillis = new BoundedCache<>(4_096);
 
   OwnShares(ShareContext context, ShareRoom room) {
     this.context = context;
@@ -134,10 +135,10 @@ final class OwnShares {
       return false;
     }
     int stripes = header.coding.stripes();
-    if (stripes > ALWAYS_READ_STRIPES && isSpreading(name)) {
+    if (stripes > ALWAYS_READ_STRIPES && (isSpreading(name) || isRecent(checkedAtMillis.get(name)))) {
       return true;
     }
-    keptAtMillis.put(name, context.millis);
+    checkedAtMillis.put(name, context.millis);
     return IntStream.range(0, stripes).allMatch(stripe -> column(header, stripe) != null);
   }
 
@@ -172,8 +173,11 @@ final class OwnShares {
 
   /** Whether it came so lately that hubs which lack theirs may be about to get them. */
   boolean isSpreading(ShareName name) {
-    Long at = keptAtMillis.get(name);
-    return at != null && context.millis - at < SPREADING_MILLIS;
+    return isRecent(keptAtMillis.get(name));
+  }
+
+  private boolean isRecent(@Nullable Long atMillis) {
+    return atMillis != null && context.millis - atMillis < SPREADING_MILLIS;
   }
 
   /** Reads all of a share, a stripe at a step. */

@@ -163,10 +163,17 @@ final class ShareHandOver {
   /** A hub in reach that has not said yes is passed over only as a liar would be. */
   private List<Integer> awaitedOf(Quorum quorum) {
     List<Integer> left = quorum.hubs().stream().filter(hub -> !reports.hasFinished(hub)).toList();
-    return left.size() <= quorum.crashes() + quorum.liars()
-            && left.stream().filter(this::mayBeInReach).count() <= quorum.liars()
-        ? List.of()
-        : left.stream().filter(hub -> !isGivenUp(quorum, hub)).toList();
+    if (left.size() <= quorum.crashes() + quorum.liars()
+        && left.stream().filter(this::mayBeInReach).count() <= quorum.liars()) {
+      return List.of();
+    }
+    List<Integer> rest = left.stream().filter(hub -> !isGivenUp(quorum, hub)).toList();
+    // After a declared loss too, f of the hubs that stay may be down. Nobody is told to stop those.
+    boolean onlyDown =
+        quorum.epoch() < excusedEpoch
+            && rest.size() <= context.roster.quorum().crashes()
+            && rest.stream().allMatch(hub -> context.serves(hub) && !mayBeInReach(hub));
+    return onlyDown ? List.of() : rest;
   }
 
   /** Once retired hubs are gone only the notes can tell, so those must outlast the fault budget. */
