@@ -1,6 +1,5 @@
 package muster.lab.timed;
 
-import muster.protocol.share.Coding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import muster.proof.roster.ErasedKey;
 import muster.proof.roster.RosterChange;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.share.Attached;
+import muster.protocol.share.Coding;
 import muster.protocol.wire.AttachmentMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -64,7 +64,8 @@ class ShareHandOverFaultsTest {
       // A unit whose own hub lies is promised progress, and no rate.
       while (!cluster.unsaved.isEmpty()) {
         int left = cluster.unsaved.size();
-        assertThat(cluster.runUntil(() -> cluster.unsaved.size() <= Math.max(0, left - 100), 3_600)).isTrue();
+        assertThat(cluster.runUntil(() -> cluster.unsaved.size() <= Math.max(0, left - 100), 3_600))
+            .isTrue();
       }
       cluster.attach(1_000);
       pass(random.nextInt(800));

@@ -135,7 +135,8 @@ final class OwnShares {
       return false;
     }
     int stripes = header.coding.stripes();
-    if (stripes > ALWAYS_READ_STRIPES && (isSpreading(name) || isRecent(checkedAtMillis.get(name)))) {
+    if (stripes > ALWAYS_READ_STRIPES
+        && (isSpreading(name) || isRecent(checkedAtMillis.get(name)))) {
       return true;
     }
     checkedAtMillis.put(name, context.millis);

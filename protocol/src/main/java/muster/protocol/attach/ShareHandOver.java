@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ShareHandOver {
   private static final long ASK_MILLIS = 300;
 
-  /** For so long after a start or a forced change, a hub that is out of reach may only have yet to be dialled. */
+  /**
+   * For so long after a start or a forced change, a hub that is out of reach may only have yet to
+   * be dialled.
+   */
   private static final long LINKING_MILLIS = 3_000;
 
   private final ShareContext context;

@@ -50,17 +50,28 @@ public final class HandOverRule {
    * still waiting for hubs. Without that, empty disks could vouch for each other ever after one
    * such change. The inventories must be from after every known loss. Some may have settled and
    * saved all the same, and {@code b + 1} hubs then have those records, so only {@code b} may be
-   * unheard.
+   * unheard, in its epoch and in each later one.
    */
   public boolean excusesLoss(int self) {
-    Quorum quorum = roster.quorum();
-    BiPredicate<Integer, Standing> others =
-        reached(roster, quorum, quorum.epoch()).and((hub, _) -> hub != self);
-    return quorum.forced()
+    Quorum forced = roster.quorum(roster.lastForcedEpoch());
+    return forced.forced()
+        && (forced.contains(self) || forced.equals(roster.quorum()))
         && inventories.signed(
-            others.and((_, other) -> !other.lost() && other.settledEpoch() < quorum.epoch()), 1)
+            others(forced, self)
+                .and((_, other) -> !other.lost() && other.settledEpoch() < forced.epoch()),
+            1)
         && holdsWhatIsExpected()
-        && inventories.covered(others, quorum.hubs().size() - 1 - quorum.liars());
+        && IntStream.rangeClosed(forced.epoch(), roster.quorum().epoch())
+            .mapToObj(roster::quorum)
+            .allMatch(quorum -> {
+              int own = quorum.contains(self) || quorum.equals(forced) ? 1 : 0;
+              return inventories.covered(
+                  others(quorum, self), quorum.hubs().size() - own - quorum.liars());
+            });
+  }
+
+  private BiPredicate<Integer, Standing> others(Quorum of, int self) {
+    return reached(roster, of, roster.quorum().epoch()).and((hub, _) -> hub != self);
   }
 
   /** The hubs of one epoch whose roster, which is not in doubt, has reached another. */
@@ -79,10 +90,7 @@ public final class HandOverRule {
             .map(each -> roster.quorum(each).liars())
             .max()
             .orElseThrow();
-    return inventories.covered(
-        sound(roster.quorum(epoch), epoch)
-            .and((hub, standing) -> standing.settledEpoch() >= epoch && !standing.exhausts(hub)),
-        liars + 1);
+    return inventories.covered(settledIn(roster.quorum(epoch), epoch), liars + 1);
   }
 
   private boolean isFirstHand(int epoch, int settled) {
@@ -93,9 +101,16 @@ public final class HandOverRule {
     // With W of them past it, no R can still prove a hub current there. A lost hub serves for that,
     // or hubs that wait to recover could block the hand-over for ever.
     Quorum last = roster.quorum(epoch - 1);
-    return settled == last.epoch()
-        && inventories.signed(reached(roster, last, epoch), last.receipts())
-        && inventories.covered(sound(last, epoch), last.witnesses());
+    // R that are settled there also hold all that came before, however many later hubs may lie.
+    return inventories.signed(reached(roster, last, epoch), last.receipts())
+        && inventories.covered(
+            settled == last.epoch() ? sound(last, epoch) : settledIn(last, epoch),
+            last.witnesses());
+  }
+
+  private BiPredicate<Integer, Standing> settledIn(Quorum of, int reachedEpoch) {
+    return sound(of, reachedEpoch)
+        .and((hub, standing) -> standing.settledEpoch() >= of.epoch() && !standing.exhausts(hub));
   }
 
   private boolean holdsWhatIsExpected() {
