@@ -35,7 +35,11 @@ backup, of which only one then queued a record that reached no hub. Their restor
 hubs. So a mark could only warn at every restore, of what the operator has just done. Nor can it make the unit settle first, since a unit with no
 link must still write. Only a memory outside the folder can tell, which is `expect`.
 
-## A test that changed
+## Tests that changed
 
-`DecisionAuditTest.aSumThatLeavesOutARecordUnderAReusedIdIsANoGo` had a restored unit use an id again. With a hub in reach that is now refused,
-so the test writes that record with no hub. Its assertion is the same.
+Several tests had a restored unit use an id again, to get a doubt. With a link that is now refused. They were not run before the change, since
+they are about reading, and failed for a while. Each now writes that record while the unit has no link, and checks the same answers:
+
+- `DecisionAuditTest.aSumThatLeavesOutARecordUnderAReusedIdIsANoGo`, `DoubtsTest.anIdThatARestoredUnitUsesAgain` and `RepeatOfAnotherOpTest`.
+- `ExportIngestTest.aRetryOfARecordThatARestoreSkippedIsNotCarried`.
+- The three of `OwnRecordsTest` that call `decideWithNoLink`. They check the verdict and a later flush, in place of the exit code.

@@ -523,7 +523,10 @@ class ExportIngestTest extends OnAFreshCluster {
     Path restored = site.copy("u0", "restored");
     site.append("u0", "60s", waybill(500)).exitedWith(0);
     muster("flush", restored, "--wait", "60s").exitedWith(0);
-    site.append("restored", "60s", waybill(500)).exitedWith(0);
+    // With a link, the unit would learn the id, and the carry would need no --hub.
+    try (Unit away = Unit.open(restored, UnitOptions.defaults().withHubs(List.of()))) {
+      away.append(waybillRecord(500));
+    }
 
     site.add("restored", "60s", 7).exitedWith(0);
     Path successor = successor("new", 1);

@@ -16,14 +16,12 @@ import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.decision.Decision;
-import muster.client.input.RecordJson;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
-import muster.client.unit.UnitOptions;
 import muster.io.folder.NodeFolder;
 import muster.merge.Answer;
 import muster.merge.Report;
@@ -97,12 +95,7 @@ class DecisionAuditTest {
     cluster.save(1, rice.formatted(100));
     // A unit that has lost its disk cannot know its ids while it has no hub.
     Files.move(cluster.folder.unit(1).resolve("data"), temp.resolve("lost"));
-    muster("flush", cluster.folder.unit(1), "--wait=60s").exitedWith(0);
-    try (Unit away =
-        Unit.open(cluster.folder.unit(1), UnitOptions.defaults().withHubs(List.of()))) {
-      away.append(RecordJson.parse(rice.formatted(-90).replace('\'', '"')));
-    }
-    muster("flush", cluster.folder.unit(1), "--wait=60s").exitedWith(0);
+    cluster.saveAfterBeingAway(1, rice.formatted(-90));
 
     assertThat(decide("--require=supply:rice:>=100").exitedWith(1).out())
         .contains("does not count");

@@ -260,7 +260,8 @@ class DoubtsTest {
     cluster.save(2, "{'kind':'stock','key':'rice','op':'add','value':100,'id':'w-1'}");
     cluster.awaitCurrent(0);
     Files.move(cluster.folder.unit(2).resolve("data"), temp.resolve("lost"));
-    cluster.save(2, "{'kind':'stock','key':'rice','op':'add','value':-90,'id':'w-1'}");
+    cluster.saveAfterBeingAway(
+        2, "{'kind':'stock','key':'rice','op':'add','value':-90,'id':'w-1'}");
     requireDoubtUntilResolved("stock", "rice", ">=10", "says otherwise", "10");
   }
 

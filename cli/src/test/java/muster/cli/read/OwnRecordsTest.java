@@ -122,9 +122,19 @@ class OwnRecordsTest {
 
     desk = backup;
     assertThat(decide("T1", "60s", TAKE).exitedWith(2).err()).contains("already gone ahead");
-    muster("decide", desk, "--ref=T1", TAKE, "--override=no hub to read", "--wait=60s")
-        .exitedWith(4);
+    assertThat(decideWithNoLink("--ref=T1", TAKE, "--override=no hub to read"))
+        .isEqualTo("override");
     assertThat(water().at("/results/0/value").asInt()).isEqualTo(50);
+  }
+
+  @Test
+  void norInAnOverrideThatReadsNoHubIfTheUnitHasALink() throws IOException {
+    cluster.save(1, WATER.formatted(150));
+    Path backup = copy(desk);
+    decide("T1", "60s", TAKE).exitedWith(0);
+
+    assertThat(muster("decide", backup, "--ref=T1", TAKE, "--override=urgent").exitedWith(2).err())
+        .contains("already gone ahead");
   }
 
   @Test
@@ -165,8 +175,8 @@ class OwnRecordsTest {
     muster("token", "add", hub(), "--name=desk", "--kind=supply", "-o", access).exitedWith(0);
     Path backup = copy(desk);
     decide("T", "60s", "--take=fuel:diesel=9", "--wait=60s").exitedWith(0);
-    muster("decide", backup, "--hub", access, "--ref=T", "--fresh=60s", "--wait=60s", TAKE)
-        .exitedWith(0);
+    desk = backup;
+    assertThat(decideWithNoLink("--hub", access, "--ref=T", "--fresh=60s", TAKE)).isEqualTo("go");
 
     assertThat(water().at("/results/0/value").asInt()).isEqualTo(400);
     assertThat(
@@ -220,7 +230,7 @@ class OwnRecordsTest {
         WATER.formatted("-100,'time':1700000000000"));
     desk = backup;
 
-    muster("decide", desk, "--ref=T", TAKE, "--override=no hub", "--wait=60s").exitedWith(4);
+    assertThat(decideWithNoLink("--ref=T", TAKE, "--override=no hub")).isEqualTo("override");
     assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("entered_twice");
     resolve("supply", "water", "400").exitedWith(0);
     decide("U", "60s", "--take=supply:water=400").exitedWith(0);
@@ -567,6 +577,17 @@ class OwnRecordsTest {
   private Ran decide(String ref, String fresh, String... options) {
     return run(
         List.of("decide", desk, "--hub", hub(), "--ref", ref, "--fresh", fresh, "--json"), options);
+  }
+
+  /**
+   * The verdict of a flushed desk that then has no link to learn its ids over. It is saved later.
+   */
+  private String decideWithNoLink(Object... terms) {
+    muster("flush", desk, "--wait=60s").exitedWith(0);
+    Ran decided =
+        run(Stream.concat(Stream.of("decide", desk, "--json"), Stream.of(terms)).toList(), STUCK);
+    muster("flush", desk, "--wait=60s").exitedWith(0);
+    return verdict(decided);
   }
 
   private Ran resolve(String kind, String key, String value, String... options) {

@@ -25,7 +25,7 @@ class RepeatOfAnotherOpTest {
       Object[] query = {"query", hub, "--kind=supply", "--key=water", "--fresh=60s", "--json"};
       cluster.save(1, WATER.formatted(op, 100));
       Files.move(cluster.folder.unit(1).resolve("data"), temp.resolve("lost"));
-      cluster.save(1, WATER.formatted(repeatOp, 90));
+      cluster.saveAfterBeingAway(1, WATER.formatted(repeatOp, 90));
       assertThat(muster(query).out()).contains("reused_id");
 
       muster(

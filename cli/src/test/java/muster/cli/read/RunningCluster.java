@@ -25,6 +25,7 @@ import muster.client.input.RecordJson;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -99,6 +100,15 @@ public final class RunningCluster implements AutoCloseable {
       seen = look.call();
     }
     return seen;
+  }
+
+  /** Flushes a unit, queues a line while it has no hub to learn its ids from, and saves that. */
+  public void saveAfterBeingAway(int unit, String line) throws IOException {
+    muster("flush", folder.unit(unit), "--wait=60s").exitedWith(0);
+    try (Unit away = Unit.open(folder.unit(unit), UnitOptions.defaults().withHubs(List.of()))) {
+      away.append(RecordJson.parse(line.replace('\'', '"')));
+    }
+    muster("flush", folder.unit(unit), "--wait=60s").exitedWith(0);
   }
 
   public void start(int index, UnaryOperator<Reads> wrap) throws IOException {

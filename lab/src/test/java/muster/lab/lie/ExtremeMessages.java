@@ -132,6 +132,8 @@ public final class ExtremeMessages {
       case "Peaks" -> peaks(Math.max(0, number()));
       case "Seal" -> seal(peaks(1 + random.nextInt(100)));
       case "Run" -> run();
+      case "FieldRecord" ->
+          FieldRecord.of("k", "k", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
       case "Standing" -> standing();
       case "Inventory" -> inventory();
       case "Stripe" -> stripe();
