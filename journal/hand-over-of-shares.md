@@ -37,7 +37,13 @@ A hub of 0.4.0 that stays and has shares never says yes, so upgrade before chang
 |---|---|---|
 | `ShareHandOverFaultsTest`, seed 111 | A hand-over never ended. Each offer of a share that a hub already had put off that hub's repairs of the file by 15 s, and a liar went on offering. 0.4.0 has this too | Only a share's arrival starts that wait (`aHubThatKeepsOfferingAShareDoesNotPutOffItsRepair`) |
 | `sim --attaching`, seed 7001763 | After a forced change, one destroyed hub that stayed in the roster was waited for without end | `f` of those are passed over (`aForcedChangeDoesWithoutAHubThatStaysAndIsDownWithinTheBudget`) |
+| `sim --attaching`, seed 7003291 | A cluster shrank to three hubs, of which one died. An old coding needed all three, and was not replaced by one that needed two | The sweep compares how many hubs each coding has to spare (`norOneThatACodingWithFewerColumnsCanFinish`) |
 | `ShareHandOverFaultsTest`, seed 108 | A unit whose own hub garbled its messages saved 524 of 1,500 files in the hour that the test allowed | None. The unit does not leave a hub that makes progress, and no rate is promised. The test was wrong, and now allows that hour for each hundred files |
+
+Those two were the only failures of `sim --attaching` in seeds 7000000 to 7004999, and no seed lost a file. Both pass with their fixes, and the others were not run again. That simulator counts shares and does not read them, has no limit on room, and
+does not count them after a forced change or a fork. `ShareHandOverFaultsTest` reads files back and limits room, and ran seeds 1 to 140.
+
+The tests were written with the fixes, so flaws were put back afterwards to see them fail. With only linked, retired hubs waited for, seeds 1 to 6 of `ShareHandOverFaultsTest` all fail.
 
 ## Left over
 

@@ -84,6 +84,18 @@ class ShareHandOverTest {
   }
 
   @Test
+  void norOneThatACodingWithFewerColumnsCanFinish() {
+    ShareCluster shrinking = new ShareCluster(1, 6, 1, 0);
+    shrinking.attach(1_000);
+    shrinking.saveAll();
+    shrinking.run(5);
+    shrinking.hubs.get(2).destroy();
+    shrinking.changeHubs(0, List.of(3, 4, 5), 1, 0);
+    assertThat(shrinking.runUntil(() -> shrinking.hubs.getLast().node().hasHandedOver(), 120))
+        .isTrue();
+  }
+
+  @Test
   void aStalledOrUnlistableDiskHasHandedNothingOver() {
     cluster.changeHubs(3, FIRST, 1, 0, true);
     setCapacity(0);

@@ -206,14 +206,19 @@ final class ShareSweep {
     return context.random.nextLong(Math.max(1, amongHubs)) == 0;
   }
 
-  /** A hand-over does not wait for keepers that are down or lie, if other hubs can stand in. */
+  /**
+   * A hand-over does not wait for keepers that are down or lie, if a new coding needs them less.
+   */
   private boolean lacksSpareKeepers(Keepers keepers, Holders holders) {
-    long heardKeepers = keepers.hubs().stream().filter(holders.heard()::contains).count();
-    long heardHubs = holders.heard().stream().filter(context::serves).count();
+    long spare =
+        keepers.hubs().stream().filter(holders.heard()::contains).count() - keepers.receipts();
+    long spareIfRecoded =
+        holders.heard().stream().filter(context::serves).count()
+            - Keepers.of(context.roster, epoch).receipts();
     return handOver.isUnderWay()
-        && heardKeepers < keepers.receipts() + context.roster.quorum().liars()
-        && heardKeepers < heardHubs
-        && heardHubs >= Keepers.of(context.roster, epoch).receipts();
+        && spare < context.roster.quorum().liars()
+        && spare < spareIfRecoded
+        && spareIfRecoded >= 0;
   }
 
   /** Another branch of the roster may have given this hub another retired hub's column. */
