@@ -16,6 +16,8 @@ import muster.api.ApiJson;
 import muster.cli.CommandFailure;
 import muster.cli.NewFile;
 import muster.merge.Spelling;
+import muster.proof.codec.MalformedException;
+import muster.proof.codec.Utf8Text;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +93,9 @@ final class KeysToErase {
     }
     List<Named> all = new ArrayList<>();
     try (MappingIterator<JsonNode> lines =
-        ApiJson.MAPPER.readerFor(JsonNode.class).readValues(request.toFile())) {
+        ApiJson.MAPPER
+            .readerFor(JsonNode.class)
+            .readValues(Utf8Text.decode(Files.readAllBytes(request)))) {
       while (lines.hasNextValue()) {
         JsonNode line = lines.nextValue();
         if (line.size() != 2 || !line.path("kind").isTextual() || !line.path("key").isTextual()) {
@@ -99,6 +103,8 @@ final class KeysToErase {
         }
         all.add(new Named(line.path("kind").asText(), line.path("key").asText()));
       }
+    } catch (MalformedException e) {
+      throw notARequest(request, String.valueOf(e.getMessage()));
     } catch (JsonProcessingException _) {
       throw notARequest(request, "item " + (all.size() + 1) + " is not JSON");
     }

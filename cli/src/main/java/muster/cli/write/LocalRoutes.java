@@ -61,6 +61,7 @@ import muster.client.read.ReadOptions;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitRevokedException;
 import muster.client.unit.UnitStatus;
+import muster.hub.api.RequestTarget;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -189,7 +190,7 @@ final class LocalRoutes implements UnitServer.Routes {
       app.send(refusal);
       return;
     }
-    QueryStringDecoder target = new QueryStringDecoder(request.uri());
+    QueryStringDecoder target = RequestTarget.decode(request.uri());
     String method = METHODS.get(target.path());
     if (method == null) {
       refuse(

@@ -9,6 +9,7 @@ import java.util.List;
 import muster.api.ApiJson;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import muster.proof.codec.Utf8Text;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ final class RequestFields {
           ApiJson.MAPPER
               .reader()
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readTree(bytes);
+              .readTree(Utf8Text.decode(bytes));
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import muster.cli.http.UnitServer;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.unit.Unit;
+import muster.hub.api.RequestTarget;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,16 @@ class ImportTest {
           .contains("200 ", "\"rows\":1", "\"saved\"");
       assertThat(post(http, target + "s", "depot,n\nA,\n"))
           .contains("400 ", "line 2", "--skip-blank");
+      assertThat(post(http, target + "d%E9p%F4t", "depot,n\nA,1\n")).contains("400 ", "not UTF-8");
+      assertThat(post(http, target + "s;via=h0&dry_run", "depot,n\nA,1\n")).contains("200 ");
+      assertThat(
+              post(
+                  http,
+                  server.url() + "/v1/count",
+                  "{\"kind\": \"app\", \"key\": \"dépôt\", \"value\": 5}".getBytes(ISO_8859_1)))
+          .contains("400 ", "not UTF-8");
+      assertThatThrownBy(() -> RequestTarget.decode("/v1/import?sheet=dépôt"))
+          .hasMessageContaining("Percent-encode");
       assertThat(post(http, target + "s&via=h0", "")).contains("400 ", "via is not a parameter");
       assertThat(post(http, target + "s&seen=none.proof", "depot,n\nA,1\n"))
           .contains("400 ", "none.proof does not exist");
@@ -208,12 +220,16 @@ class ImportTest {
   }
 
   private static String post(HttpClient http, String url, String body) throws Exception {
+    return post(http, url, body.getBytes(UTF_8));
+  }
+
+  private static String post(HttpClient http, String url, byte[] body) throws Exception {
     HttpResponse<String> response =
         http.send(
             HttpRequest.newBuilder(URI.create(url))
                 .version(HttpClient.Version.HTTP_1_1)
                 .header("Authorization", "Bearer t")
-                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build(),
             HttpResponse.BodyHandlers.ofString());
     return response.statusCode() + " " + response.body();

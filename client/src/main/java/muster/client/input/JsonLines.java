@@ -1,14 +1,10 @@
 package muster.client.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.codec.Utf8Text;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +16,8 @@ public final class JsonLines {
   /** Room for the largest record with every character escaped. */
   private static final int MAX_LINE_BYTES = 8 * FieldRecord.MAX_BYTES;
 
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
-
   private final InputStream in;
   private final RecordJson.Attacher attacher;
-  private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final byte[] buffer = new byte[64 << 10];
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
   private int start;
@@ -52,7 +45,6 @@ public final class JsonLines {
     try {
       while (!ended) {
         String text = readLine();
-        text = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         if (!text.isBlank()) {
           return RecordJson.parse(text, System.currentTimeMillis(), attacher);
         }
@@ -79,11 +71,7 @@ public final class JsonLines {
         break;
       }
     }
-    try {
-      return decoder.decode(ByteBuffer.wrap(line.toByteArray())).toString();
-    } catch (CharacterCodingException e) {
-      throw new MalformedException("it is not UTF-8 text; save the file as UTF-8");
-    }
+    return Utf8Text.decode(line.toByteArray());
   }
 
   private boolean fill() throws IOException {

@@ -63,22 +63,22 @@ public final class ImportRequest {
   }
 
   public ImportRequest key(String... columns) {
-    key = List.of(columns);
+    key = Stream.of(columns).map(Table::tidy).toList();
     return this;
   }
 
   public ImportRequest value(@Nullable String column) {
-    value = column;
+    value = column == null ? null : Table.tidy(column);
     return this;
   }
 
   public ImportRequest time(@Nullable String column) {
-    time = column;
+    time = column == null ? null : Table.tidy(column);
     return this;
   }
 
   public ImportRequest nameBy(String... columns) {
-    nameBy = List.of(columns);
+    nameBy = Stream.of(columns).map(Table::tidy).toList();
     return this;
   }
 

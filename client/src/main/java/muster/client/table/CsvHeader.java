@@ -22,10 +22,10 @@ final class CsvHeader {
   private final List<String> names = new ArrayList<>();
   private final Set<String> knownHeadings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** {@code below} is the row under the header, whatever it holds. */
-  CsvHeader(List<String> headings, List<String> below) {
+  /** {@code hashtags} is empty if there is no such row. */
+  CsvHeader(List<String> headings, List<String> hashtags) {
     this.headings = headings;
-    this.hashtags = areHashtags(below) ? below : List.of();
+    this.hashtags = hashtags;
     knownHeadings.addAll(headings);
     knownHeadings.remove("");
     for (int i = 0; i < headings.size(); i++) {
@@ -123,10 +123,29 @@ final class CsvHeader {
     return IntStream.range(0, names.size()).filter(test).boxed().toList();
   }
 
-  /** One hashtag alone could as well be data, such as the name of a road. */
-  private static boolean areHashtags(List<String> cells) {
-    List<String> filled = cells.stream().filter(cell -> !cell.isEmpty()).toList();
-    long tags = filled.stream().filter(HASHTAG.asMatchPredicate()).count();
-    return tags > 1 && 2 * tags > filled.size();
+  /**
+   * Whether a row under a header looks like hashtags. One alone could as well be data, such as the
+   * name of a road, and so could those of columns whose later cells all start with #.
+   */
+  static boolean areHashtags(List<String> cells, List<List<String>> laterRows) {
+    List<Integer> tags =
+        IntStream.range(0, cells.size())
+            .filter(i -> HASHTAG.matcher(cells.get(i)).matches())
+            .boxed()
+            .toList();
+    return tags.size() > 1
+        && 2L * tags.size() > cells.stream().filter(cell -> !cell.isEmpty()).count()
+        && (laterRows.isEmpty()
+            || laterRows.stream()
+                .anyMatch(row -> tags.stream().anyMatch(i -> isNoHashtag(cellAt(row, i)))));
+  }
+
+  /** Whether its row of hashtags has another cell too, so that it may as well be data. */
+  boolean hasUnclearHashtags() {
+    return hashtags.stream().anyMatch(CsvHeader::isNoHashtag);
+  }
+
+  private static boolean isNoHashtag(String cell) {
+    return !cell.isEmpty() && !cell.startsWith("#");
   }
 }

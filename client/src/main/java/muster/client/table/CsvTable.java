@@ -68,6 +68,11 @@ public final class CsvTable implements Table {
       TableBytes file, Charset encoding, List<String> wanted, long headerLine, boolean multiline)
       throws IOException {
     header = findHeader(file, encoding, wanted, headerLine);
+    MalformedException.require(
+        !header.columns.hasUnclearHashtags(),
+        "line "
+            + header.lastLine
+            + " could be HXL hashtags or a row; leave only hashtags in it, or move it further down");
     List<String> names = header.columns.names();
     MalformedException.require(
         Set.copyOf(names).size() == names.size(), "two columns cannot be told apart; rename one");
@@ -164,7 +169,10 @@ public final class CsvTable implements Table {
           i < top.size() && (headerLine == 0 || top.get(i).number() == headerLine);
           i++) {
         Line below = top.get(Math.min(i + 1, top.size() - 1));
-        CsvHeader columns = new CsvHeader(top.get(i).cells(), below.cells());
+        boolean tagged =
+            CsvHeader.areHashtags(
+                below.cells(), top.stream().skip(i + 2L).map(Line::cells).toList());
+        CsvHeader columns = new CsvHeader(top.get(i).cells(), tagged ? below.cells() : List.of());
         long lastLine = (columns.hasHashtags() ? below : top.get(i)).number();
         Header header =
             new Header(delimiter, columns, lastLine, wanted.stream().filter(columns::has).count());

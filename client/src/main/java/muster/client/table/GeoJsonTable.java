@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import muster.client.table.Table.Row;
@@ -20,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** A GeoJSON feature collection. A row is a feature's properties, its geometry and its id. */
 public final class GeoJsonTable implements Table {
   private final JsonParser parser;
+
+  /** For each column that was asked for, whether it is a property, and no member of the feature. */
+  private final Map<String, Boolean> isProperty = new HashMap<>();
+
   private boolean inFeatures;
-  private long number;
+  private long featuresRead;
 
   public GeoJsonTable(TableBytes file, Charset encoding) throws IOException {
     parser = CanonicalJson.PARSERS.createParser(new TextFile(file, encoding, ""));
@@ -77,14 +83,14 @@ public final class GeoJsonTable implements Table {
   private Row readFeature() throws IOException {
     MalformedException.require(
         parser.hasToken(JsonToken.START_OBJECT), "a feature is not a JSON object");
-    Feature feature = new Feature(++number, new TreeMap<>(), new HashMap<>());
-    Feature own = new Feature(number, new TreeMap<>(), new HashMap<>());
+    Feature feature = new Feature(++featuresRead);
+    Feature own = new Feature(featuresRead);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken token = parser.nextToken();
       if (name.equals("properties") && token == JsonToken.START_OBJECT) {
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
           parser.nextToken();
-          feature.read(key, parser);
+          feature.read(Table.tidy(key), parser);
         }
       } else if (name.equals("geometry") || name.equals("id")) {
         own.read(name, parser);
@@ -95,18 +101,35 @@ public final class GeoJsonTable implements Table {
     // A property keeps its name, and the feature's own member of that name gets a prefix.
     own.members.forEach((name, json) -> {
       String free = feature.members.containsKey(name) ? "feature." + name : name;
-      feature.put(free, json, own.text(name));
+      feature.put(free, json, Objects.requireNonNull(own.textByName.get(name)));
+      feature.ownMembers.add(free);
     });
     return feature;
   }
 
-  private record Feature(
-      long number, SortedMap<String, String> members, Map<String, String> textByName)
-      implements Row {
+  private final class Feature implements Row {
+    private final long number;
+    private final SortedMap<String, String> members = new TreeMap<>();
+    private final Map<String, String> textByName = new HashMap<>();
+    private final Set<String> ownMembers = new HashSet<>();
+
+    Feature(long number) {
+      this.number = number;
+    }
+
+    @Override
+    public long number() {
+      return number;
+    }
+
     void read(String name, JsonParser parser) throws IOException {
       String json = CanonicalJson.read(parser);
-      boolean string = parser.hasToken(JsonToken.VALUE_STRING);
-      put(name, json, string ? Table.tidy(parser.getText()) : json.equals("null") ? "" : json);
+      if (parser.hasToken(JsonToken.VALUE_STRING)) {
+        String text = Table.tidy(parser.getText());
+        put(name, CanonicalJson.string(text), text);
+      } else {
+        put(name, json, json.equals("null") ? "" : json);
+      }
     }
 
     void put(String name, String json, String text) {
@@ -134,10 +157,14 @@ public final class GeoJsonTable implements Table {
     /** A property has its own type, so only {@code --thousands} makes a string a number. */
     @Override
     public String json(String column, Numerals numerals) {
-      String json = cell(members, column);
+      return typed(nameOf(column), numerals);
+    }
+
+    private String typed(String name, Numerals numerals) {
+      String json = Objects.requireNonNull(members.get(name));
       String number =
           numerals.thousands() != null && json.startsWith("\"")
-              ? numerals.json(column, text(column))
+              ? numerals.json(name, Objects.requireNonNull(textByName.get(name)))
               : json;
       return number.startsWith("\"") ? json : number;
     }
@@ -157,7 +184,7 @@ public final class GeoJsonTable implements Table {
     @Override
     public String json(Numerals numerals) {
       SortedMap<String, String> typed = new TreeMap<>(members);
-      typed.replaceAll((name, _) -> json(name, numerals));
+      typed.replaceAll((name, _) -> typed(name, numerals));
       return CanonicalJson.object(typed);
     }
 
@@ -167,12 +194,21 @@ public final class GeoJsonTable implements Table {
     }
 
     private String cell(Map<String, String> cells, String column) {
+      return Objects.requireNonNull(cells.get(nameOf(column)));
+    }
+
+    private String nameOf(String column) {
       List<String> names = matches(column);
       if (names.size() != 1) {
         throw new MalformedException(
             "it has no property \"" + column + "\", only " + String.join(", ", members.keySet()));
       }
-      return Objects.requireNonNull(cells.get(names.getFirst()));
+      boolean property = !ownMembers.contains(names.getFirst());
+      if (isProperty.computeIfAbsent(column, _ -> property) != property) {
+        throw new MalformedException(
+            "only some features have the property \"" + column + "\"; give it to all of them");
+      }
+      return names.getFirst();
     }
 
     private List<String> matches(String column) {

@@ -90,6 +90,7 @@ class CheckedRowsTest {
           A,1~k,n~B,2                      | add | line 1 looks like a row, but is above the header
           k,n~A,1                          | add --header 7 | --header names line 7
           x,y,n~#sector+x,#sector+y,#item~A,B,1 | add --key #sector | is ambiguous; name one of x, y
+          k,w,n~#A1,#W1,100~B,W2,50 | add | line 2 could be HXL hashtags or a row
           k,n,w~A,1,n/a | add --name-by w | line 2: the name is "n/a"
           k,n,w~A,1,1.23457E+12 | add --name-by w | line 2: the name is
           k,n,w~A,1,W1~A,2,W1              | add --name-by w | line 3: the name "W1" is repeated from line 2
@@ -145,6 +146,9 @@ class CheckedRowsTest {
           x,y,n~#sector+cluster+name,#org,#item~A,B,1 | add --key #sector | A=1
           x,y,n~#sector+cluster+name,#sector,#item~A,B,1 | add --key #sector&#sector+name+cluster | B/A=1
           A,1~k,n~B,2                      | add --header 2 | B=2
+          k,w,n~#A1,#W1,100~#A1,#W2,50     | add | #A1=100 #A1=50
+          k,n~#R1,#shut~#R2,#open          | set | #R1="#shut" #R2="#open"
+          k,w,n~#item,#code,#value~#A1,#W1,100 | add | #A1=100
           k,n,w~A,1,W1~B,2,W1~A,1,W1       | add --name-by w | A=1 B=2
           k,n~A,1~B,2~Total,3~Totalán,4    | add --totals skip | A=1 B=2 Totalán=4
           k,n~A,1~B,2~Total,3~Totalán,4    | add --totals keep | A=1 B=2 Total=3 Totalán=4
@@ -224,6 +228,22 @@ class CheckedRowsTest {
         """;
     assertThat(geoJson(map, UTF_8, "set --whole-row"))
         .isEqualTo("X={\"geometry\":{\"coordinates\":[1.5,2]},\"k\":\"X\",\"open\":true}");
+  }
+
+  @Test
+  void aMapsCellsAreTidiedAsThoseOfCsv() throws IOException {
+    assertThat(geoJson(map("A", "\"ferme\u0301 \""), UTF_8, "set")).isEqualTo("A=\"ferm\u00e9\"");
+  }
+
+  @Test
+  void aFeaturesOwnIdDoesNotStandInForAPropertyThatOthersHave() throws IOException {
+    String features =
+        """
+        {"features": [{"id": 1, "properties": {%s"n": 1}}, {"id": 2, "properties": {"n": 5}}]}
+        """;
+    assertThat(geoJson(features.formatted(""), UTF_8, "set --key id")).isEqualTo("1=1 2=5");
+    assertThat(geoJson(features.formatted("\"id\": \"R1\", "), UTF_8, "set --key id"))
+        .contains("feature 2: only some features have the property");
   }
 
   @Test

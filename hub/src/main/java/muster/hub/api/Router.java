@@ -1,18 +1,14 @@
 package muster.hub.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.net.URLDecoder;
-import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.TreeSet;
 import muster.client.read.ApiException;
+import muster.proof.codec.MalformedException;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
@@ -149,23 +145,10 @@ final class Router {
   }
 
   private static QueryStringDecoder decode(String uri) throws ApiException {
-    // Raw bytes would be read as Latin-1, and a key would silently match nothing.
-    if (!uri.chars().allMatch(c -> c < 0x80)) {
-      throw ApiException.badRequest("Percent-encode the characters of the URL that are not ASCII.");
-    }
     try {
-      var target = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
-      target.path();
-      target.parameters();
-      if (uri.contains("%")) {
-        // Netty puts U+FFFD in place of a bad byte, which would also match nothing.
-        UTF_8.newDecoder().decode(ISO_8859_1.encode(URLDecoder.decode(uri, ISO_8859_1)));
-      }
-      return target;
-    } catch (CharacterCodingException e) {
-      throw ApiException.badRequest("The URL's % escapes are not UTF-8. Write é as %C3%A9.");
-    } catch (IllegalArgumentException e) {
-      throw ApiException.badRequest("The URL has a bad % escape. Write a plain % as %25.");
+      return RequestTarget.decode(uri);
+    } catch (MalformedException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
   }
 }
