@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `grants.txt`.
 
 **Cost.** One more count ends the doubt.
+
+**In the importer.** With a hub, it now writes the version in place of one that has a denied row, so the sum is right. That costs a read of the kind's history when a limited unit's import is repeated. The test is `RepeatedImportsTest.aSheetWithADeniedRowIsWrittenAgainByAUnitThatMay`.

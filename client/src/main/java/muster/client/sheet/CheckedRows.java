@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
 import muster.client.input.InputTooLargeException;
 import muster.client.sheet.ImportRequest.Treatment;
@@ -191,7 +192,8 @@ final class CheckedRows implements Closeable {
         times.getMax(),
         times.getCount(),
         times.getCount(),
-        "");
+        "",
+        null);
   }
 
   /** What an import of these rows has as its content, whether or not it was protected. */
@@ -217,10 +219,46 @@ final class CheckedRows implements Closeable {
     return List.of(version(), versionOf(rowHashes));
   }
 
-  /** Whether that version, from any unit, differs from this in hidden values at most. */
+  /**
+   * The version of an import that must not pass for any other of these rows, of which the oldest
+   * would count. Only its first word differs.
+   */
+  Hash versionOfSaving(Description saving) {
+    Hash plain = version();
+    long first =
+        Hash.of(new Encoder().hash(plain).i64(saving.savedMillis()).i64(saving.written())).w0();
+    return new Hash(first, plain.w1(), plain.w2(), plain.w3());
+  }
+
+  /** Whether that import is a version of a sheet, and gives the same records. */
+  boolean areThoseOf(KnownImport other) {
+    if (other.old()) {
+      return false;
+    }
+    Hash its = Hash.fromHex(other.version());
+    return sameButForFirstWord(its, versionOf(rowHashes))
+        || its.equals(version())
+        || its.equals(versionOfSaving(other.about()));
+  }
+
+  /** Whether a version has just these of the rows, which have no names from a column. */
+  boolean isVersionOf(Hash version, Stream<TableRow> some) {
+    return sameButForFirstWord(
+        version,
+        versionOf(
+            some.map(row -> hashOf(row.named(""), row.value()))
+                .reduce(Hash.ZERO, Fingerprint::sum)));
+  }
+
+  /**
+   * Whether that version, from any unit, differs from this in hidden values or its saving at most.
+   */
   boolean hasOutlineOf(Hash other) {
-    Hash own = version();
-    return own.equals(new Hash(own.w0(), other.w1(), other.w2(), other.w3()));
+    return sameButForFirstWord(version(), other);
+  }
+
+  private static boolean sameButForFirstWord(Hash one, Hash other) {
+    return one.equals(new Hash(one.w0(), other.w1(), other.w2(), other.w3()));
   }
 
   private Hash versionOf(Hash rows) {
@@ -285,9 +323,6 @@ final class CheckedRows implements Closeable {
   }
 
   long timeOf(TableRow row) {
-    if (row.place() != null && row.place().keyMended()) {
-      return row.place().sinceMillis();
-    }
     return request.time == null && row.timeMillis() == 0 ? untimedMillis : row.timeMillis();
   }
 
@@ -303,7 +338,7 @@ final class CheckedRows implements Closeable {
         "",
         List.of(),
         row.value().getBytes(UTF_8),
-        row.place() == null ? new byte[0] : row.place().encode(),
+        row.place() == null ? new byte[0] : row.place().encode(timeOf(row)),
         request.seen == null ? details : details.withCount(request.seen));
   }
 
@@ -367,7 +402,7 @@ final class CheckedRows implements Closeable {
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
     RowPlace place =
         op == Op.ADD && request.time == null && name.isEmpty()
-            ? RowPlace.of(row, Objects.requireNonNull(request.value), untimedMillis)
+            ? RowPlace.of(row, Objects.requireNonNull(request.value), keyParts)
             : null;
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));

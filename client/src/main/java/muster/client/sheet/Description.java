@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param written how many records its parts have
  * @param seed what the names of its other rows are made from, which outlasts a change of the
  *     sheet's name
+ * @param renamedTo for the undo that a renaming leaves, the id of the import under the new name.
+ *     The seed has gone there too.
  */
 record Description(
     @Nullable Op op,
@@ -40,7 +42,8 @@ record Description(
     long lastMillis,
     long rows,
     long written,
-    String seed) {
+    String seed,
+    @Nullable String renamedTo) {
   static final Description UNDO = ofRows(null, "", false, 0, 0, 0);
 
   Description {
@@ -70,7 +73,13 @@ record Description(
         lastMillis,
         rows,
         rows,
-        "");
+        "",
+        null);
+  }
+
+  static Description ofRenaming(String seed, String successor) {
+    return new Description(
+        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor);
   }
 
   /** Any program may have written the record. */
@@ -102,12 +111,18 @@ record Description(
         lastMillis,
         rows,
         records,
-        nameSeed);
+        nameSeed,
+        null);
   }
 
   /** Whether it says how things stand as its file is saved, so that the same rows can be news. */
   boolean reportsAsSaved() {
     return op == Op.SET && !timed;
+  }
+
+  /** How many rows {@code --older skip} left out. */
+  long leftOut() {
+    return Math.max(0, rows - written);
   }
 
   boolean addsWithoutTimes() {

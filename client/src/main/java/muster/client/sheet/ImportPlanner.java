@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import muster.client.outbox.KeptRecords;
 import muster.client.sheet.ImportPlan.Repeat;
 import muster.client.sheet.ImportPlan.TakeBack;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ImportPlanner {
   /** Starts the name of a sheet that the user did not name. */
   static final String MADE_NAME = "import-";
+
+  private static final Pattern MADE_NAMES =
+      Pattern.compile(MADE_NAME + "[0-9a-f]{16}([0-9a-f]{8})?");
 
   private final ImportRequest request;
   private final Description about;
@@ -37,6 +41,10 @@ final class ImportPlanner {
     this.known = known;
     this.own = own;
     this.standing = known.standing();
+  }
+
+  static boolean isMadeName(String sheet) {
+    return MADE_NAMES.matcher(sheet).matches();
   }
 
   /** The import that {@code --replaces} names. */
@@ -92,7 +100,7 @@ final class ImportPlanner {
       return firstVersionOf(sheet, target);
     }
     if (target == null && !request.newVersion) {
-      if (heads.stream().allMatch(this::hasVersion) && !isNewsBeside(current)) {
+      if (heads.stream().allMatch(rows::areThoseOf) && !isNewsBeside(current)) {
         return new Repeat(current, null);
       }
       if (current.about().op() == Op.COUNT && request.seenMillis > current.about().lastMillis()) {
@@ -106,13 +114,17 @@ final class ImportPlanner {
           heads.reversed().stream().filter(this::hasReplacedTheseRows).findFirst().orElse(null);
       if (newer != null
           && !(about.reportsAsSaved() && about.savedMillis() > newer.about().savedMillis())) {
-        throw new ImportRefusedException(
-            "These rows %s an earlier version of the sheet %s, which import %s replaced."
-                .formatted(rows.hidesValues() ? "seem to be" : "are", sheet, newer.id()),
-            "If they should count again, give --new-version.");
+        throw earlierVersion(rows.hidesValues() ? "seem to be" : "are", newer);
       }
     }
     return new Write(sheet, "", false, target == null ? current : target, List.of());
+  }
+
+  static ImportRefusedException earlierVersion(String verb, KnownImport newer) {
+    return new ImportRefusedException(
+        "These rows %s an earlier version of the sheet %s, which import %s replaced."
+            .formatted(verb, newer.sheet(), newer.id()),
+        "If they should count again, give --new-version.");
   }
 
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
@@ -126,6 +138,11 @@ final class ImportPlanner {
 
   /** The same file, imported before with no name, takes this name. */
   private ImportPlan firstVersionOf(String sheet, @Nullable KnownImport target) {
+    if (isMadeName(sheet) && known.versionsOf(request.kind, sheet).isEmpty()) {
+      throw new ImportRefusedException(
+          "Names like " + sheet + " are kept for imports that were given none.",
+          "Give the sheet another name.");
+    }
     KnownImport replaced = target;
     for (KnownImport twin : request.separate ? List.<KnownImport>of() : standing) {
       if (twin.isNamedLike(request.kind, sheet) && !twin.equals(replaced)) {
@@ -288,7 +305,7 @@ final class ImportPlanner {
 
   private boolean hasRival(KnownImport head) {
     return !head.old()
-        && !known.headsOf(head.kind(), head.sheet()).stream().allMatch(this::hasVersion);
+        && !known.headsOf(head.kind(), head.sheet()).stream().allMatch(rows::areThoseOf);
   }
 
   private boolean isUnnamed() {
@@ -309,7 +326,7 @@ final class ImportPlanner {
 
   private boolean hasTheseRows(KnownImport other) {
     return other.kind().equals(request.kind)
-        && (other.old() ? hasContent(other) : hasVersion(other));
+        && (other.old() ? hasContent(other) : rows.areThoseOf(other));
   }
 
   private boolean hasContent(KnownImport other) {
@@ -317,11 +334,7 @@ final class ImportPlanner {
         || (rows.hidesCells()
             && isOfThisFileByAnother(other)
             && other.about().hasSavingOf(about)
-            && hasVersion(other));
-  }
-
-  private boolean hasVersion(KnownImport other) {
-    return versions.stream().anyMatch(version -> other.version().equals(version.hex()));
+            && rows.areThoseOf(other));
   }
 
   /** Those that pass the test, or all if none does. */

@@ -1,11 +1,9 @@
 package muster.client.sheet;
 
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import muster.client.input.RecordVersions;
@@ -16,13 +14,12 @@ import muster.client.outbox.OutboxInspector;
 import muster.client.sheet.ImportPlan.Repeat;
 import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
+import muster.client.sheet.RepeatCheck.Remedy;
 import muster.client.unit.UnitFolder;
-import muster.merge.Keys;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -79,31 +76,12 @@ final class ImportTurn {
 
   Imported add(CheckedRows rows) throws IOException {
     return switch (new ImportPlanner(request, rows, known, own).plan()) {
-      case Repeat(KnownImport same, KnownImport successor) -> {
-        // The unit's other copy may have replaced or undone it.
-        boolean mayBeEnded = notes.mayLackImports();
-        if (request.sheet == null || !request.newVersion) {
-          requireAllImportsKnown();
-        }
-        if (successor == null
-            && hasSheets
-            && same.replacedBy() == null
-            && (mayBeEnded || own.lackRowsOf(same) || isWithdrawnInVain(same))) {
-          String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
-          yield write(new Write(sheet, "", same.unnamed(), same, List.of()), rows);
-        }
-        if (!request.dryRun) {
-          store();
-        }
-        long to = Math.min(same.end(), own.end().size());
-        long from = Math.max(0, to - (same.old() ? same.about().rows() : 1));
-        yield imported(same.id(), rows, 0, null, successor, false, from, to);
-      }
+      case Repeat(KnownImport same, KnownImport successor) -> repeat(same, successor, rows);
       case TakeBack(KnownImport replaced, KnownImport same) -> {
         Imported undone = takeBack(replaced);
         yield imported(same.id(), rows, 0, replaced, null, true, undone.from(), undone.to());
       }
-      case Write plan -> write(plan, rows);
+      case Write plan -> write(plan, rows, Remedy.WRITE);
     };
   }
 
@@ -137,11 +115,45 @@ final class ImportTurn {
             "Spell the name the same, or give --hub if it is another sheet.");
       }
     }
-    Hash shown = file == null || file.rows() == null ? null : file.rows().version();
+    Hash shown = file == null || file.rows() == null ? null : shownBy(file.rows());
     return undone(writer.undo(request.kind, request.sheet, current, shown), current);
   }
 
-  private Imported write(Write plan, CheckedRows rows) throws IOException {
+  private Imported repeat(KnownImport same, @Nullable KnownImport successor, CheckedRows rows)
+      throws IOException {
+    // The unit's other copy may have replaced or undone it.
+    boolean mayBeEnded = notes.mayLackImports();
+    if (request.sheet == null || !request.newVersion) {
+      requireAllImportsKnown();
+    }
+    if (successor == null && hasSheets && same.replacedBy() == null) {
+      String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
+      Write again = new Write(sheet, "", same.unnamed(), same, List.of());
+      Remedy remedy =
+          mayBeEnded
+              ? Remedy.WRITE
+              : new RepeatCheck(request, rows, known, own, hub).remedyFor(same, again);
+      if (remedy != Remedy.NONE) {
+        return write(again, rows, remedy);
+      }
+    }
+    if (!request.dryRun) {
+      store();
+    }
+    long end =
+        same.old()
+            ? same.end()
+            : known.headsOf(same.kind(), same.sheet()).stream()
+                .filter(head -> head.id().equals(same.id()))
+                .mapToLong(KnownImport::end)
+                .reduce(same.end(), Math::max);
+    long to = Math.min(end, own.end().size());
+    long from = Math.max(0, to - (same.old() ? same.about().rows() : 1));
+    return imported(same.id(), rows, same.about().leftOut(), null, successor, false, from, to);
+  }
+
+  private Imported write(Write plan, CheckedRows rows, Remedy remedy) throws IOException {
+    boolean copy = remedy == Remedy.COPY;
     if (!saysWhatItIs()) {
       requireAllImportsKnown();
     } else if (request.sheet != null && !request.newVersion && notes.mayLackImports()) {
@@ -161,8 +173,9 @@ final class ImportTurn {
       String id;
       Span span;
       if (hasSheets) {
-        id = KnownImport.idOf(request.kind, plan.sheet(), rows.version());
-        span = append(writer.version(request.kind, plan, rows, pending), null);
+        Hash version = versionOf(plan, rows, pending, remedy);
+        id = KnownImport.idOf(request.kind, plan.sheet(), version);
+        span = append(writer.version(request.kind, plan, version, rows, pending, copy), null);
       } else {
         if (replaced != null) {
           old.takeBack(
@@ -175,22 +188,24 @@ final class ImportTurn {
                 old.rows(request.kind, id, rows, pending),
                 to -> KnownImport.old(id, request.kind, rows.description(), to));
       }
-      return imported(id, rows, pending.skipped(), replaced, null, true, span.from(), span.to());
+      return imported(
+          id, rows, pending.skipped(), copy ? null : replaced, null, !copy, span.from(), span.to());
     }
   }
 
-  /** Whether a record that is no sheet record supersedes it, which leaves its rows in doubt. */
-  private boolean isWithdrawnInVain(KnownImport version) throws IOException {
-    if (hub == null || version.old()) {
-      return false;
+  private static Hash versionOf(Write plan, CheckedRows rows, PendingRows pending, Remedy remedy) {
+    if (remedy == Remedy.COPY) {
+      return Objects.requireNonNull(plan.replaced()).content().version();
     }
-    Set<RecordId> candidates = new HashSet<>();
-    hub.visitVersions(version.kind(), version.sheet(), one -> candidates.add(one.id()));
-    boolean[] found = {false};
-    hub.visitHistory(
-        Keys.one(version.kind(), version.sheet()),
-        one -> found[0] |= one.superseded() && candidates.contains(one.id()));
-    return found[0];
+    Description about = pending.describe(rows);
+    return remedy == Remedy.WRITE_AS_OTHER_VERSION || about.reportsAsSaved() || about.leftOut() > 0
+        ? rows.versionOfSaving(about)
+        : rows.version();
+  }
+
+  private static Hash shownBy(CheckedRows rows) {
+    Description about = rows.description();
+    return about.reportsAsSaved() ? rows.versionOfSaving(about) : rows.version();
   }
 
   /** Two lists that both have sheet names were said to be different. */

@@ -66,11 +66,11 @@ final class KeptParts implements Closeable {
   void compare(KnownImport last, OwnRecords own) throws IOException {
     Map<Hash, Integer> indexes = new HashMap<>();
     parts.forEach(part -> indexes.put(part, indexes.size()));
-    own.visitKept((record, _) -> {
+    own.visitKept((record, position) -> {
       SheetRow row = record.details().row();
       Integer part = row == null ? null : indexes.get(row.part());
       // Its clear fields cannot show that a protected row is the same.
-      if (part != null && !record.isProtected()) {
+      if (part != null && !record.isProtected() && own.isGranted(record, position)) {
         partRows[part]++;
         earlier.add(TableRow.of(record, record.timeMillis(), part));
       }
@@ -82,7 +82,7 @@ final class KeptParts implements Closeable {
         lost.set(Objects.requireNonNull(same).tag());
       } else if (same == null) {
         keyOfNewRow[0] = row.key();
-      } else if ((isSet && row.key().equals(keyOfNewRow[0])) || hasMoved(row, same)) {
+      } else if ((isSet && row.key().equals(keyOfNewRow[0])) || hasChanged(row, same)) {
         lost.set(same.tag());
       }
     });
@@ -116,8 +116,13 @@ final class KeptParts implements Closeable {
     }
   }
 
-  private static boolean hasMoved(TableRow row, TableRow old) {
-    return row.place() != null && (old.place() == null || row.order().compareTo(old.order()) != 0);
+  private static boolean hasChanged(TableRow row, TableRow old) {
+    if (row.place() == null) {
+      return SavingMarks.isMark(row) && row.timeMillis() != old.timeMillis();
+    }
+    return old.place() == null
+        || row.order().compareTo(old.order()) != 0
+        || row.otherCells() != old.otherCells();
   }
 
   private IntStream kept() {

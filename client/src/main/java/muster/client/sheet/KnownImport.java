@@ -82,7 +82,7 @@ record KnownImport(
 
   /** Whether a user chose its sheet's name. */
   boolean hasGivenName() {
-    return !old() && !sheet.startsWith(ImportPlanner.MADE_NAME);
+    return !old() && !ImportPlanner.isMadeName(sheet);
   }
 
   boolean isNamedLike(String otherKind, String name) {

@@ -6,8 +6,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -47,6 +50,47 @@ final class KnownImports {
         .toList();
   }
 
+  /** Leaves out those of a ledger that has since taken another name. */
+  List<KnownImport> versionsSinceRenaming(String kind, String sheet) {
+    Set<String> moved = seedsElsewhere(kind, sheet);
+    return versionsOf(kind, sheet).stream()
+        .filter(known -> !moved.contains(known.about().seed()))
+        .toList();
+  }
+
+  /**
+   * The {@linkplain Description#seed seed} of a sheet's next version, which no other sheet may
+   * share.
+   */
+  String seedFor(String kind, String sheet, @Nullable KnownImport replaced) {
+    Optional<String> inherited =
+        Stream.concat(
+                versionsSinceRenaming(kind, sheet).reversed().stream(), Stream.ofNullable(replaced))
+            .filter(known -> !known.undoes())
+            .map(known -> known.about().seed())
+            .filter(seed -> !seed.isEmpty())
+            .findFirst();
+    if (inherited.isPresent()) {
+      return inherited.get();
+    }
+    Set<String> moved = seedsElsewhere(kind, sheet);
+    List<KnownImport> heads = headsOf(kind, sheet);
+    String seed = heads.isEmpty() ? "" : heads.getLast().about().seed();
+    do {
+      seed = Fingerprint.digits(new Encoder().text(sheet + seed));
+    } while (moved.contains(seed));
+    return seed;
+  }
+
+  private Set<String> seedsElsewhere(String kind, String sheet) {
+    return all.stream()
+        .filter(known -> known.kind().equals(kind) && known.replacedBy() == null)
+        .filter(known -> known.sheet().equals(sheet) ? known.undoes() : !known.undoes())
+        .map(known -> known.about().seed())
+        .filter(seed -> !seed.isEmpty())
+        .collect(Collectors.toSet());
+  }
+
   /** The versions that nothing has replaced, newest last. Several are rivals. */
   List<KnownImport> headsOf(String kind, String sheet) {
     return versionsOf(kind, sheet).stream()
@@ -74,13 +118,13 @@ final class KnownImports {
     KnownImport at = known;
     for (int steps = 0; at != null && steps <= all.size(); steps++) {
       List<KnownImport> heads = at.old() ? List.of() : headsOf(at.kind(), at.sheet());
-      if (!heads.isEmpty()) {
-        return heads.getLast();
-      }
-      if (at.replacedBy() == null) {
+      at = heads.isEmpty() ? at : heads.getLast();
+      String successor = heads.isEmpty() ? at.replacedBy() : at.about().renamedTo();
+      KnownImport next = successor == null ? null : withId(successor);
+      if (next == null && at.replacedBy() == null) {
         return at;
       }
-      at = withId(at.replacedBy());
+      at = next;
     }
     return null;
   }

@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import muster.client.outbox.KeptRecords;
 import muster.client.sheet.ImportPlan.Write;
 import muster.merge.Keys;
 import muster.proof.crypto.Hash;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +20,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity that of its sheet record
  * @param shared whether it follows a version that another unit imported
- * @param hub where to read the rows that the outbox lacks
+ * @param rowsByVersion how many rows each known version of the ledger has
+ * @param oldestMillis the time of the oldest of those
  */
 record LastVersion(
     String kind,
     String sheet,
     String identity,
-    long rows,
+    Hash version,
+    Description about,
     Set<Hash> parts,
     boolean shared,
-    @Nullable SavedRecords hub) {
-  /** Takes a row of any version of the sheet, and whether this version lists it. */
-  interface Visitor {
-    void visit(TableRow row, boolean listed);
-  }
-
+    Map<String, Long> rowsByVersion,
+    long oldestMillis) {
   /**
    * The newest known version that has rows. Null if there is none, or it is not of adds without
    * times.
@@ -42,14 +40,28 @@ record LastVersion(
   static @Nullable LastVersion of(
       String kind, Write plan, KnownImports known, OwnRecords own, @Nullable SavedRecords hub)
       throws IOException {
-    List<KnownImport> versions = new ArrayList<>(known.versionsOf(kind, plan.sheet()));
+    List<KnownImport> versions = new ArrayList<>(known.versionsSinceRenaming(kind, plan.sheet()));
     KnownImport replaced = plan.replaced();
     if (replaced != null && !replaced.old()) {
-      versions.addAll(known.versionsOf(kind, replaced.sheet()));
+      versions.addAll(known.versionsSinceRenaming(kind, replaced.sheet()));
+    }
+    List<KnownImport> heads = known.headsOf(kind, plan.sheet());
+    boolean undone =
+        !heads.isEmpty()
+            && heads.stream().allMatch(head -> head.undoes() && head.about().renamedTo() == null);
+    if (undone && hub != null) {
+      // Another unit may have imported what was undone.
+      hub.visitHistory(
+          Keys.one(kind, plan.sheet()),
+          report -> {
+            if (report.details().sheet() != null) {
+              versions.add(KnownImport.of(report.toRecord(), report.id(), 0));
+            }
+          });
     }
     versions.removeIf(KnownImport::undoes);
     versions.sort(
-        Comparator.comparing((KnownImport one) -> one.replacedBy() == null)
+        Comparator.comparing((KnownImport one) -> !undone && one.replacedBy() == null)
             .thenComparingLong(KnownImport::timeMillis));
     if (versions.isEmpty() || !versions.getLast().about().addsWithoutTimes()) {
       return null;
@@ -58,34 +70,22 @@ record LastVersion(
     KnownImport last =
         versions.stream()
             .filter(one ->
-                one.replacedBy() == null && one.version().equals(versions.getLast().version()))
+                !undone
+                    && one.replacedBy() == null
+                    && one.version().equals(versions.getLast().version()))
             .findFirst()
             .orElse(versions.getLast());
     return new LastVersion(
         kind,
         last.sheet(),
         last.identity(),
-        last.about().written(),
+        Hash.fromHex(last.version()),
+        last.about(),
         partsOf(last, own),
         followsOthers(last, versions),
-        hub);
-  }
-
-  void visitKept(OwnRecords own, Visitor visitor) throws IOException {
-    own.visitKept((record, _) -> offer(record, visitor));
-  }
-
-  void visitSaved(Visitor visitor) throws IOException {
-    if (hub != null) {
-      hub.visitHistory(Keys.all(kind), report -> offer(report.toRecord(), visitor));
-    }
-  }
-
-  private void offer(FieldRecord record, Visitor visitor) {
-    SheetRow of = record.details().row();
-    if (of != null && of.sheet().equals(sheet) && record.kind().equals(kind)) {
-      visitor.visit(TableRow.of(record, record.timeMillis(), 0), parts.contains(of.part()));
-    }
+        versions.stream()
+            .collect(Collectors.toMap(KnownImport::version, one -> one.about().rows(), Math::max)),
+        versions.stream().mapToLong(one -> one.about().firstMillis()).min().orElseThrow());
   }
 
   private static boolean followsOthers(KnownImport last, List<KnownImport> versions) {

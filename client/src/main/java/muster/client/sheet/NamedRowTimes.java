@@ -1,73 +1,47 @@
 package muster.client.sheet;
 
-import java.io.IOException;
-import java.util.Comparator;
-import java.util.Iterator;
+import static muster.client.sheet.EarlierRows.IN_FILE;
+
 import java.util.function.Consumer;
 
 /**
- * Dates added rows that have names and no times. Each is as old as it was in the last version, also
- * if its key was mended. Or else it would pass for a delivery that came after a count of that key.
+ * Dates added rows that have names and no times. One that an earlier version had keeps its time.
+ * Any other may be what has become of a row that went, so it takes the oldest time of those.
  */
 final class NamedRowTimes {
-  private static final int EARLIER = 0;
-  private static final int IN_FILE = 1;
-  private static final Comparator<TableRow> BY_NAME = Comparator.comparing(TableRow::name);
-  private static final Comparator<TableRow> BY_FACT = BY_NAME.thenComparing(TableRow::key);
-
   private NamedRowTimes() {}
 
-  static void forEach(CheckedRows rows, LastVersion last, OwnRecords own, Consumer<TableRow> action)
-      throws IOException {
-    try (SortedRows both = new SortedRows(own.unit().path(), BY_FACT);
-        SortedRows unpaired =
-            new SortedRows(own.unit().path(), BY_NAME.thenComparingInt(TableRow::tag))) {
-      long[] found = {0};
-      LastVersion.Visitor add =
-          (row, listed) -> {
-            if (listed) {
-              both.add(row.tagged(EARLIER));
-              found[0]++;
-            }
-          };
-      last.visitKept(own, add);
-      if (found[0] < last.rows()) {
-        last.visitSaved(add);
-      }
-      rows.forEach(row -> both.add(row.tagged(IN_FILE)));
-      pair(both.iterator(), action, unpaired::add);
-      TableRow gone = null;
-      for (TableRow row : unpaired) {
-        if (row.tag() == EARLIER) {
-          gone = row;
-        } else {
-          action.accept(
-              gone != null && gone.name().equals(row.name()) ? row.dated(gone.timeMillis()) : row);
-        }
+  static void forEach(
+      CheckedRows rows,
+      EarlierRows earlier,
+      RowSorts sorts,
+      SavingMarks marks,
+      Consumer<TableRow> action) {
+    SortedRows all = sorts.by(TableRow.BY_FACT);
+    earlier.forEach(all::add);
+    rows.forEach(row -> all.add(row.tagged(IN_FILE)));
+    GoneRows gone = goneFrom(all);
+    var facts = new RowGroup.Reader(all, TableRow.BY_FACT);
+    for (TableRow row : all) {
+      RowGroup fact = facts.of(row);
+      if (row.tag() == IN_FILE) {
+        action.accept(
+            fact.byPart().isEmpty()
+                ? marks.backdate(row, gone.oldestMillisFor(row))
+                : row.dated(fact.oldestMillis()));
       }
     }
   }
 
-  private static void pair(
-      Iterator<TableRow> byFact, Consumer<TableRow> paired, Consumer<TableRow> unpaired) {
-    TableRow old = null;
-    while (byFact.hasNext()) {
-      TableRow row = byFact.next();
-      if (old != null && BY_FACT.compare(old, row) != 0) {
-        unpaired.accept(old);
-        old = null;
-      }
-      if (row.tag() == EARLIER) {
-        old = row;
-      } else if (old == null) {
-        unpaired.accept(row);
-      } else {
-        paired.accept(row.dated(old.timeMillis()));
-        old = null;
+  private static GoneRows goneFrom(SortedRows all) {
+    GoneRows gone = new GoneRows();
+    var facts = new RowGroup.Reader(all, TableRow.BY_FACT);
+    for (TableRow row : all) {
+      RowGroup fact = facts.of(row);
+      if (fact.inLast() > 0 && fact.inFile() == 0) {
+        gone.add(row);
       }
     }
-    if (old != null) {
-      unpaired.accept(old);
-    }
+    return gone;
   }
 }

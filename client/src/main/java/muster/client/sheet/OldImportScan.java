@@ -164,7 +164,8 @@ final class OldImportScan {
             hasTimes ? times.getMax() : 0,
             note.rows,
             note.rows,
-            "");
+            "",
+            null);
     return KnownImport.old(id, note.kind, about, end);
   }
 

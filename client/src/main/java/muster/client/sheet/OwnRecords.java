@@ -10,6 +10,7 @@ import muster.client.unit.UnitFolder;
 import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.Grants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,5 +81,15 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
     long[] rows = {0};
     visitAll((record, _, _, _) -> rows[0] += owner.indexOf(record) + 1);
     return rows[0] < known.about().written();
+  }
+
+  /** Whether some grant allows this record of the unit, but for its quota. */
+  boolean isGranted(FieldRecord record, long position) {
+    Grants grants = unit.roster().grants(end.unit());
+    return grants == null
+        || grants.present().allows(end.unit(), record)
+        || grants.ended().stream()
+            .anyMatch(ended ->
+                position < ended.cutOff().size() && ended.grant().allows(end.unit(), record));
   }
 }

@@ -7,10 +7,8 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.ImportRequest.Treatment;
-import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -48,14 +46,7 @@ final class PendingRows implements Closeable {
       throws IOException {
     KnownImport replaced = plan.replaced();
     List<KnownImport> heads = known.headsOf(request.kind, plan.sheet());
-    seed =
-        Stream.concat(
-                known.versionsOf(request.kind, plan.sheet()).reversed().stream(),
-                Stream.ofNullable(replaced))
-            .map(earlier -> earlier.about().seed())
-            .filter(earlier -> !earlier.isEmpty())
-            .findFirst()
-            .orElse(Fingerprint.digits(new Encoder().text(plan.sheet())));
+    seed = known.seedFor(request.kind, plan.sheet(), replaced);
     KnownImport last =
         heads.stream()
             .filter(head -> KeptParts.mayServe(head, rows.description()))
@@ -63,10 +54,10 @@ final class PendingRows implements Closeable {
             .orElse(null);
 
     Path scratch = own.unit().path();
-    Treatment older = request.older == null && request.separate ? Treatment.KEEP : request.older;
+
     try (KeptParts kept = new KeptParts(scratch, last);
-        OlderRows filter = new OlderRows(scratch, rows, older, this::add)) {
-      if ((request.op == Op.SET || request.op == Op.COUNT) && older != Treatment.KEEP) {
+        OlderRows filter = new OlderRows(scratch, rows, request.older, this::add)) {
+      if ((request.op == Op.SET || request.op == Op.COUNT) && request.older != Treatment.KEEP) {
         filter.readReports(
             own,
             request,
@@ -75,15 +66,16 @@ final class PendingRows implements Closeable {
                 .toList());
       }
       Consumer<TableRow> named = last == null ? filter::add : kept::addNewRow;
-      boolean untimedAdds = rows.description().addsWithoutTimes();
-      LastVersion earlier =
-          untimedAdds ? LastVersion.of(request.kind, plan, known, own, hub) : null;
-      if (untimedAdds && request.nameBy.isEmpty()) {
-        try (LedgerRows ledger = new LedgerRows(own)) {
-          ledger.forEach(rows, seed, earlier, last != null, named);
+      if (rows.description().addsWithoutTimes()) {
+        try (RowSorts sorts = new RowSorts(scratch)) {
+          LastVersion before = LastVersion.of(request.kind, plan, known, own, hub);
+          dateAdds(
+              rows,
+              before == null ? null : EarlierRows.read(before, own, hub, sorts),
+              sorts,
+              last != null,
+              named);
         }
-      } else if (earlier != null) {
-        NamedRowTimes.forEach(rows, earlier, own, named);
       } else {
         rows.forEach(seed, named);
       }
@@ -135,18 +127,38 @@ final class PendingRows implements Closeable {
     return keptParts;
   }
 
-  long keptRows() {
-    return keptRows;
-  }
-
-  /** See {@link Description#seed}. */
-  String seed() {
-    return seed;
+  /** Of the version that has these rows and the kept ones. */
+  Description describe(CheckedRows rows) {
+    return rows.description().writtenAs(keptRows + count, seed);
   }
 
   @Override
   public void close() throws IOException {
     sorted.close();
+  }
+
+  private void dateAdds(
+      CheckedRows rows,
+      @Nullable EarlierRows earlier,
+      RowSorts sorts,
+      boolean keepsPlaces,
+      Consumer<TableRow> action)
+      throws IOException {
+    boolean byName = rows.description().byName();
+    LedgerRows ledger = new LedgerRows(rows, seed, sorts);
+    if (earlier != null) {
+      SavingMarks marks = new SavingMarks(sorts);
+      if (byName) {
+        NamedRowTimes.forEach(rows, earlier, sorts, marks, action);
+      } else {
+        ledger.forEach(earlier, marks, keepsPlaces, action);
+      }
+      marks.forEach(rows, earlier, action);
+    } else if (byName) {
+      rows.forEach(action);
+    } else {
+      ledger.nameByRowsAbove(action);
+    }
   }
 
   private void add(TableRow row) {

@@ -48,8 +48,13 @@ final class SheetWriter {
     this.random = random;
   }
 
-  /** The records of a new version, given the rows to write and the parts that have the others. */
-  Iterator<FieldRecord> version(String kind, Write plan, CheckedRows rows, PendingRows pending)
+  /**
+   * The records of a version, given the rows to write and the parts that have the others.
+   *
+   * @param copy whether it stands beside another unit's import of that version, and ends nothing
+   */
+  Iterator<FieldRecord> version(
+      String kind, Write plan, Hash version, CheckedRows rows, PendingRows pending, boolean copy)
       throws IOException {
     long partRows = Math.max(LEAST_PART_ROWS, Math.ceilDiv(pending.count(), MAX_NEW_PARTS));
     List<Hash> added =
@@ -57,8 +62,7 @@ final class SheetWriter {
             .limit(Math.ceilDiv(pending.count(), partRows))
             .toList();
     List<Hash> parts = Stream.concat(pending.keptParts().stream(), added.stream()).toList();
-    Description about =
-        rows.description().writtenAs(pending.keptRows() + pending.count(), pending.seed());
+    Description about = pending.describe(rows);
     Set<Integer> sample = new LinkedHashSet<>(rows.sample());
     known.headsOf(kind, plan.sheet()).forEach(head -> sample.addAll(head.content().sample()));
     KnownImport replaced = plan.replaced();
@@ -70,13 +74,23 @@ final class SheetWriter {
     }
     SheetVersion content =
         new SheetVersion(
-            rows.version(),
+            version,
             parts,
-            follows(kind, plan.sheet(), rows.version()),
+            follows(kind, plan.sheet(), version),
             otherKind ? List.of() : oldImports(replaced),
             plan.unnamed(),
             sample.stream().limit(CheckedRows.SAMPLE_FINGERPRINTS).toList());
-    last.add(record(kind, plan.sheet(), content, replaced, about, rows.total()));
+    last.add(record(kind, plan.sheet(), content, replaced, about, rows.total(), !copy));
+    if (replaced != null
+        && replaced.hasGivenName()
+        && !replaced.undoes()
+        && !(replaced.kind().equals(kind) && replaced.sheet().equals(plan.sheet()))) {
+      // Or an earlier version that another unit imported would count again under the old name.
+      Description moved =
+          Description.ofRenaming(
+              replaced.about().seed(), KnownImport.idOf(kind, plan.sheet(), version));
+      last.add(undo(replaced.kind(), replaced.sheet(), null, null, moved));
+    }
 
     return pending.records(
         Collections.emptyIterator(),
@@ -100,6 +114,16 @@ final class SheetWriter {
    */
   FieldRecord undo(String kind, String sheet, @Nullable KnownImport target, @Nullable Hash seen)
       throws IOException {
+    return undo(kind, sheet, target, seen, Description.UNDO);
+  }
+
+  private FieldRecord undo(
+      String kind,
+      String sheet,
+      @Nullable KnownImport target,
+      @Nullable Hash seen,
+      Description about)
+      throws IOException {
     Set<Hash> follows = new LinkedHashSet<>(seen == null ? List.of() : List.of(seen));
     follows.addAll(follows(kind, sheet, Hash.ZERO));
     // A version that follows one undo must not pass for following another.
@@ -107,7 +131,7 @@ final class SheetWriter {
     SheetVersion content =
         new SheetVersion(
             version, List.of(), List.copyOf(follows), oldImports(target), false, List.of());
-    return record(kind, sheet, content, target, Description.UNDO, null);
+    return record(kind, sheet, content, target, about, null, true);
   }
 
   private FieldRecord record(
@@ -116,7 +140,8 @@ final class SheetWriter {
       SheetVersion content,
       @Nullable KnownImport replaced,
       Description about,
-      @Nullable BigInteger total)
+      @Nullable BigInteger total,
+      boolean supersedes)
       throws IOException {
     List<KnownImport> ended = new ArrayList<>(known.headsOf(kind, sheet));
     if (replaced != null && !replaced.old()) {
@@ -132,7 +157,9 @@ final class SheetWriter {
         Op.SHEET,
         millis,
         "",
-        ended.stream().map(head -> RecordId.parse(head.identity())).distinct().toList(),
+        supersedes
+            ? ended.stream().map(head -> RecordId.parse(head.identity())).distinct().toList()
+            : List.of(),
         ApiJson.MAPPER.writeValueAsBytes(new Label(about.file(), about.rows(), total)),
         ApiJson.MAPPER.writeValueAsBytes(about),
         Details.NONE.withSheet(content));

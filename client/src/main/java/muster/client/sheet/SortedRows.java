@@ -46,6 +46,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
   private final List<Long> runEnds = new ArrayList<>();
 
   private @Nullable FileChannel file;
+  private long size;
   private long heldBytes;
   private boolean heldInOrder;
 
@@ -55,7 +56,16 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
     this.order = order;
   }
 
+  static @Nullable TableRow nextOf(Iterator<TableRow> rows) {
+    return rows.hasNext() ? rows.next() : null;
+  }
+
+  long size() {
+    return size;
+  }
+
   void add(TableRow row) {
+    size++;
     held.add(row);
     heldInOrder = false;
     heldBytes += row.place() == null ? 0 : PLACE_BYTES + row.order().precision();

@@ -41,6 +41,10 @@ record TableRow(
         return order != 0 ? order : one.value.compareTo(other.value);
       };
 
+  static final Comparator<TableRow> BY_FACT =
+      Comparator.comparing(TableRow::key).thenComparing(TableRow::name);
+  static final Comparator<TableRow> BY_LINE = Comparator.comparingLong(TableRow::number);
+
   TableRow(
       String key, String value, long timeMillis, String name, long number, long cells, int tag) {
     this(key, value, timeMillis, name, number, cells, tag, null);
@@ -69,7 +73,7 @@ record TableRow(
         in.i64(),
         (int) in.i64(),
         in.bool()
-            ? new RowPlace(new BigDecimal(in.text(limit)), (int) in.i64(), in.i64(), in.bool())
+            ? new RowPlace(new BigDecimal(in.text(limit)), (int) in.i64(), (int) in.i64())
             : null);
   }
 
@@ -77,10 +81,7 @@ record TableRow(
     out.text(key).text(value).i64(timeMillis).text(name).varint(number).i64(cells).i64(tag);
     out.bool(place != null);
     if (place != null) {
-      out.text(place.order().toPlainString())
-          .i64(place.others())
-          .i64(place.sinceMillis())
-          .bool(place.keyMended());
+      out.text(place.order().toPlainString()).i64(place.others()).i64(place.othersWithKey());
     }
   }
 
@@ -101,23 +102,19 @@ record TableRow(
     return placed(Objects.requireNonNull(place).at(order));
   }
 
-  /** As what a row of the last version has become. It has that row's name unless it was mended. */
-  TableRow succeeding(TableRow old) {
-    return named(addsTheSameAs(old) ? old.name : name)
-        .placed(
-            Objects.requireNonNull(place)
-                .succeeding(Objects.requireNonNull(old.place), !key.equals(old.key)));
+  TableRow numbered(long other) {
+    return new TableRow(key, value, timeMillis, name, other, cells, tag, place);
   }
 
   TableRow withOtherCells(IntUnaryOperator change) {
-    return place == null ? this : placed(place.withOthers(change.applyAsInt(place.others())));
+    return place == null ? this : placed(place.withHashes(change));
   }
 
   TableRow dated(long millis) {
     return new TableRow(key, value, millis, name, number, cells, tag, place);
   }
 
-  private TableRow placed(RowPlace other) {
+  TableRow placed(RowPlace other) {
     return new TableRow(key, value, timeMillis, name, number, cells, tag, other);
   }
 
@@ -127,6 +124,15 @@ record TableRow(
 
   int otherCells() {
     return Objects.requireNonNull(place).others();
+  }
+
+  int otherCellsWithKey() {
+    return Objects.requireNonNull(place).othersWithKey();
+  }
+
+  /** Whether its tag has any of these bits. */
+  boolean has(int bits) {
+    return (tag & bits) != 0;
   }
 
   boolean addsTheSameAs(TableRow other) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import muster.merge.Keys;
+import muster.merge.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -115,6 +118,53 @@ class EditedLedgersTest extends OnAnImportSite {
   }
 
   @Test
+  void mendingAnotherRowLeavesOneThatCrossedACountInDoubt() throws IOException {
+    load(u0, "w,100,port", "");
+    u0.online = false;
+    load(u0, "w,100,port~w,500,border~r,20,border", "");
+    u1.count("w", 600);
+    u0.online = true;
+    load(u0, "w,100,port~w,500,border~r,25,border", "");
+    assertThat(site.doubts()).containsExactly("w");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --name-by note"})
+  void aRowThatWasLeftOutDuringACountIsNoNewDelivery(String options) throws IOException {
+    load(u0, "w,100,W1~r,70,W2", options);
+    load(u0, "r,70,W2~r,5,W3", options);
+    u0.count("w", 100);
+    load(u0, "w,100,W1~r,70,W2~r,5,W3", options);
+    assertThat(site.doubts()).containsExactly("w");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneThatMovedWhenItsKeyWasMended(boolean trimmed) throws IOException {
+    load(u0, "r,500,W1~s,70,W2~s,30,W3~t,25,W4~w,100,W5", "");
+    u0.count("w", 600);
+    if (trimmed) {
+      u0.trim();
+    }
+    load(u0, "s,70,W2~s,30,W3~t,25,W4~w,100,W5~w,500,W1", "");
+    assertThat(site.doubts()).containsExactly("w");
+  }
+
+  @Test
+  void aRunningFigureIsAsFreshAsTheFileThatChangedIt() throws IOException {
+    load(u0, "w,100", "");
+    TableFile changed = site.sheet("w,120");
+    u0.load(changed, LEDGER);
+    Imported grown = load(u0, "w,120~r,1", "");
+    assertThat(grown.to() - grown.from()).isEqualTo(2);
+    List<Long> times = new ArrayList<>();
+    site.visitHistory(
+        Keys.one(ImportSite.KIND, "w"),
+        row -> times.add(row.status() == Report.Status.COUNTED ? row.timeMillis() : 0));
+    assertThat(Collections.max(times)).isEqualTo(changed.savedMillis());
+  }
+
+  @Test
   void rowsKeepTheirNamesWhenTheSheetGetsOne() throws IOException {
     String id = u0.load("w,100", "add").id();
     u0.load("w,70~w,100", "add --replaces " + id);
@@ -150,8 +200,14 @@ class EditedLedgersTest extends OnAnImportSite {
     load(u0, String.join("~", rows), "");
     assertThat(site.doubts()).isEmpty();
 
-    rows.add(rows.set(2000, "w,50"));
-    rows.add(1700, "r,9");
+    // Without waybills, nothing would show which of many equal rows are removed.
+    rows.add("r,4");
+    for (int row = 0; row < rows.size(); row++) {
+      rows.set(row, rows.get(row) + ",WB" + row);
+    }
+    load(u0, String.join("~", rows), "");
+    rows.add(rows.set(2000, "w,50,WB2000") + "b");
+    rows.add(1700, "r,9,WB1700b");
     rows.subList(100, 140).clear();
     Imported mended = load(u0, String.join("~", rows), "");
     assertThat(site.doubts()).containsExactly("w");

@@ -187,7 +187,8 @@ final class ImportSite implements SavedRecords {
 
   /** The keys that a read of the whole kind has in doubt. */
   Set<String> doubts() {
-    return answer(new Query.Doubts(Keys.all(KIND), Page.FIRST, DoubtRules.THIRD)).stream()
+    return answer(new Query.Doubts(Keys.all(KIND), Page.first(Page.MAX_LIMIT), DoubtRules.THIRD))
+        .stream()
         .map(doubt -> doubt.series().key())
         .collect(Collectors.toSet());
   }

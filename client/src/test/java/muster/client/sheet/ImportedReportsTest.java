@@ -73,12 +73,11 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(winnerOf("B7")).isEqualTo(fresh);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"--older keep", "--separate"})
-  void anOldSheetWinsIfTheUserSaysSo(String option) throws IOException {
+  @Test
+  void anOldSheetWinsIfTheUserSaysSo() throws IOException {
     TableFile file = site.sheet("B7,open");
     u0.report("B7", "closed");
-    u0.load(file, "set " + option);
+    u0.load(file, "set --older keep");
     assertThat(site.values()).isEqualTo("B7=open");
   }
 

@@ -26,6 +26,7 @@ import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
 import muster.client.sheet.ImportRequest.Treatment;
+import muster.client.unit.GrantCheck;
 import muster.client.unit.UnitFolder;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Details;
@@ -230,6 +231,7 @@ final class SiteUnit implements ImportingUnit {
   public Span append(Iterator<FieldRecord> records) throws IOException {
     List<FieldRecord> all = new ArrayList<>();
     records.forEachRemaining(record -> all.add(RecordVersions.fitting(record, site.roster())));
+    all.forEach(record -> GrantCheck.require(site.roster(), id, record));
     try (Outbox outbox = open()) {
       Span span = outbox.append(all.iterator(), null);
       outbox.sync();

@@ -1,0 +1,115 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import muster.client.sheet.ImportPlan.Write;
+import muster.client.sheet.ImportRequest.Treatment;
+import muster.merge.Keys;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/** A file is called already imported only if that import has had the effect that this one would. */
+record RepeatCheck(
+    ImportRequest request,
+    CheckedRows rows,
+    KnownImports known,
+    OwnRecords own,
+    @Nullable SavedRecords hub) {
+  enum Remedy {
+    NONE,
+
+    /** The rows are written, in place of whatever the sheet has. */
+    WRITE,
+
+    /**
+     * The same, under a version of their own: the keys and amounts are equal, but the rows are not.
+     */
+    WRITE_AS_OTHER_VERSION,
+
+    /** Only other units have the rows, and a read does not show whether they are saved. */
+    COPY
+  }
+
+  /** The import stands, and {@code again} would replace it. */
+  Remedy remedyFor(KnownImport same, Write again) throws IOException {
+    if (same.old()) {
+      return own.lackRowsOf(same) ? Remedy.WRITE : Remedy.NONE;
+    }
+    if (hasFreshRow(same, again)) {
+      return Remedy.WRITE_AS_OTHER_VERSION;
+    }
+    List<KnownImport> heads = known.headsOf(same.kind(), same.sheet());
+    if ((same.about().leftOut() > 0 && request.older != Treatment.SKIP)
+        || own.lackRowsOf(same)
+        || isWithdrawnInVain(same)
+        || haveDeniedRow(heads)) {
+      return Remedy.WRITE;
+    }
+    List<Long> holders = OwnRecords.holdersOf(own.unit());
+    return heads.stream().anyMatch(head -> head.end() > 0 || holders.contains(writerOf(head)))
+        ? Remedy.NONE
+        : Remedy.COPY;
+  }
+
+  private boolean hasFreshRow(KnownImport same, Write again) throws IOException {
+    if (!rows.description().addsWithoutTimes()
+        || rows.description().byName()
+        || hasTheseCells(same)) {
+      return false;
+    }
+    LastVersion last = LastVersion.of(request.kind, again, known, own, hub);
+    try (RowSorts sorts = new RowSorts(own.unit().path())) {
+      if (last == null
+          || !new LedgerRows(rows, same.about().seed(), sorts)
+              .hasFreshRow(EarlierRows.read(last, own, hub, sorts))) {
+        return false;
+      }
+    }
+    if (!request.newVersion
+        && request.replaces == null
+        && known.versionsOf(same.kind(), same.sheet()).stream().anyMatch(this::hasTheseCells)) {
+      throw ImportPlanner.earlierVersion("are", same);
+    }
+    return true;
+  }
+
+  private boolean hasTheseCells(KnownImport version) {
+    return rows.contents().contains(version.about().content());
+  }
+
+  /** Whether a record that is no sheet record supersedes it, which leaves its rows in doubt. */
+  private boolean isWithdrawnInVain(KnownImport version) throws IOException {
+    if (hub == null) {
+      return false;
+    }
+    Set<RecordId> candidates = new HashSet<>();
+    hub.visitVersions(version.kind(), version.sheet(), one -> candidates.add(one.id()));
+    boolean[] found = {false};
+    hub.visitHistory(
+        Keys.one(version.kind(), version.sheet()),
+        one -> found[0] |= one.superseded() && candidates.contains(one.id()));
+    return found[0];
+  }
+
+  private boolean haveDeniedRow(List<KnownImport> heads) throws IOException {
+    if (heads.stream().allMatch(head -> own.unit().roster().grants(writerOf(head)) == null)) {
+      return false;
+    }
+    RowOwners owners = new RowOwners(heads);
+    boolean[] found = {false};
+    own.visitKept((record, position) ->
+        found[0] |= owners.indexOf(record) >= 0 && !own.isGranted(record, position));
+    if (hub != null) {
+      hub.visitHistory(
+          Keys.all(request.kind),
+          one -> found[0] |= one.isDenied() && owners.indexOf(one.toRecord()) >= 0);
+    }
+    return found[0];
+  }
+
+  private static long writerOf(KnownImport version) {
+    return RecordId.parse(version.identity()).unit();
+  }
+}

@@ -1,0 +1,32 @@
+package muster.client.sheet;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The sorts of one job, which are closed together. A step may close one early, to free its memory.
+ */
+final class RowSorts implements Closeable {
+  private final Path scratch;
+  private final List<SortedRows> opened = new ArrayList<>();
+
+  RowSorts(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  SortedRows by(Comparator<TableRow> order) {
+    opened.add(new SortedRows(scratch, order));
+    return opened.getLast();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (SortedRows rows : opened) {
+      rows.close();
+    }
+  }
+}
