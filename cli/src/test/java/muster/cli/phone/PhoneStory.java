@@ -371,18 +371,21 @@ final class PhoneStory {
           case ADD ->
               record.valueText().equals("0") ? List.of() : List.of("depot", "waybill", "amount");
           default ->
-              record.details().attachments().isEmpty()
-                      && !record.valueText().equals("null")
-                      && before.get("photo").isEmpty()
-                      && (before.get("sign").isEmpty() || !before.get("state").isEmpty())
-                  ? List.of("road", "remark")
-                  : List.of();
+              hasFiles(record)
+                      || record.supersedes().stream().anyMatch(id -> hasFiles(logged(id).plain()))
+                      || record.valueText().equals("null")
+                  ? List.of()
+                  : List.of("road", "remark");
         };
     assertThat(
             questions.isEmpty()
                 || questions.stream().anyMatch(each -> !before.get(each).equals(after.get(each))))
         .as("%s was written again", questions)
         .isTrue();
+  }
+
+  private static boolean hasFiles(FieldRecord record) {
+    return !record.details().attachments().isEmpty();
   }
 
   private void checkSaved(Sending of, Patrol sent) {

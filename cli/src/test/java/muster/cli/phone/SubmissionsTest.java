@@ -2,6 +2,7 @@ package muster.cli.phone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +92,22 @@ class SubmissionsTest {
         .containsExactly(gateway.unit.log.getFirst().id());
   }
 
+  /** Expected to fail: see journal/bugs/withdrawal-leaves-closed-road-absent.md. */
+  @Test
+  void aClosureIsHeardThoughTheOnlyOtherReportIsWithdrawn() throws IOException {
+    send(Patrol.of("2", "road=R", "state=closed", finished(-1)));
+    send(Patrol.of("1", "road=R", "state=open", finished(-2)));
+    ModelUnit office = new ModelUnit(9L << 32, gateway.unit.roster());
+    List<RecordId> open = List.of(gateway.unit.log.getLast().id());
+    office.append(FieldRecord.of("road", "S", Op.SET, 0, "", open, new byte[] {'1'}, new byte[0]));
+
+    List<String> heard = heard("R", List.of(gateway.unit.log, office.log));
+
+    assertThatThrownBy(() -> assertThat(heard).contains("closed"))
+        .as("Once this is fixed, keep only the inner assertion")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aRetryUnderNewRulesWritesOnlyWhatTheyChange() throws IOException {
     Patrol form = Patrol.of("1", "road=R", "state=open", "depot=d", "amount=1", finished(0));
@@ -162,10 +179,13 @@ class SubmissionsTest {
 
   /** The states of a road's candidates, and of the reports that put it in doubt. */
   private List<String> heard(String road) {
+    return heard(road, List.of(gateway.unit.log));
+  }
+
+  private List<String> heard(String road, List<List<ModelUnit.Logged>> logs) {
     Keys key = new Keys("road", road, true);
     return Stream.of(new Query.Values(key, Page.FIRST), new Query.Doubts(key, Page.FIRST))
-        .flatMap(query ->
-            PhoneStory.merge(query, gateway.unit.roster(), List.of(gateway.unit.log)).stream())
+        .flatMap(query -> PhoneStory.merge(query, gateway.unit.roster(), logs).stream())
         .flatMap(row ->
             row instanceof Result.Doubt doubt
                 ? Stream.of(((Report) doubt.subject()).content())
