@@ -13,7 +13,6 @@ import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
-import muster.client.attach.AttachmentFolder;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
 import muster.proof.codec.MalformedException;
@@ -21,6 +20,8 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.protocol.share.Attached;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,8 +34,6 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Write a hub's records, or those that a unit keeps, to a file.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final String BESIDE = "in FOLDER. Keep that beside the file.";
-
   @Parameters(
       paramLabel = "HUB",
       description = {Hubs.DESCRIPTION, "Or a unit's folder."})
@@ -55,7 +54,8 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
-  private boolean namesAttachments;
+  /** By the records of the last attempt, since a reply that breaks off is asked of another hub. */
+  private NamedAttachments named = new NamedAttachments();
 
   /** {@code records} leaves out the roster's. */
   private record Exported(
@@ -64,30 +64,28 @@ public final class ExportCommand implements Callable<Integer> {
       long bytes,
       String root,
       boolean complete,
-      ExportedAttachments.@Nullable Moved attachments) {
-    Exported with(ExportedAttachments.Moved moved) {
+      AttachmentTally.@Nullable Moved attachments) {
+    Exported with(AttachmentTally.Moved moved) {
       return new Exported(file, records, bytes, root, complete, moved);
     }
   }
 
   @Override
   public Integer call() throws IOException {
+    ExportedAttachments beside = new ExportedAttachments(file);
+    beside.deleteParts();
     if (UnitExport.isUnit(hub)) {
-      return exportUnit();
+      return exportUnit(beside);
     }
     TransferFiles.requireReplaceable(file);
-    Frontier replaced = TransferFiles.isOne(file) ? TransferFiles.frontierOf(file) : null;
-    if (replaced != null && since != null) {
-      throw CommandFailure.badInput(
-          "An export with --since would replace " + file + ", and leave out records that it has.",
-          "Give -o another name.");
-    }
     Frontier known = since == null ? null : TransferFiles.frontierOf(since);
     boolean chained = since != null && TransferFiles.isOne(since);
+    List<Attached> lacked = since != null && chained ? AttachmentExport.lackedBy(since) : List.of();
     Exported done =
         Hubs.useUntilWhole(
             hub,
             client -> {
+              UnseenEntries replaced = recordsToKeep();
               Frontier proved = Hubs.currentFrontier(client);
               Frontier from = known;
               if (known != null && chained) {
@@ -95,35 +93,73 @@ public final class ExportCommand implements Callable<Integer> {
               }
               try (NewFile target = new NewFile(file)) {
                 Exported copied = copy(client.export(from), target.out(), replaced, proved);
+                named.addAll(AttachmentExport.listEarlier(file, lacked));
                 target.commit();
                 return copied;
               }
             });
-    ExportedAttachments beside = new ExportedAttachments(file);
-    namesAttachments |= since != null && new ExportedAttachments(since).hasFolder();
-    ExportedAttachments.Moved moved =
-        namesAttachments
-            ? Hubs.use(hub, client -> beside.fetchFrom(client, since))
-            : ExportedAttachments.Moved.NONE;
+    List<Roster> branches = TransferFiles.branches(file);
+    AttachmentTally tally =
+        Hubs.use(hub, client -> new AttachmentExport(client, beside, branches).fetch(named));
     output.result(
-        namesAttachments ? done.with(moved) : done,
-        "Wrote %s: the roster and %s, %s. It is not encrypted."
+        named.isEmpty() ? done : done.with(tally.moved()),
+        "Wrote %s: the roster and %s, %s. %s"
                 .formatted(
-                    file, Words.count(done.records(), "record"), Words.megabytes(done.bytes()))
+                    file,
+                    Words.count(done.records(), "record"),
+                    Words.megabytes(done.bytes()),
+                    whoCanRead(branches))
             + (done.complete()
                 ? ""
                 : "\nThe hub's copy is provisional, so saved records may be missing.")
-            + beside.text(
-                moved,
-                BESIDE,
-                "LEFT OUT, of which no hub in reach has a share. An export --since this one tries again."));
-    return done.complete() && moved.failed() + moved.absent() == 0 ? Exit.DONE : Exit.NOT_YET;
+            + tally.text(
+                keepText(beside),
+                "LEFT OUT, of which no hub in reach has a share. To try again, repeat this command, or export --since this file."));
+    return done.complete() && tally.isWhole() ? Exit.DONE : Exit.NOT_YET;
   }
 
-  private int exportUnit() throws IOException {
-    ExportedAttachments beside = new ExportedAttachments(file);
+  private static String whoCanRead(List<Roster> branches) {
+    String keys = RosterText.keysToKeep(branches);
+    return keys.isEmpty()
+        ? "It is not encrypted."
+        : "Its holder can read all but sealed kinds." + keys;
+  }
+
+  private static String keepText(ExportedAttachments beside) {
+    return "in " + beside.folder() + ". Keep that beside the file.";
+  }
+
+  /** What the new file must have, to take the place of the one that is there. */
+  private UnseenEntries recordsToKeep() throws IOException {
+    if (!TransferFiles.isOne(file)) {
+      return new UnseenEntries(List.of());
+    }
+    try (TransferReader old = TransferFiles.open(file)) {
+      UnseenEntries held =
+          since == null ? new UnseenEntries(old.frontier().entries()) : UnseenEntries.ofRunsIn(old);
+      if (held == null) {
+        throw wouldLoseRecords();
+      }
+      return held;
+    } catch (MalformedException _) {
+      throw wouldLoseRecords();
+    }
+  }
+
+  private CommandFailure wouldLoseRecords() {
+    return since == null
+        ? CommandFailure.failed(
+            file + " has records that this hub lacks, so it was not replaced.",
+            "Give -o another name, or use a hub that is complete.")
+        : CommandFailure.badInput(
+            "An export with --since would replace " + file + ", and leave out records that it has.",
+            "Give -o another name.");
+  }
+
+  private int exportUnit(ExportedAttachments beside) throws IOException {
     boolean resumes = Files.exists(file);
-    if (since != null || (resumes && !(beside.lacksListed() && UnitExport.isCurrent(file, hub)))) {
+    if (since != null
+        || (resumes && !(UnitExport.lacksListed(beside) && UnitExport.isCurrent(file, hub)))) {
       throw CommandFailure.badInput(
           "A unit's export takes no --since, and replaces no file.",
           "Give only -o, with a new name.");
@@ -137,7 +173,7 @@ public final class ExportCommand implements Callable<Integer> {
         target.commit();
       }
     }
-    ExportedAttachments.Moved moved = beside.copyFrom(new AttachmentFolder(hub));
+    AttachmentTally tally = UnitExport.copyAttachments(hub, file);
     output.result(
         new Exported(
             file.toString(),
@@ -145,11 +181,12 @@ public final class ExportCommand implements Callable<Integer> {
             Files.size(file),
             TransferFiles.frontierOf(file).root().hex(),
             false,
-            moved),
-        "Wrote %s: %s, saved or not. It is not encrypted. Give it to a hub with `muster ingest`."
-                .formatted(file, Words.count(records, "record"))
-            + beside.text(moved, BESIDE, "left out, which the unit no longer keeps."));
-    return moved.failed() == 0 ? Exit.DONE : Exit.NOT_YET;
+            tally.moved()),
+        "Wrote %s: %s, saved or not. Give it to a hub with `muster ingest`. %s"
+                .formatted(
+                    file, Words.count(records, "record"), whoCanRead(TransferFiles.branches(file)))
+            + tally.text(keepText(beside), "left out, which the unit no longer keeps."));
+    return tally.moved().failed() == 0 ? Exit.DONE : Exit.NOT_YET;
   }
 
   /**
@@ -178,26 +215,21 @@ public final class ExportCommand implements Callable<Integer> {
 
   /** It reads the stream as `ingest` will, so that a bad backup is found out now. */
   private Exported copy(
-      InputStream stream,
-      OutputStream out,
-      @Nullable Frontier replaced,
-      @Nullable Frontier proved) {
+      InputStream stream, OutputStream out, UnseenEntries backedUp, @Nullable Frontier proved) {
+    named = new NamedAttachments();
     Pace pace = new Pace(output);
     long records = 0;
     try (TransferReader reader = new TransferReader(stream)) {
-      UnseenEntries backedUp = new UnseenEntries(replaced == null ? List.of() : replaced.entries());
       TransferWriter writer = new TransferWriter(out, reader.cluster(), reader.frontier());
       for (Run run = reader.next(); run != null; run = reader.next()) {
         writer.add(run);
         backedUp.see(run);
-        namesAttachments |= ExportedAttachments.areIn(run);
+        named.see(run);
         records += run.unit() == UnitId.ROSTER ? 0 : run.records().size();
         pace.reached(records, reader.bytesRead());
       }
       if (!backedUp.isEmpty()) {
-        throw CommandFailure.failed(
-            file + " has records that this hub lacks, so it was not replaced.",
-            "Give -o another name, or use a hub that is complete.");
+        throw wouldLoseRecords();
       }
       writer.finish();
       boolean complete = proved != null && reaches(reader.frontier(), proved);

@@ -3,11 +3,14 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import muster.api.Names;
 import muster.api.Words;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.admin.ExportedAttachments.Listed;
 import muster.cli.read.Exports;
 import muster.io.transfer.ExportChain;
 import muster.io.transfer.TransferCheck;
@@ -17,6 +20,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.protocol.share.Attached;
+import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +30,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExportVerification {
   private record Sound(
-      boolean valid, String status, String root, long records, List<String> couldNotCheck) {}
+      boolean valid,
+      String status,
+      String root,
+      long records,
+      List<String> couldNotCheck,
+      List<String> givenUp) {}
+
+  /** The hashes of the attachments that have no sound copy beside any export of a chain. */
+  private record Lacked(List<String> missing, List<String> givenUp) {
+    List<String> gaps() {
+      return missing.isEmpty()
+          ? List.of()
+          : List.of(
+              "%s with no sound copy beside the file (%s)"
+                  .formatted(Words.count(missing.size(), "attachment"), Words.some(missing)));
+    }
+  }
 
   private record NotValid(boolean valid, String status, String reason) {}
 
@@ -51,32 +73,43 @@ public final class ExportVerification {
 
   private static int checkChain(Exports exports, Hash cluster, Output output) throws IOException {
     try (ExportChain chain = exports.check(cluster)) {
-      List<String> gaps = lackedAttachments(exports.files());
+      Holdings holdings = chain.holdings(chain.roster());
+      Lacked lacked = lackedAttachments(exports.files(), holdings.rosterBranches());
+      List<String> gaps = new ArrayList<>(lacked.gaps());
       gaps.addAll(Exports.gapsIn(chain));
-      Frontier held = chain.holdings(chain.roster()).frontier();
+      Frontier held = holdings.frontier();
       long records =
           held.entries().stream()
               .filter(entry -> entry.unit() != UnitId.ROSTER)
               .mapToLong(Entry::size)
               .sum();
       return report(
-          new Sound(true, "export", held.root().hex(), records, gaps),
+          new Sound(true, "export", held.root().hex(), records, gaps, lacked.givenUp()),
+          holdings.rosterBranches(),
           "chain of " + exports.files().size() + " exports",
           List.of(),
           output);
     }
   }
 
-  private static List<String> lackedAttachments(List<Path> chain) throws IOException {
-    long lacked = 0;
+  private static Lacked lackedAttachments(List<Path> chain, List<Roster> branches)
+      throws IOException {
+    List<ExportedAttachments> folders = new ArrayList<>();
+    Set<Attached> lacked = new LinkedHashSet<>();
+    Set<Attached> givenUp = new LinkedHashSet<>();
     for (Path file : chain) {
-      lacked += new ExportedAttachments(file).check(chain).absent();
+      ExportedAttachments beside = new ExportedAttachments(file);
+      folders.add(beside);
+      beside.named().kept(branches).stream()
+          .filter(attached -> !beside.hasSound(attached))
+          .forEach(lacked::add);
+      givenUp.addAll(beside.read(Listed.GIVEN_UP));
     }
-    List<String> gaps = new ArrayList<>();
-    if (lacked > 0) {
-      gaps.add(Words.count(lacked, "attachment") + " with no sound copy beside the file");
-    }
-    return gaps;
+    lacked.removeIf(attached -> folders.stream().anyMatch(other -> other.hasSound(attached)));
+    givenUp.removeIf(attached ->
+        !lacked.contains(attached) || !AttachmentExport.isOfRevokedUnit(attached, branches));
+    lacked.removeAll(givenUp);
+    return new Lacked(AttachmentTally.hashesOf(lacked), AttachmentTally.hashesOf(givenUp));
   }
 
   private static int checkOne(
@@ -85,10 +118,11 @@ public final class ExportVerification {
     String sort;
     TransferCheck.Contents found;
     try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
-      sort = TransferFiles.isChange(reader) ? "change" : "export";
+      sort = reader.isChange() ? "change" : "export";
       found = TransferCheck.of(reader, cluster, earlier, _ -> {});
     }
-    List<String> gaps = lackedAttachments(List.of(file));
+    Lacked lacked = lackedAttachments(List.of(file), found.rosters());
+    List<String> gaps = new ArrayList<>(lacked.gaps());
     if (found.unchecked() > 0) {
       gaps.add(
           Words.count(found.unchecked(), "record")
@@ -107,13 +141,16 @@ public final class ExportVerification {
           "If it was made with --since, name the earlier exports too, or give the same --since here.");
     }
     return report(
-        new Sound(true, sort, found.frontier().root().hex(), found.records(), gaps),
+        new Sound(
+            true, sort, found.frontier().root().hex(), found.records(), gaps, lacked.givenUp()),
+        found.rosters(),
         sort,
         advice,
         output);
   }
 
-  private static int report(Sound found, String what, List<String> advice, Output output) {
+  private static int report(
+      Sound found, List<Roster> branches, String what, List<String> advice, Output output) {
     List<String> gaps = found.couldNotCheck();
     List<String> lines = new ArrayList<>(advice);
     lines.addFirst(
@@ -123,7 +160,11 @@ public final class ExportVerification {
             : "No fault found in this %s, but COULD NOT CHECK %s."
                 .formatted(what, String.join("; ", gaps)));
     lines.add("Such a file does not show that nothing else had been saved. A proof does.");
-    output.result(found, String.join("\n", lines));
+    output.result(
+        found,
+        String.join("\n", lines)
+            + AttachmentTally.givenUpText(found.givenUp())
+            + (found.records() == 0 ? "" : RosterText.keysToKeep(branches)));
     return gaps.isEmpty() ? Exit.DONE : Exit.NOT_YET;
   }
 }

@@ -4,267 +4,55 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import muster.api.Words;
+import java.util.regex.Pattern;
 import muster.cli.NewFile;
-import muster.cli.Output;
-import muster.client.attach.AttachmentFolder;
-import muster.client.read.ApiException;
-import muster.client.read.AttachmentStatus;
-import muster.client.read.HubClient;
 import muster.io.disk.FolderDisk;
-import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
-import muster.proof.roster.Erasures;
 import muster.protocol.share.Attached;
-import muster.protocol.wire.Wire;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The attachments of an export's records, as plain files in a folder beside it, named by hash. Each
- * instance makes one pass.
- */
+/** The folder beside an export. It has attachments as plain files, named by hash, and two lists. */
 public final class ExportedAttachments {
-  /**
-   * What became of them.
-   *
-   * @param absent those of which the source has nothing
-   * @param failure why the first of the failed ones did
-   */
-  record Moved(long done, long absent, long failed, @Nullable String failure) {
-    static final Moved NONE = new Moved(0, 0, 0, null);
+  /** A list in the folder. */
+  enum Listed {
+    /**
+     * Those that the export covers with or without their records: what the one before it lacks, or
+     * a unit has not sent. It is on the disk before the export appears.
+     */
+    EARLIER("earlier"),
+
+    /** Those of revoked units that no hub had. */
+    GIVEN_UP("given-up");
+
+    private final String fileName;
+
+    Listed(String fileName) {
+      this.fileName = fileName;
+    }
   }
-
-  /** False if the source has nothing of the attachment. */
-  private interface Move {
-    boolean of(Attached attached, Path copy) throws IOException;
-  }
-
-  /** Lists those that this export could not get. */
-  private static final String MISSING = "missing";
-
-  /**
-   * Lists those that it covers with or without their records: what the export before it could not
-   * get, or a unit has not sent.
-   */
-  private static final String EARLIER = "earlier";
 
   private final Path export;
   private final Path folder;
-  private final List<Attached> missing = new ArrayList<>();
-  private Erasures newerOrders = Erasures.NONE;
-  private long doneCount;
-  private long failedCount;
-  private @Nullable String failure;
 
-  ExportedAttachments(Path export) {
+  ExportedAttachments(Path export) throws IOException {
     this.export = export;
     this.folder = folderOf(export);
   }
 
-  public static Path folderOf(Path export) {
-    return export.resolveSibling(export.getFileName() + ".attachments");
-  }
-
-  static boolean areIn(Run run) {
-    return run.records().stream().anyMatch(record -> !record.details().attachments().isEmpty());
-  }
-
-  boolean hasFolder() {
-    return Files.isDirectory(folder);
-  }
-
-  /** Those that are done have a copy with the right hash beside some export of the chain. */
-  Moved check(List<Path> chain) throws IOException {
-    return each((attached, copy) ->
-        isSound(copy, attached.file())
-            || chain.stream()
-                .map(other -> folderOf(other).resolve(copy.getFileName()))
-                .anyMatch(other -> isSound(other, attached.file())));
-  }
-
-  /** It also fetches what the export that this one goes on from had to leave out. */
-  Moved fetchFrom(HubClient hub, @Nullable Path since) throws IOException {
-    writeList(
-        EARLIER, since == null ? List.of() : new ExportedAttachments(since).readList(MISSING));
-    Moved moved = fetchEach(hub);
-    writeList(MISSING, missing);
-    return moved;
-  }
-
-  /** Copies that are there already are checked, and stay. */
-  private Moved fetchEach(HubClient hub) throws IOException {
-    return each((attached, copy) -> {
-      if (isSound(copy, attached.file())) {
-        return true;
-      }
-      try (NewFile target = create(copy)) {
-        long _ = hub.fetchAsStored(attached.file().hash(), target.out());
-        target.commit();
-        return true;
-      } catch (ApiException e) {
-        if (e.httpStatus() != 404) {
-          throw e;
-        }
-        return false;
-      }
-    });
-  }
-
-  /** Lists a unit's unsent files, of which an export of its outbox may lack the records. */
-  void listUnsent(AttachmentFolder unit) throws IOException {
-    writeList(EARLIER, unit.unsaved());
-  }
-
-  /** Whether it lists any file that it has no sound copy of. */
-  boolean lacksListed() throws IOException {
-    return readList(EARLIER).stream()
-        .map(Attached::file)
-        .anyMatch(file -> !isSound(folder.resolve(file.hash().hex()), file));
-  }
-
-  /** A unit keeps only those that are not saved. */
-  Moved copyFrom(AttachmentFolder unit) throws IOException {
-    Set<Attached> unsent = Set.copyOf(unit.unsaved());
-    return each((attached, copy) -> {
-      Path source = unit.pathOf(attached.file());
-      if (!unsent.contains(attached) && Files.notExists(source)) {
-        return false;
-      }
-      try (NewFile target = create(copy)) {
-        if (!copyHasHash(source, attached.file().hash(), target.out())) {
-          throw new IOException(source + " is damaged. Attach that file again.");
-        }
-        target.commit();
-        return true;
-      }
-    });
-  }
-
-  /** Those that are done are saved. */
-  Moved giveTo(HubClient hub) throws IOException {
-    newerOrders = Erasures.onAny(hub.roster().stream().map(SignedRoster::roster).toList());
-    return each((attached, copy) -> {
-      if (!Files.exists(copy)) {
-        return hub.attachmentStatus(attached.file().hash(), attached.kind()).saved();
-      }
-      long offset = 0;
-      for (int repeats = 0; repeats < 3; ) {
-        Encoder body = new Encoder();
-        attached.write(body);
-        try (InputStream in = Files.newInputStream(copy)) {
-          in.skipNBytes(offset);
-          body.varint(offset).bytes(in.readNBytes(Wire.MAX_RUN_BYTES));
-        }
-        AttachmentStatus.Taken taken = hub.ingestAttachment(body.toByteArray());
-        if (taken.saved()) {
-          return true;
-        }
-        repeats += taken.bytes() > offset ? 0 : 1;
-        offset = Math.max(0, taken.bytes());
-      }
-      throw new IOException("The hub does not take " + copy + ", which may be cut short.");
-    });
-  }
-
-  /** More lines for a command's result. */
-  String text(Moved moved, String done, String absent) {
-    return (moved.done == 0
-            ? ""
-            : "\n"
-                + Words.count(moved.done, "attachment")
-                + " "
-                + done.replace("FOLDER", folder.toString()))
-        + (moved.absent == 0
-            ? ""
-            : "\n"
-                + Words.count(moved.absent, "attachment")
-                + " "
-                + absent.replace("FOLDER", folder.toString()))
-        + (moved.failed == 0
-            ? ""
-            : "\nNOT DONE: %s failed. Run it again. %s"
-                .formatted(
-                    Words.count(moved.failed, "attachment"),
-                    Output.plain(String.valueOf(moved.failure))));
-  }
-
-  private Moved each(Move move) throws IOException {
-    Erasures orders =
-        Erasures.onAny(TransferFiles.rosters(export).stream().map(SignedRoster::roster).toList());
-    Set<Attached> listed = new LinkedHashSet<>(readList(EARLIER));
-    for (Attached attached : listed) {
-      apply(move, attached, orders);
-    }
-    try (TransferReader reader = TransferFiles.open(export)) {
-      for (Run run = reader.next(); run != null; run = reader.next()) {
-        long position = run.start();
-        for (FieldRecord record : run.records()) {
-          for (Attachment file : record.details().attachments()) {
-            Attached attached = Attached.of(run.unit(), position, record, file);
-            if (!listed.contains(attached)) {
-              apply(move, attached, orders);
-            }
-          }
-          position++;
-        }
-      }
-    }
-    return new Moved(doneCount, missing.size() - failedCount, failedCount, failure);
-  }
-
-  private void apply(Move move, Attached attached, Erasures orders) {
-    if (attached.isErasedBy(orders) || attached.isErasedBy(newerOrders)) {
-      return;
-    }
-    try {
-      if (move.of(attached, folder.resolve(attached.file().hash().hex()))) {
-        doneCount++;
-        return;
-      }
-    } catch (IOException e) {
-      failure = failedCount++ == 0 ? e.getMessage() : failure;
-    }
-    missing.add(attached);
-  }
-
-  private List<Attached> readList(String name) throws IOException {
-    Path list = folder.resolve(name);
-    return Files.exists(list)
-        ? Decoder.whole(Files.readAllBytes(list), in -> in.list(Integer.MAX_VALUE, Attached::read))
-        : List.of();
-  }
-
-  private void writeList(String name, List<Attached> list) throws IOException {
-    if (list.isEmpty()) {
-      Files.deleteIfExists(folder.resolve(name));
-    } else {
-      FolderDisk.at(folder).replace(name, new Encoder().list(list, Attached::write).toByteArray());
-    }
-  }
-
-  private NewFile create(Path copy) throws IOException {
-    var _ = FolderDisk.at(folder);
-    return new NewFile(copy);
-  }
-
-  private static boolean isSound(Path copy, Attachment file) {
-    try {
-      return copyHasHash(copy, file.hash(), OutputStream.nullOutputStream());
-    } catch (IOException _) {
-      return false;
-    }
+  /** It lies beside the file itself, and not beside a link to it. */
+  public static Path folderOf(Path export) throws IOException {
+    Path file = Files.isRegularFile(export) ? NewFile.behindLink(export) : export;
+    return file.resolveSibling(file.getFileName() + ".attachments");
   }
 
   /** Writes out a copy, and says whether what it wrote has that hash. */
@@ -273,6 +61,72 @@ public final class ExportedAttachments {
       RunningHash hash = new RunningHash();
       long _ = hash.copy(in, out, Attachment.MAX_BYTES);
       return hash.finish().equals(wanted);
+    }
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  Path copyOf(Attached attached) {
+    return folder.resolve(attached.file().hash().hex());
+  }
+
+  boolean hasSound(Attached attached) {
+    try {
+      return copyHasHash(copyOf(attached), attached.file().hash(), OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  NewFile create(Attached attached) throws IOException {
+    var _ = FolderDisk.at(folder);
+    Path copy = copyOf(attached);
+    if (Files.isSymbolicLink(copy)) {
+      // The user did not name this link, so what lies behind it is not ours to replace.
+      Files.delete(copy);
+    }
+    return new NewFile(copy);
+  }
+
+  /** What a killed export left takes the room that the next needs, and may hold what is erased. */
+  void deleteParts() throws IOException {
+    Path file = NewFile.behindLink(export).toAbsolutePath();
+    NewFile.deleteParts(file.resolveSibling(""), Pattern.quote(String.valueOf(file.getFileName())));
+    NewFile.deleteParts(folder, "\\p{XDigit}{64}");
+  }
+
+  /** Reads the whole export. Throws {@link MalformedException} if it or its list is damaged. */
+  NamedAttachments named() throws IOException {
+    NamedAttachments named = new NamedAttachments();
+    named.addAll(read(Listed.EARLIER));
+    try (TransferReader reader = TransferFiles.open(export)) {
+      for (Run run = reader.next(); run != null; run = reader.next()) {
+        named.see(run);
+      }
+    }
+    return named;
+  }
+
+  List<Attached> read(Listed list) throws IOException {
+    Path file = folder.resolve(list.fileName);
+    try {
+      return Decoder.whole(
+          Files.readAllBytes(file), in -> in.list(Integer.MAX_VALUE, Attached::read));
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (MalformedException _) {
+      throw new MalformedException(file + " is damaged");
+    }
+  }
+
+  void write(Listed list, Collection<Attached> items) throws IOException {
+    if (items.isEmpty()) {
+      Files.deleteIfExists(folder.resolve(list.fileName));
+    } else {
+      byte[] bytes = new Encoder().list(List.copyOf(items), Attached::write).toByteArray();
+      FolderDisk.at(folder).replace(list.fileName, bytes);
     }
   }
 }

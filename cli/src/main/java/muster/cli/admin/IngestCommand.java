@@ -1,6 +1,7 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
-  private boolean namesAttachments;
+  private final NamedAttachments named = new NamedAttachments();
 
   /** Where the first change lies, in the file's roster, that `roster submit` would refuse. */
   private long refusedFrom = Long.MAX_VALUE;
@@ -62,6 +63,7 @@ public final class IngestCommand implements Callable<Integer> {
         outcome,
         "Read %s, and the hub stored the %,d that it lacked."
             .formatted(Words.count(outcome.records(), "record"), outcome.fresh()));
+    boolean allSaved = giveAttachments(outcome.flaw() != null);
     if (outcome.flaw() != null) {
       throw CommandFailure.failed(
           "Only part of " + file + " could be read: " + outcome.flaw() + ".",
@@ -86,20 +88,23 @@ public final class IngestCommand implements Callable<Integer> {
     if (!outcome.refused().isEmpty()) {
       throw refusal(outcome.refused());
     }
-    return namesAttachments || new ExportedAttachments(file).hasFolder()
-        ? giveAttachments()
-        : Exit.DONE;
+    return allSaved ? Exit.DONE : Exit.NOT_YET;
   }
 
-  private int giveAttachments() throws IOException {
+  /** Says whether all are saved. Records that were refused or damaged keep no other's file out. */
+  private boolean giveAttachments(boolean damaged) throws IOException {
     ExportedAttachments beside = new ExportedAttachments(file);
-    ExportedAttachments.Moved moved = Hubs.use(hub, beside::giveTo);
-    beside
-        .text(moved, "saved.", "neither saved nor in FOLDER.")
+    if (named.isEmpty() && Files.notExists(beside.folder())) {
+      return true;
+    }
+    AttachmentTally tally =
+        Hubs.use(hub, client -> new AttachmentIngest(client, beside).give(named, damaged));
+    tally
+        .text("saved.", "neither saved nor in " + beside.folder() + ".")
         .strip()
         .lines()
         .forEach(output::progress);
-    return moved.failed() + moved.absent() == 0 ? Exit.DONE : Exit.NOT_YET;
+    return tally.isWhole();
   }
 
   private Outcome feed(HubClient client) throws IOException {
@@ -113,7 +118,7 @@ public final class IngestCommand implements Callable<Integer> {
       intactBytes = reader.bytesRead();
       for (Run run = reader.next(); run != null; run = reader.next()) {
         intactBytes = reader.bytesRead();
-        namesAttachments |= ExportedAttachments.areIn(run);
+        named.see(run);
         if (run.unit() != UnitId.ROSTER || (takesRoster && run.end() <= refusedFrom)) {
           feeder.add(run);
           pace.reached(feeder.records(), intactBytes);
@@ -125,6 +130,7 @@ public final class IngestCommand implements Callable<Integer> {
         for (Run run = rest.next(); run != null; run = rest.next()) {
           // Nothing has shown that this part of the roster is safe to take.
           if (run.unit() != UnitId.ROSTER) {
+            named.see(run);
             feeder.add(run);
             pace.reached(feeder.records(), rest.bytesRead());
           }
@@ -143,7 +149,7 @@ public final class IngestCommand implements Callable<Integer> {
   private boolean mayTakeRoster(HubClient client, TransferReader reader) throws IOException {
     List<Roster> held = client.roster().stream().map(SignedRoster::roster).toList();
     TransferFiles.requireCluster(file, reader.cluster(), held.getFirst().cluster());
-    if (TransferFiles.isChange(reader)) {
+    if (reader.isChange()) {
       for (SignedRoster change : TransferFiles.rosters(file)) {
         SubmissionCheck.require(client, held, file, change.roster(), Duration.ZERO);
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import muster.api.Names;
 import muster.api.Words;
 import muster.cli.CommandFailure;
+import muster.cli.Output;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.roster.HubInfo;
@@ -269,5 +270,20 @@ final class RosterText {
 
   private static String clause(String verb, List<String> names) {
     return names.isEmpty() ? "" : verb + " " + Words.some(names) + ". ";
+  }
+
+  /** A line on the keys that an export with this roster needs; empty if it needs none. */
+  static String keysToKeep(List<Roster> branches) {
+    List<String> sealed =
+        branches.stream()
+            .flatMap(branch -> branch.protectionChanges().stream())
+            .filter(change -> change.key() != null)
+            .map(change -> Output.plain(change.kind()))
+            .distinct()
+            .toList();
+    return sealed.isEmpty()
+        ? ""
+        : "\nSEALED kinds (%s) open only with a reader's key or the authority's. No export has those, so KEEP ONE."
+            .formatted(Words.some(sealed));
   }
 }

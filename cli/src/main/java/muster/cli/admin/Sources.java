@@ -78,7 +78,7 @@ final class Sources {
     for (Path file : seen) {
       if (TransferFiles.isOne(file)) {
         try (TransferReader reader = TransferFiles.open(file)) {
-          if (!TransferFiles.isChange(reader)) {
+          if (!reader.isChange()) {
             frontiers.add(reader.frontier());
           }
         }

@@ -12,7 +12,7 @@ import muster.io.transfer.TransferReader.BadFrameException;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
-import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** Transfer files on the user's disk. One that will not do is bad input. */
@@ -45,11 +45,6 @@ final class TransferFiles {
     return Files.isRegularFile(file) && TransferReader.recognises(file);
   }
 
-  /** Whether the file has nothing but the roster. */
-  static boolean isChange(TransferReader reader) {
-    return reader.frontier().entries().stream().allMatch(entry -> entry.unit() == UnitId.ROSTER);
-  }
-
   /** The branches of the roster in a change or an export. */
   static List<SignedRoster> rosters(Path file) throws IOException {
     try (TransferReader reader = open(file)) {
@@ -57,6 +52,11 @@ final class TransferFiles {
     } catch (MalformedException e) {
       throw unusable(file, e.getMessage());
     }
+  }
+
+  /** The same, without their signatures. */
+  static List<Roster> branches(Path file) throws IOException {
+    return rosters(file).stream().map(SignedRoster::roster).toList();
   }
 
   /** What an export or a proof lists. */

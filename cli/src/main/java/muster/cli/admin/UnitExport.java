@@ -2,8 +2,13 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import muster.cli.NewFile;
+import muster.cli.admin.AttachmentTally.Result;
+import muster.cli.admin.ExportedAttachments.Listed;
 import muster.client.attach.AttachmentFolder;
 import muster.client.attach.Attachments;
 import muster.client.outbox.Outbox;
@@ -20,6 +25,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.share.Attached;
 import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitLog.Stretch;
 
@@ -52,6 +58,35 @@ final class UnitExport {
             .equals(Frontier.of(List.of(unit.roster().entry(), end)).root());
   }
 
+  /** Whether the export lists any file that it has no sound copy of. */
+  static boolean lacksListed(ExportedAttachments beside) throws IOException {
+    return !beside.read(Listed.EARLIER).stream().allMatch(beside::hasSound);
+  }
+
+  /** A unit keeps only those that are not saved. */
+  static AttachmentTally copyAttachments(Path folder, Path file) throws IOException {
+    ExportedAttachments beside = new ExportedAttachments(file);
+    AttachmentFolder unit = new AttachmentFolder(folder);
+    Set<Attached> unsent = Set.copyOf(unit.unsaved());
+    AttachmentTally tally = new AttachmentTally();
+    tally.tryEach(
+        beside.named().kept(TransferFiles.branches(file)),
+        attached -> {
+          Path source = unit.pathOf(attached.file());
+          if (!unsent.contains(attached) && Files.notExists(source)) {
+            return Result.ABSENT;
+          }
+          try (NewFile target = beside.create(attached)) {
+            if (!ExportedAttachments.copyHasHash(source, attached.file().hash(), target.out())) {
+              throw new IOException(source + " is damaged. Attach that file again.");
+            }
+            target.commit();
+            return Result.DONE;
+          }
+        });
+    return tally;
+  }
+
   /**
    * Writes the file, lists the unsent files beside it, and returns how many records of the unit it
    * has.
@@ -67,7 +102,7 @@ final class UnitExport {
       try (Outbox outbox = Outbox.open(unit.disk(), signer.unit(), Long.MAX_VALUE)) {
         // This drops the notes of an append that a crash cut short.
         Attachments _ = new Attachments(folder, signer.unit(), outbox);
-        beside.listUnsent(new AttachmentFolder(folder));
+        beside.write(Listed.EARLIER, new AttachmentFolder(folder).unsaved());
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));

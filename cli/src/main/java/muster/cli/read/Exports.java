@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import muster.api.Names;
 import muster.api.Words;
 import muster.api.secret.HiddenFile;
@@ -17,7 +16,6 @@ import muster.api.secret.ProtectedJson;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
-import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.hub.read.ExportReads;
 import muster.hub.read.KeyReader;
@@ -59,42 +57,25 @@ public final class Exports {
   static @Nullable Exports among(List<Path> named, Output output) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path path : named) {
-      List<Path> found = at(path);
+      ExportListing listing = ExportListing.of(path);
+      List<Path> found = listing.exports();
       if (found.isEmpty() && named.size() > 1) {
         throw CommandFailure.badInput(
             path + (Files.exists(path) ? " is no export." : " does not exist."),
             "Only exports can be named together.");
       }
       files.addAll(found);
-    }
-    return files.isEmpty() ? null : new Exports(files, output);
-  }
-
-  /** A hub's folder is that hub, whatever lies in it. */
-  static List<Path> at(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      return isExport(path) ? List.of(path) : List.of();
-    }
-    if (Files.exists(path.resolve(ApiAccess.FILE_NAME))
-        || Files.exists(path.resolve("key"))
-        || !Files.isReadable(path)) {
-      return List.of();
-    }
-    List<Path> found = new ArrayList<>();
-    try (Stream<Path> all = Files.list(path)) {
-      for (Path file : all.sorted().toList()) {
-        // Damage to a file's first bytes must not make the chain look shorter.
-        if (file.toString().endsWith(".export")
-            || (isExport(file) && !file.toString().endsWith(".part"))) {
-          found.add(file);
-        }
+      if (!found.isEmpty()) {
+        listing.notes().forEach(output::progress);
       }
     }
-    return found;
-  }
-
-  private static boolean isExport(Path file) throws IOException {
-    return Files.isRegularFile(file) && Files.isReadable(file) && TransferReader.recognises(file);
+    List<Path> changes = ExportListing.changesAmongExports(files);
+    if (!changes.isEmpty()) {
+      throw CommandFailure.badInput(
+          changes.getFirst() + " is a change of the roster, which the hubs may never have taken.",
+          "Only exports can be named together.");
+    }
+    return files.isEmpty() ? null : new Exports(files, output);
   }
 
   public List<Path> files() {
@@ -146,11 +127,12 @@ public final class Exports {
   }
 
   /**
-   * What an attachment hides, or null if it is plain. Where a kind is protected, this reads all
-   * records.
+   * What an attachment beside that export hides, or null if it is plain. Where a kind is protected,
+   * this reads all records.
    */
-  @Nullable HiddenFile hiddenIn(Hash file, @Nullable SigningKey reader) throws IOException {
-    if (!protectAnyKind()) {
+  @Nullable HiddenFile hiddenIn(Path export, Hash file, @Nullable SigningKey reader)
+      throws IOException {
+    if (!mayProtectAnyKind(export)) {
       return null;
     }
     try (ExportChain chain = checkOrFail(null)) {
@@ -172,7 +154,10 @@ public final class Exports {
     }
   }
 
-  private boolean protectAnyKind() throws IOException {
+  /**
+   * The other files may be older than a protection, so only the roster of its own rules one out.
+   */
+  private boolean mayProtectAnyKind(Path own) throws IOException {
     for (Path export : files) {
       try (TransferReader in = new TransferReader(Files.newInputStream(export))) {
         if (SignedRoster.readFrom(in).stream()
@@ -180,7 +165,9 @@ public final class Exports {
           return true;
         }
       } catch (MalformedException _) {
-        // Another file has the roster too, and a plain attachment needs none.
+        if (export.equals(own)) {
+          return true;
+        }
       }
     }
     return false;

@@ -97,7 +97,7 @@ public final class FetchCommand implements Callable<Integer> {
             new Written(copy.toString(), Files.size(copy)), "A sound copy is at " + copy + ".");
         return Exit.DONE;
       }
-      HiddenFile hidden = exports.hiddenIn(wanted, reader.key());
+      HiddenFile hidden = exports.hiddenIn(export, wanted, reader.key());
       try (NewFile target = new NewFile(file)) {
         if (hidden != null) {
           hidden.decrypt(out -> Files.copy(copy, out), target.out());

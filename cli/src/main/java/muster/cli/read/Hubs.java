@@ -74,7 +74,7 @@ public final class Hubs {
   }
 
   static HubClient open(Path hub) throws IOException {
-    if (!Exports.at(hub).isEmpty()) {
+    if (!ExportListing.of(hub).exports().isEmpty()) {
       throw CommandFailure.badInput(
           hub + " holds an export, and this needs a running hub.",
           "An export will do for query, kinds, fetch and verify.");

@@ -111,7 +111,7 @@ public final class IssuedTokens {
     }
     try {
       if (file != null) {
-        PrivateJson.replace(file, new ApiAccess("", text, null, home, hubs));
+        PrivateJson.replace(NewFile.behindLink(file), new ApiAccess("", text, null, home, hubs));
       }
     } catch (IOException e) {
       Files.delete(noted);

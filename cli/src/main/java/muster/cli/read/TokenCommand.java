@@ -10,6 +10,7 @@ import java.util.Map;
 import muster.api.TokenGrant;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
+import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.read.ApiAccess;
 import muster.hub.HubFolder;
@@ -126,7 +127,8 @@ public final class TokenCommand {
       throws IOException {
     String token = tokens.add(grant);
     try {
-      PrivateJson.replace(file, new ApiAccess(own.url(), token, own.certificate()));
+      PrivateJson.replace(
+          NewFile.behindLink(file), new ApiAccess(own.url(), token, own.certificate()));
     } catch (IOException e) {
       tokens.revoke(grant.name());
       throw e;

@@ -117,8 +117,8 @@ class EraseTest extends OnAFreshCluster {
 
     assertThat(keysAt("h1", old.wanted(), recent.wanted()))
         .containsExactly(new KeyState.Erased(), new KeyState.Held(recent.record.recordKey()));
-    assertThat(filesOf(old))
-        .allMatch(file -> file.startsWith(ExportedAttachments.folderOf(export)));
+    Path beside = ExportedAttachments.folderOf(export);
+    assertThat(filesOf(old)).allMatch(file -> file.startsWith(beside));
   }
 
   @Test

@@ -14,6 +14,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
+import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,11 @@ public final class TransferReader implements Closeable {
   /** What the file says its source held. Nobody has signed it. */
   public Frontier frontier() {
     return frontier;
+  }
+
+  /** Whether the file has nothing but the roster. */
+  public boolean isChange() {
+    return frontier.entries().stream().allMatch(entry -> entry.unit() == UnitId.ROSTER);
   }
 
   public long bytesRead() {

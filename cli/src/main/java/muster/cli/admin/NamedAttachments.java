@@ -1,0 +1,57 @@
+package muster.cli.admin;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
+import muster.proof.roster.Erasures;
+import muster.proof.roster.Roster;
+import muster.protocol.share.Attached;
+
+/** The attachments that an export's records and its list name, in the order in which they came. */
+final class NamedAttachments {
+  private final Set<Attached> all = new LinkedHashSet<>();
+
+  static List<Attached> in(Run run) {
+    List<Attached> found = new ArrayList<>();
+    long position = run.start();
+    for (FieldRecord record : run.records()) {
+      for (Attachment file : record.details().attachments()) {
+        found.add(Attached.of(run.unit(), position, record, file));
+      }
+      position++;
+    }
+    return found;
+  }
+
+  void see(Run run) {
+    addAll(in(run));
+  }
+
+  void addAll(Collection<Attached> more) {
+    all.addAll(more);
+  }
+
+  boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  /** Those that no order on any of these branches erases. */
+  List<Attached> kept(List<Roster> branches) {
+    Erasures orders = Erasures.onAny(branches);
+    return all.stream().filter(attached -> !attached.isErasedBy(orders)).toList();
+  }
+
+  /** Those whose files only erased records name. */
+  List<Attached> erased(List<Roster> branches) {
+    Set<Hash> kept =
+        kept(branches).stream().map(each -> each.file().hash()).collect(Collectors.toSet());
+    return all.stream().filter(each -> !kept.contains(each.file().hash())).toList();
+  }
+}
