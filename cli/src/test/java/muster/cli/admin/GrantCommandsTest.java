@@ -7,13 +7,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.input.RecordJson;
+import muster.client.unit.Connector;
+import muster.client.unit.TlsConnector;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
+import muster.protocol.wire.GrantMessage;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -278,6 +285,43 @@ class GrantCommandsTest extends OnAFreshCluster {
     site.total("h0");
 
     assertThat(grant("u0", "--supersedes=road").out()).contains("#0 set road:N1");
+  }
+
+  @Test
+  void aHubThatCannotTellOfDenialsIsNotAsked() throws IOException {
+    record OldHub(Connector.Link real, List<Message> sent) implements Connector.Link {
+      @Override
+      public String release() {
+        return "0.4.0";
+      }
+
+      @Override
+      public void send(List<byte[]> frames) throws IOException {
+        frames.forEach(frame -> sent.add(Wire.decode(frame)));
+        real.send(frames);
+      }
+
+      @Override
+      public byte[] receive() throws IOException {
+        return real.receive();
+      }
+
+      @Override
+      public void close() throws IOException {
+        real.close();
+      }
+    }
+    grant("u0", "--writes=supply");
+    addWhileAway(site.dir("u0"), 1);
+    List<Message> sent = new CopyOnWriteArrayList<>();
+    Connector old =
+        (hub, address, key) -> new OldHub(new TlsConnector().connect(hub, address, key), sent);
+
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withConnector(old))) {
+      assertThat(unit.flush(Duration.ofMinutes(1)).saved()).isEqualTo(1);
+    }
+
+    assertThat(sent).noneMatch(GrantMessage.class::isInstance);
   }
 
   private static void addWhileAway(Path folder, int amount) throws IOException {

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jdk.net.ExtendedSocketOptions;
+import muster.io.tls.Tls;
 import muster.io.tls.TlsLink;
 import muster.proof.codec.MalformedException;
 import muster.protocol.wire.Wire;
@@ -152,6 +153,11 @@ final class CircuitLink implements Connector.Link {
     if (failure != null || socket.isClosed()) {
       throw new IOException("the link has ended", failure);
     }
+  }
+
+  @Override
+  public @Nullable String release() throws IOException {
+    return Tls.peerVersion(tls.session());
   }
 
   @Override

@@ -160,6 +160,12 @@ final class Driver implements UploadRunner.RecordSide {
     return otherBranches;
   }
 
+  /** Whether that is a link, to a hub that can be asked about denials and records. */
+  boolean takesQuestions(long link) {
+    LinkRunner connection = connections.get(link);
+    return link >= 0 && (connection == null || !connection.refusesQuestions());
+  }
+
   KnownDenials denials() {
     return denials;
   }
@@ -174,7 +180,7 @@ final class Driver implements UploadRunner.RecordSide {
     while (!denials.covers(saved.size(), rosterSize)) {
       long link = link();
       Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      if (link < 0 || !left.isPositive()) {
+      if (!takesQuestions(link) || !left.isPositive()) {
         return false;
       }
       send(link, denials.question(rosterSize, saved));
@@ -231,7 +237,7 @@ final class Driver implements UploadRunner.RecordSide {
     long unit = folder.self().id();
     if (roster.grants(unit) != null
         && progress.saved() > 0
-        && node.link() >= 0
+        && takesQuestions(node.link())
         && !denials.covers(progress.saved(), roster.size())
         && options.clock().get().millis() >= askDenialsAtMillis) {
       askDenialsAtMillis = options.clock().get().millis() + ASK_DENIALS_EVERY_MILLIS;

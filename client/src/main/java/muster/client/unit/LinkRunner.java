@@ -3,6 +3,7 @@ package muster.client.unit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,7 @@ final class LinkRunner {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Thread writer;
   private volatile @Nullable Link link;
+  private volatile @Nullable String release;
 
   LinkRunner(
       Dial dial,
@@ -43,6 +45,11 @@ final class LinkRunner {
     this.writer =
         Thread.ofVirtual().name("unit-link").unstarted(() -> write(connector, addresses, key));
     writer.start();
+  }
+
+  /** Whether the hub is of 0.4.0, which ends a link on a question about denials or records. */
+  boolean refusesQuestions() {
+    return Objects.equals(release, "0.4.0");
   }
 
   void send(Message message) {
@@ -74,6 +81,7 @@ final class LinkRunner {
   private void write(Connector connector, AddressBook addresses, SigningKey key) {
     Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key, this::reached);
     try (Link open = AddressRace.run(addresses, dial.hub().host(), attempt, LinkRunner::close)) {
+      release = open.release();
       link = open;
       Thread reader = Thread.ofVirtual().name("unit-link").start(() -> read(open));
       try {

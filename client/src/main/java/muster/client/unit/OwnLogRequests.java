@@ -110,7 +110,7 @@ final class OwnLogRequests implements LogReader.Hubs {
   private <T> @Nullable T askOnce(
       long link, OwnLogMessage question, Deadline deadline, Supplier<@Nullable T> answer)
       throws IOException {
-    if (link < 0) {
+    if (!driver.takesQuestions(link)) {
       return null;
     }
     asking.lock();
