@@ -26,38 +26,53 @@ Only the last was built. The others failed on paper.
 | Keep the last file in the unit's folder | Other units lack it, and it is a second store |
 | **Inherit names from the last version, and name other rows by the rows above them** | Chosen. With no knowledge, a name is the same only if the key's earlier amounts are, so lack of knowledge costs a doubt |
 
+## The first design, which guessed
+
+Release 0.4.0 paired the rows of two versions by edit distance, and dated all but key-mended rows by the new file. Four scripts broke it with plain use: a moved row,
+a returning row, a rewritten neighbour, and an equal row in place of another. Its model had two columns, judged only the end of a story, and let one excuse pardon all of it.
+
 ## How it works
 
-- Each row's blob has its order as a decimal, and a hash of its other cells. An inserted row gets a fraction, so it is still the only row written.
-  Fractions grow where rows are always inserted at one place, and start again when all rows are written, which is at least every 900 versions.
-- The last version is read from the outbox, or else from `--hub`, where it costs a read of the kind's history. So does a sheet that two units import to.
-- If insertions alone explain the new file, all rows keep their names. Otherwise the rows are paired by edit distance in windows of 1,024, with a mend costing less than half of an
-  insertion. Rows that have only moved keep their names if their key and other cells still have the same amounts.
-- A row whose key was mended keeps its first time, so a count that is later finds it late. A mended amount takes the new time, or a sheet of running figures would never be fresh.
-  Named rows can have no such blob, since it would make equal rows conflict. They all keep their times.
+Only a ledger that has purely grown gives all its new rows the file's time.
+
+- Each row's blob has its order as a decimal, and a hash of its cells but the key and amount. An inserted row gets a fraction, so it is the only row written.
+- `LedgerGrowth` lists the ways of growing: at the end, on top, anywhere, and with renumbered lines. Each says whose other cells may have been edited.
+- Otherwise a row keeps its name and time only if the file has as many exact copies of it. Any other row gets a fresh name, and the oldest time that it could have had.
+  The merge's rule for late records then raises the doubt, and only a later count ends it.
+- A row that returns from an older version gets its old time and a fresh name.
+- A key with a backdated row gets a row of 0 with the file's time. Otherwise running figures would never look fresh.
+- With no sight of the last version, its hash still shows whether the file starts with its rows. If not, all rows take the ledger's oldest time.
 - Every step is a pass over an external sort, so memory does not grow with the file.
 
-**A wrong guess.** Matching each old row to the first equal new one looked harmless. When 1,500 rows of a few amounts were put on top of 1,500, the counted names went to the new rows, and a later mend was
-blamed on the wrong ones. One block of insertions is now tried first.
+| Tried or weighed | Outcome |
+|---|---|
+| Cells that occur in both versions must always match | On paper, it doubts a status that goes from "due" to "paid", and a column of line numbers |
+| Every fresh row takes the oldest time of all that went | Built. Mending soap put water in doubt if it gained a row in that saving. A row that leaves another with its key and cells now dates only rows with its key or amount |
+| Any row that an older version had is returning | On paper, a 100 that was mended to 50 would put the next true 100 in doubt. The key must also have had more rows with those cells |
+| Rows above the first change keep their names | Not built. It guesses which of two equal rows was mended |
+| `List.hashCode` for the cells | Built. Waybill numbers collided with the hashes of 0.4.0, so it is a real hash now |
+| Matching each old row to the first equal new one | Wrong when many equal rows are put on top, so that shape is tried first |
 
-## The models
+## The model
 
-`ShelfModelTest` has the typos back, with a plain twin of the naming. Of 10,000 stories, 7 are wrong with no doubt, and in each an importer was given a file that inserting rows would give too.
+`LedgerModelTest` runs the real importer and merge, and judges both keys after every step. An excuse covers the keys involved, until they are counted.
+With the first design, 300 stories of each habit had 27 silently wrong `ROUGH` stories, one `MENDED`, and one clean `REMARKED` story in doubt.
+It then found two faults in the new design: a remark that was edited back looked like a returning row, and a second unit knew no version before an undo.
 
-`LedgerModelTest` runs the real importer at two units, with two keys and three amounts, so that chance likenesses are common.
+The excuses for a line that gives its place to an equal one were added after such stories failed. A hash cannot tell a new waybill from an edited remark.
 
-| 4,000 stories each | Right | Right, in doubt | Wrong, in doubt | Wrong, with the file of an innocent edit | Wrong otherwise |
-|---|---|---|---|---|---|
-| Rows are appended, and no unit asks a hub | 4,000 | 0 | 0 | 0 | 0 |
-| Rows are inserted anywhere | 4,000 | 0 | 0 | 0 | 0 |
-| One row in four may be mistyped | 2,747 | 160 | 1,054 | 39 | 0 |
+## Tests that changed
 
-Two of the 39 swap two amounts of a key while another key grows. We excused them after seeing them: that is the file of a sort and an append, and a doubt would hit every key of a sorted sheet.
+- `aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended` now adds waybills before it removes rows. Without them it demanded a guess at which of 500 equal rows went.
+- `aCorrectionThatIsCutShortAnywhereCountsWholeOrNotAtAll` expects two more records, the rows of 0.
 
 ## What is left
 
-- Mends that give the very file of an insertion or a sort. A row in which both key and amount were mended, or an amount of 0, is likewise a new delivery to the byte.
-- Rows with `--time` keep their old names, since a mended one is late. One case passes: a row's key is mended, and the same edit adds a row with its old key, amount and time.
-  For that key it is the same rows, so only the other key can be in doubt.
-- Needless doubts, on counted keys only: one edit both sorts and changes a key's rows and no column tells them apart; over 1,024 rows are inserted together with a mend; or a ledger
-  that has not only grown at its end is imported where neither the outbox nor a hub shows its last version. A sorted ledger is also written again whole, once, when it next changes.
+These are wrong with no doubt, since another true story gives the same rows and hashes:
+
+- A mend that gives the very file of an insertion or a sort: `100, 100` becomes `50, 100, 100`.
+- A row that is replaced, on its line, by one with the same key and amount. It is the file of an edited remark.
+- A row that is changed while it is left out. It is the file of a deletion and a new delivery.
+- A row mended in both key and amount, while its old key gains a row with the same other cells. It is the file of a mended amount and a new delivery.
+
+Rows with `--time` keep their old names, since a mended one is late. The manual lists the needless doubts.

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import muster.client.decision.CheckedRead;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
@@ -80,13 +81,16 @@ public final class Adoption {
     List<Keys> leftOut = new ArrayList<>();
     for (Result.Sum sum : sums) {
       Series series = sum.series();
-      List<Report> old = doubtedForTheirAge(series, now);
+      List<Result> doubts = doubtsOn(series, now);
+      List<Report> old = doubts.stream().flatMap(Adoption::ifForItsAge).toList();
       if (old.isEmpty()) {
         continue;
       }
       if (doubtedThen.contains(series)
           || isLastCorrectedBlindly(old)
-          || !old.stream().allMatch(basis::reaches)) {
+          || !old.stream().allMatch(basis::reaches)
+          || old.size() < doubts.size()
+          || !new SumHistory(now, series).totalWithin(basis).equals(sum.total())) {
         leftOut.add(Keys.one(series.kind(), series.key()));
       } else {
         var found = new Stocktake(series.kind(), series.key(), sum.total());
@@ -97,18 +101,18 @@ public final class Adoption {
     return new Adopted(span.from(), span.to(), leftOut);
   }
 
-  private static List<Report> doubtedForTheirAge(Series sum, CheckedRead now) throws IOException {
-    List<Report> old = new ArrayList<>();
-    now.visit(
-        Question.of(new Question.DoubtsOn(sum.kind(), sum.key())),
-        row -> {
-          if (row instanceof Result.Doubt(Cause cause, Report record)
-              && (cause == Cause.OLD_CORRECTION || cause == Cause.IMPORTED_TWICE)
-              && record.series().equals(sum)) {
-            old.add(record);
-          }
-        });
-    return old;
+  private static List<Result> doubtsOn(Series sum, CheckedRead now) throws IOException {
+    List<Result> doubts = new ArrayList<>();
+    now.visit(Question.of(new Question.DoubtsOn(sum.kind(), sum.key())), doubts::add);
+    doubts.removeIf(doubt -> !doubt.series().equals(sum));
+    return doubts;
+  }
+
+  private static Stream<Report> ifForItsAge(Result doubt) {
+    return doubt instanceof Result.Doubt(Cause cause, Report record)
+            && (cause == Cause.OLD_CORRECTION || cause == Cause.IMPORTED_TWICE)
+        ? Stream.of(record)
+        : Stream.empty();
   }
 
   /** A correction of 0.2 has no blob to say what it saw, so 0.3 could not tell if it was right. */

@@ -103,7 +103,7 @@ public final class CountBasis {
     return proof.label() == Label.COMPLETE;
   }
 
-  /** The count's record. A slow clock cannot date it before the proof. */
+  /** The count's record. It is never dated before the proof. */
   FieldRecord recordInPlaceOf(List<RecordId> mistyped, Stocktake found, long timeMillis) {
     return record(
         found,
@@ -146,6 +146,20 @@ public final class CountBasis {
 
   List<RecordId> replacedBy(Stocktake found) {
     return setAmounts.getOrDefault(found.keys(), List.of());
+  }
+
+  /**
+   * A row of a sheet can supersede nothing. For such a count, this gives the addition of 0 that
+   * ends the key's stocktakes written with {@code set}, if it has any.
+   */
+  public List<FieldRecord> endingSetAmounts(UnitFolder unit, String kind, String key) {
+    List<RecordId> ids = setAmounts.get(Keys.one(kind, key));
+    if (ids == null) {
+      return List.of();
+    }
+    requireEnding(unit, new Series(kind, key, Op.SET), ids);
+    return List.of(
+        FieldRecord.of(kind, key, Op.ADD, asOfMillis(), "", ids, new byte[] {'0'}, new byte[0]));
   }
 
   /**

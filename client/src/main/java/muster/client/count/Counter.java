@@ -2,6 +2,7 @@ package muster.client.count;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.api.Names;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one unit's counts. A count says what it covers, so two of them never add up. */
 public final class Counter {
+  /** People give times in whole seconds. */
+  private static final long ROUNDING_MILLIS = 1_000;
+
   private final OwnLog log;
 
   /** For a unit that this program has open, give {@link OwnLog#of}. */
@@ -44,6 +48,17 @@ public final class Counter {
     CountBasis seen = CountBasis.of(request.seen(), log.folder());
     Long given = request.timeMillis();
     long timeMillis = given == null ? Math.max(nowMillis, millisAt(hub, fresh)) : given;
+    if (timeMillis < seen.asOfMillis() - ROUNDING_MILLIS) {
+      throw given == null
+          ? new RefusedException(
+              "This unit's clock is behind the proof, so it cannot tell what came during the counting.",
+              "Nothing was written. Give --hub, or the true time when the counting ended with --time.")
+          : new RefusedException(
+              "That --time is before the proof, of "
+                  + Instant.ofEpochMilli(seen.asOfMillis())
+                  + ", so the count would swallow whatever came between.",
+              "Nothing was written. Give a proof from before the counting, or count the shelf again.");
+    }
     if (request.restLater()) {
       HubReads asked = required(hub, "--rest-later needs --hub, to see what has come.");
       CheckedRead now = readNow(found.keys(), asked, fresh);
@@ -84,8 +99,8 @@ public final class Counter {
     long startMillis = log.nowMillis();
     CheckedRead read = readNow(found.keys(), hub, fresh);
     CountBasis basis = CountBasis.of(read.file(), read.proof());
-    var during = SumHistory.Interval.of(startMillis, log.nowMillis(), basis);
-    Stocktake atRead = found.plus(historyOf(found, read).moved(during, found.includes()));
+    var during = ReadWait.of(startMillis, log.nowMillis(), basis);
+    Stocktake atRead = found.plus(during.moved(historyOf(found, read), found));
     return write(found, basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 

@@ -65,7 +65,7 @@ public final class Resolver {
       OwnKnowledge known = new OwnKnowledge(log, List.of(keys));
       CheckedRead read = CheckedRead.of(hub, List.of(values(), doubts()), known, fresh);
       CountBasis basis = CountBasis.of(read.file(), read.proof());
-      var during = SumHistory.Interval.of(startMillis, log.nowMillis(), basis);
+      var during = ReadWait.of(startMillis, log.nowMillis(), basis);
       List<FieldRecord> records = records(log.folder(), read, basis, during);
       // Only a `set` record would bury what the unit has written meanwhile.
       Outbox.Span span =
@@ -81,8 +81,7 @@ public final class Resolver {
   }
 
   private List<FieldRecord> records(
-      UnitFolder unit, CheckedRead read, CountBasis basis, SumHistory.Interval during)
-      throws IOException {
+      UnitFolder unit, CheckedRead read, CountBasis basis, ReadWait during) throws IOException {
     List<Result> values = read.firstPage(values()).results();
     List<Result> doubted = doubted(read);
     Op op = opOf(values, doubted);
@@ -116,14 +115,14 @@ public final class Resolver {
       if (found == null) {
         records.add(record(op, json, during.toMillis(), share));
       } else if (records.isEmpty()) {
-        records.add(basis.record(found.plus(moved(counted, during)), during.fromMillis(), share));
+        records.add(
+            basis.record(found.plus(moved(counted, during, found)), during.fromMillis(), share));
       } else {
         records.add(record(Op.ADD, "0", during.toMillis(), share));
       }
     }
     for (Series other : lookAlikes) {
-      var none = new Stocktake(other.kind(), other.key(), BigInteger.ZERO);
-      records.add(basis.record(none, during.fromMillis(), List.of()));
+      records.add(basis.record(noneOf(other), during.fromMillis(), List.of()));
     }
     return records;
   }
@@ -163,12 +162,17 @@ public final class Resolver {
   }
 
   /** What the user has seen is part of the value, whatever its time. */
-  private BigInteger moved(List<SumHistory> sums, SumHistory.Interval during) throws IOException {
+  private BigInteger moved(List<SumHistory> sums, ReadWait during, Stocktake found)
+      throws IOException {
     BigInteger total = BigInteger.ZERO;
     for (SumHistory sum : seen.isEmpty() ? sums : List.<SumHistory>of()) {
-      total = total.add(sum.moved(during, List.of()));
+      total = total.add(during.moved(sum, keys.contains(sum.sum()) ? found : noneOf(sum.sum())));
     }
     return total;
+  }
+
+  private static Stocktake noneOf(Series lookAlike) {
+    return new Stocktake(lookAlike.kind(), lookAlike.key(), BigInteger.ZERO);
   }
 
   private void requireSeen(List<RecordId> ended, List<SumHistory> counted, Names names)

@@ -3,7 +3,6 @@ package muster.client.count;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import muster.client.decision.CheckedRead;
 import muster.client.input.RefusedException;
 import muster.client.read.KeyDoubt;
@@ -24,73 +22,31 @@ import muster.merge.Series;
 import muster.merge.Spelling;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.RecordRole;
 
 /** Finds records of a sum that a read has, and that the person who counted cannot have known. */
 record SumHistory(CheckedRead read, Series sum) {
   private static final int MAX_UNSEEN_OF_A_UNIT = 20;
 
-  /** The time that a read took. */
-  record Interval(long fromMillis, long toMillis) {
-    /** From times by the unit's clock, which is put forward if the proof shows it to be slow. */
-    static Interval of(long startMillis, long endMillis, CountBasis read) {
-      long slowMillis = Math.max(0, read.asOfMillis() - endMillis);
-      return new Interval(startMillis + slowMillis, endMillis + slowMillis);
-    }
+  /**
+   * Whether a record that changes the sum is dated after the one time, and no later than the other.
+   */
+  boolean hasChangeBetween(long fromMillis, long toMillis) throws IOException {
+    var newest = new Question.NewestOn(sum.kind(), sum.key(), toMillis, true);
+    return read.firstPage(Question.of(newest)).results().stream()
+        .anyMatch(row -> row instanceof Report last && last.timeMillis() > fromMillis);
   }
 
-  /**
-   * The takes and deliveries of the time in which the read waited for its hub. A record that is
-   * dated after that shows a fast clock, so its unit's earlier ones may be of any age, and pass for
-   * counted.
-   */
-  BigInteger moved(Interval during, List<String> included) throws IOException {
-    var newest = new Question.NewestOn(sum.kind(), sum.key(), during.toMillis, true);
-    if (read.firstPage(Question.of(newest)).results().stream()
-        .noneMatch(row -> row instanceof Report last && last.timeMillis() > during.fromMillis)) {
-      return BigInteger.ZERO;
-    }
-    List<Report> moves = new ArrayList<>();
-    Map<Long, Long> lastAhead = new HashMap<>();
-    Set<Object> counted = new HashSet<>(included);
+  /** What the additions that an earlier proof had come to today. */
+  BigInteger totalWithin(CountBasis earlier) throws IOException {
+    BigInteger[] total = {BigInteger.ZERO};
     visit(record -> {
-      if (record.timeMillis() > during.toMillis) {
-        lastAhead.merge(record.id().unit(), record.id().position(), Math::max);
-      } else if (record.timeMillis() > during.fromMillis) {
-        moves.add(record);
-      } else if (record.status() == Report.Status.REPEAT
-          || record.status() == Report.Status.DUPLICATE) {
-        counted.addAll(sameFactBy(record));
+      if (record.op() == Op.ADD
+          && record.status() == Report.Status.COUNTED
+          && earlier.reaches(record)) {
+        total[0] = total[0].add(new BigInteger(record.content().valueText()));
       }
     });
-    moves.removeIf(move ->
-        move.status() != Report.Status.COUNTED
-            || move.id().position() <= lastAhead.getOrDefault(move.id().unit(), -1L));
-    if (moves.stream().anyMatch(SumHistory::isUnclear)) {
-      throw new IOException(
-          "A file was imported into the sum, or a take was cancelled, while it was read."
-              + " Nothing was written. Try again, with what is true now.");
-    }
-    return moves.stream()
-        .filter(move -> move.op() == Op.ADD && move.supersedes().isEmpty())
-        .filter(move -> Collections.disjoint(counted, sameFactBy(move)))
-        .filter(move -> !included.contains(move.requestId()))
-        .map(move -> new BigInteger(move.content().valueText()))
-        .reduce(BigInteger.ZERO, BigInteger::add);
-  }
-
-  /** A row may be new stock, or another version of one that was counted. */
-  private static boolean isUnclear(Report move) {
-    return move.details().row() != null || move.details().role() == RecordRole.CANCEL;
-  }
-
-  private static List<Object> sameFactBy(Report record) {
-    return Stream.<Object>concat(
-            Stream.of(record.identity().text(), record.details().name())
-                .filter(text -> !text.isEmpty()),
-            Stream.of(Map.entry(record.id().unit(), record.requestId()))
-                .filter(request -> !request.getValue().isEmpty()))
-        .toList();
+    return total[0];
   }
 
   /**
@@ -164,7 +120,7 @@ record SumHistory(CheckedRead read, Series sum) {
     return byUnit.values().stream().flatMap(List::stream).toList();
   }
 
-  private void visit(Consumer<Report> visitor) throws IOException {
+  void visit(Consumer<Report> visitor) throws IOException {
     read.visit(
         Question.historyOf(sum.kind(), sum.key()),
         row -> {

@@ -42,6 +42,7 @@ public final class ImportRequest {
   Set<Long> totalsAt = Set.of();
   @Nullable BigInteger total;
   @Nullable Treatment older;
+  @Nullable CountBasis basis;
   @Nullable Count seen;
   long seenMillis = Long.MIN_VALUE;
   Charset encoding = UTF_8;
@@ -124,6 +125,7 @@ public final class ImportRequest {
 
   /** For {@link Op#COUNT}: what was on record before the counting began. */
   public ImportRequest seen(@Nullable CountBasis basis) {
+    this.basis = basis;
     seen = basis == null ? null : basis.plainCount();
     seenMillis = basis == null ? Long.MIN_VALUE : basis.asOfMillis();
     return this;

@@ -3,10 +3,12 @@ package muster.client.sheet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.client.count.CountBasis;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a file that are to be appended, in the order in which to append them. */
 final class PendingRows implements Closeable {
   private final SortedRows sorted;
+  private final List<FieldRecord> endings = new ArrayList<>();
   private List<Hash> keptParts = List.of();
   private String seed = "";
   private long keptRows;
@@ -84,6 +87,10 @@ final class PendingRows implements Closeable {
         kept.forEachMissing(filter::add);
       }
       skipped = filter.finish();
+      CountBasis basis = request.basis;
+      if (basis != null) {
+        forEachKey(key -> endings.addAll(basis.endingSetAmounts(own.unit(), request.kind, key)));
+      }
       keptParts = kept.parts();
       keptRows = kept.rows();
     }
@@ -112,6 +119,11 @@ final class PendingRows implements Closeable {
 
   void forEachKey(Consumer<String> action) {
     sorted.forEach(row -> action.accept(row.key()));
+  }
+
+  /** The records that supersede what counts among these rows replace. */
+  List<FieldRecord> endings() {
+    return endings;
   }
 
   long count() {

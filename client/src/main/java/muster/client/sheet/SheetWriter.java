@@ -92,6 +92,7 @@ final class SheetWriter {
       last.add(undo(replaced.kind(), replaced.sheet(), null, null, moved));
     }
 
+    last.addAll(pending.endings());
     return pending.records(
         Collections.emptyIterator(),
         (row, index) ->

@@ -58,4 +58,25 @@ class AdoptionTest {
     Adoption.Adopted again = new Adoption(before).adopt(desk, cluster.hub, Duration.ZERO);
     assertThat(again.to()).isEqualTo(again.from());
   }
+
+  @Test
+  void aSumThatHasLostARecordOrHasAnotherDoubtIsLeftOut(@TempDir Path temp) throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    MemoryUnit desk = cluster.enrol("desk");
+    MemoryUnit stolen = cluster.enrol("stolen");
+    String waybill = ADD.formatted("rice", "500,'id':'WB-1'");
+    desk.saveInVersion1(
+        ADD.formatted("water", OF_03.formatted(1)),
+        ADD.formatted("rice", OF_03.formatted(2)),
+        waybill);
+    stolen.saveInVersion1(waybill, ADD.formatted("water", 5000));
+    Evidence values =
+        cluster.hub.query(Question.ofPrefix("supply", ""), ReadOptions.RECENT).evidence();
+    cluster.revoke(stolen, 1);
+
+    Adoption.Adopted adopted =
+        new Adoption(Evidence.toFile(List.of(values))).adopt(desk, cluster.hub, Duration.ZERO);
+
+    assertThat(adopted.leftOut()).extracting(Keys::text).containsExactly("rice", "water");
+  }
 }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import muster.client.MemoryCluster;
+import muster.client.MemoryImports;
 import muster.client.MemoryUnit;
 import muster.client.input.RecordJson;
 import muster.client.input.RefusedException;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.TableFile;
 import muster.merge.Cause;
 import muster.merge.Keys;
 import muster.proof.crypto.Hash;
@@ -278,6 +283,74 @@ class CounterTest {
     new Counter(desk).count(new CountRequest(found, before, false, null), null, Duration.ZERO);
 
     requireSum(200);
+  }
+
+  @Test
+  void aTimeOrAClockThatIsBehindTheProofIsRefused() throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    var dated = new CountRequest(found(WATER, 600), before, false, cluster.nowMillis() - MINUTE);
+    assertThatThrownBy(() -> desk.count(dated)).hasMessageContaining("before the proof");
+
+    desk.setClockAhead(-MINUTE);
+    var undated = new CountRequest(found(WATER, 600), before, false, null);
+    assertThatThrownBy(() -> new Counter(desk).count(undated, null, Duration.ZERO))
+        .hasMessageContaining("clock is behind");
+    desk.count(undated);
+    requireSum(600);
+  }
+
+  @Test
+  void aWaitingCountBuriesNoNewerOneThatDiffers() throws IOException {
+    cluster.hub.duringNextRead(() -> {
+      depot.count(WATER, 200);
+      depot.flush();
+    });
+    assertThatThrownBy(() -> desk.count(WATER, 600)).isInstanceOf(SumChangedException.class);
+    requireSum(200);
+
+    cluster.hub.duringNextRead(() -> {
+      depot.count(WATER, 190);
+      depot.flush();
+    });
+    desk.count(WATER, 190);
+    requireSum(190);
+  }
+
+  @Test
+  void norADeliveryThatWasEnteredAndCorrectedMeanwhile() throws IOException {
+    cluster.hub.duringNextRead(() -> {
+      RecordId typo = depot.save(ADD.formatted("5,'name':'WB-1'"));
+      depot.save(ADD.formatted("50,'name':'WB-1','supersedes':['" + typo + "']"));
+    });
+    assertThatThrownBy(() -> desk.count(WATER, 600)).isInstanceOf(SumChangedException.class);
+    requireSum(550);
+  }
+
+  @Test
+  void norATakeByAFastClock() throws IOException {
+    depot.setClockAhead(2 * MINUTE);
+    cluster.hub.duringNextRead(() -> {
+      depot.save(ADD.formatted(-400));
+      cluster.pass(5_000);
+    });
+    assertThatThrownBy(() -> desk.count(WATER, 600)).isInstanceOf(SumChangedException.class);
+    desk.count(WATER, 200);
+    requireSum(200);
+  }
+
+  @Test
+  void aSheetOfCountsReplacesAStocktakeThatWasWrittenWithSet() throws IOException {
+    depot.save("{'kind':'supply','key':'water','op':'set','value':430}");
+    var request =
+        new ImportRequest("supply")
+            .op(Op.COUNT)
+            .key("item")
+            .value("n")
+            .seen(CountBasis.of(desk.beginCount(WATER), desk.folder()));
+    Path file = Files.writeString(temp.resolve("found.csv"), "item,n\nwater,420\n");
+    MemoryImports.at(desk, null, new Random(1))
+        .run(request, new TableFile(file, "found.csv", cluster.nowMillis()));
+    requireSum(420);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import muster.client.MemoryHub;
 import muster.client.MemoryUnit;
 import muster.client.carry.Rewriter;
 import muster.client.count.CountRequest;
+import muster.client.count.SumChangedException;
 import muster.client.decision.Decision;
 import muster.client.input.RefusedException;
 import muster.client.model.DepotTruth.Counted;
@@ -66,6 +68,7 @@ final class Depot {
   private final List<Waybill> waybills = new ArrayList<>();
   private final List<Truck> trucks = new ArrayList<>();
   private final List<Move> returned = new ArrayList<>();
+  private final Set<Op> refused = EnumSet.noneOf(Op.class);
   private final PaperLedger ledger;
   private Counting counting;
   private int serial;
@@ -232,6 +235,21 @@ final class Depot {
         != null) {
       reach("count");
     }
+  }
+
+  /** A careful count, whose hub answers only after something else has happened. */
+  void countSlowly(int unit, Action meanwhile) throws IOException {
+    cluster.hub.duringNextRead(() -> {
+      nextStep();
+      meanwhile.run();
+      nextStep();
+    });
+    countNow(unit, true);
+  }
+
+  /** Whether a command that writes such records has ever been refused. */
+  boolean wasRefused(Op op) {
+    return refused.contains(op);
   }
 
   void resolve(int unit) throws IOException {
@@ -424,7 +442,8 @@ final class Depot {
     device.forgetWritten();
     try {
       action.run();
-    } catch (RefusedException | IdInUseException e) {
+    } catch (RefusedException | IdInUseException | SumChangedException e) {
+      refused.add(op);
       tell("u%d is refused: %s".formatted(unit, e.getMessage()));
     } catch (IOException | UncheckedIOException e) {
       if (!device.hasDied()) {

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import muster.merge.Cause;
 import muster.merge.Keys;
+import muster.proof.log.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,11 @@ class DepotModelTest {
   @Test
   void aForkAmidPlainDeliveriesAndTakesRaisesNoDoubt() throws IOException {
     play(DepotModelTest::dayOfForks, 3);
+  }
+
+  @Test
+  void aCountThatWaitsForItsHubSwallowsNothing() throws IOException {
+    play(DepotModelTest::dayOfWaitingCounts, 3);
   }
 
   private interface Day {
@@ -106,6 +112,7 @@ class DepotModelTest {
     for (int step = 0; step < STEPS; step++) {
       depot.nextStep();
       cleanWork(depot, depot.random.nextInt(UNITS));
+      assertThat(depot.wasRefused(Op.COUNT)).as(depot::told).isFalse();
       assertThat(depot.check(depot.cluster.hub.view())).as(depot::told).isFalse();
       assertThat(depot.check(depot.viewOf(depot.random.nextInt(UNITS)))).as(depot::told).isFalse();
     }
@@ -129,6 +136,30 @@ class DepotModelTest {
         assertThat(depot.cluster.hub.view().sum(WATER)).as(depot::told).isEqualTo(sum);
       }
       assertThat(depot.check(depot.cluster.hub.view())).as(depot::told).isEqualTo(inDoubt);
+    }
+  }
+
+  /** The last unit's clock is a minute fast. */
+  private static void dayOfWaitingCounts(Depot depot) throws IOException {
+    depot.unit(UNITS - 1).setClockAhead(60_000);
+    for (int step = 0; step < 4; step++) {
+      int other = 1 + depot.random.nextInt(UNITS - 1);
+      depot.countSlowly(
+          0,
+          () -> {
+            switch (depot.random.nextInt(3)) {
+              case 0 -> depot.countNow(other, true);
+              case 1 -> depot.deliver(other, WATER.text(), 40, depot.random.nextBoolean(), false);
+              default -> {
+                depot.deliver(other, WATER.text(), 40, true, true);
+                depot.correct(other);
+              }
+            }
+            depot.unit(other).flush();
+          });
+      depot.flushAll();
+      assertThat(depot.check(depot.cluster.hub.view())).as(depot::told).isFalse();
+      depot.cluster.pass(MAX_SLOW_MILLIS);
     }
   }
 
