@@ -20,3 +20,4 @@ Rejected:
 ## Cost
 
 A unit with a grant exits with 3, and no longer with 0 and a warning, if no hub has judged its records in time.
+`Unit.awaitOutcome` takes no ruling from an earlier run, since that may be by an older roster. So after a restart such a unit needs a hub to say "saved".

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import muster.client.unit.WriteState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,16 @@ class DeniedBacklogTest extends OnAFreshCluster {
 
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(1);
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+  }
+
+  @Test
+  void aStoredRulingIsNoEvidenceSinceItsRosterMayBeOlder() throws IOException {
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(1);
+
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()))) {
+      assertThat(unit.awaitOutcome(List.of(138L), Duration.ZERO).state())
+          .isEqualTo(WriteState.UNJUDGED);
+    }
   }
 
   @Test

@@ -28,6 +28,7 @@ import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored unit answers from its saved log, and calls nothing saved without evidence. */
 class RestoredUnitTest extends OnAFreshCluster {
@@ -116,6 +117,22 @@ class RestoredUnitTest extends OnAFreshCluster {
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("was lost");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/offline-protected-retry-lists-lost-photo.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatWasQueuedWithNoLink() throws IOException {
+    protectCasualties();
+    site.copy("u0", "restored");
+    saveWithoutItsPhoto();
+    settled("restored").close();
+    try (Unit unit = offline("restored")) {
+      report(unit);
+    }
+
+    muster("flush", site.dir("restored"), "--wait=60s").exitedWith(1);
   }
 
   @Test

@@ -93,7 +93,11 @@ final class Outcomes {
   private Map<Long, UnitStatus> statusesOf(Collection<Long> positions, Deadline writers)
       throws IOException {
     Map<Long, UnitStatus> statuses = new HashMap<>();
+    boolean isFresh = positions.stream().allMatch(position -> hub.hasJudged(position + 1));
     UnitStatus status = unit.status();
+    if (!isFresh && status.grant() != null && !status.revoked()) {
+      status = status.judgedBy(Denials.ofEmptyLog(unit.id()));
+    }
     Deadline deadline = Deadline.after(writers.left().plus(RULING_WAIT));
     for (long position : new TreeSet<>(positions).reversed()) {
       UnitStatus.Limits grant = status.grant();

@@ -93,6 +93,11 @@ final class OwnLogRequests implements LogReader.Hubs {
     return null;
   }
 
+  /** Whether a hub has judged so many records in this run, and by the unit's newest roster. */
+  boolean hasJudged(long size) {
+    return driver.denials().covers(size, driver.roster().size());
+  }
+
   /** The denials of an earlier state of the saved log, or null if the hub in use does not tell. */
   @Nullable Denials denialsAt(Entry log, Deadline deadline) throws IOException {
     OwnLogMessage.TellEarlierDenials answer =
