@@ -34,6 +34,8 @@ passed for news, or the lack of bad news was taken for "saved".
 - An `add` with a file that goes to two units is a `name_conflict` if the kind is protected, or if the file is late at one. The sum is right. Putting every such file on an `add` of 0
   would end that, but would move attachments that programs read. It was left, and the shipped forms attach nothing to an `add`.
 
+Of about 4,900 new stories after those fixes, 24 failed, each with a key left with no candidate, as in [an open bug](bugs/withdrawal-leaves-closed-road-absent.md). The model was never run against the gateway of 0.4.0.
+
 ## Left
 
 - A protected `set` is compared together with its files. An edit that lacks them writes it again, which can contest the key.

@@ -2,7 +2,6 @@ package muster.cli.phone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +26,7 @@ import muster.proof.log.RecordId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases that {@link PhoneStory} does not draw. */
 class SubmissionsTest {
@@ -92,8 +92,8 @@ class SubmissionsTest {
         .containsExactly(gateway.unit.log.getFirst().id());
   }
 
-  /** Expected to fail: see journal/bugs/withdrawal-leaves-closed-road-absent.md. */
   @Test
+  @ExpectedToFail("journal/bugs/withdrawal-leaves-closed-road-absent.md")
   void aClosureIsHeardThoughTheOnlyOtherReportIsWithdrawn() throws IOException {
     send(Patrol.of("2", "road=R", "state=closed", finished(-1)));
     send(Patrol.of("1", "road=R", "state=open", finished(-2)));
@@ -103,9 +103,7 @@ class SubmissionsTest {
 
     List<String> heard = heard("R", List.of(gateway.unit.log, office.log));
 
-    assertThatThrownBy(() -> assertThat(heard).contains("closed"))
-        .as("Once this is fixed, keep only the inner assertion")
-        .isInstanceOf(AssertionError.class);
+    assertThat(heard).contains("closed");
   }
 
   @Test
