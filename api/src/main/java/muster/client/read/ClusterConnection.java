@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import muster.io.transfer.SignedRoster;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterConnection implements ReadConnection {
   static final Duration QUIET = Duration.ofSeconds(1);
 
-  /** For the first read at a hub, which is fresh, so that it has all that was saved. */
+  /** Reads at a new hub are fresh until one is complete, so that they have all that was saved. */
   private static final Duration FIRST_WAIT = Duration.ofSeconds(3);
 
   /** Less than a probe may take. */
@@ -52,6 +54,7 @@ final class ClusterConnection implements ReadConnection {
   private final BoundedCache<String, Paging> pagings =
       new BoundedCache<>(REMEMBERED, Paging::weight);
   private final BoundedCache<String, Frontier> lastFrontier = new BoundedCache<>(1);
+  private final CaughtUpHubs<HubConnection> caughtUp = new CaughtUpHubs<>();
   private volatile ReadSoFar shown = ReadSoFar.NONE;
   private volatile @Nullable HubConnection lastRead;
   private volatile long movedNanos;
@@ -113,7 +116,15 @@ final class ClusterConnection implements ReadConnection {
 
   @Override
   public Changes changes(ReadOptions options, Read<Changes> read) throws IOException {
-    return current(null, QUIET, options, read, Changes::reading).answer();
+    return noteShown(current(null, QUIET, options, read, Changes::reading).answer());
+  }
+
+  /** Holds later answers to the records that this page has passed. */
+  synchronized Changes noteShown(Changes page) {
+    if (fetchesProofs && page.reading().cursor() != null) {
+      shown = shown.with(page.cursor());
+    }
+    return page;
   }
 
   @Override
@@ -133,26 +144,34 @@ final class ClusterConnection implements ReadConnection {
     long startNanos = System.nanoTime();
     boolean searches = startNanos - nextSearchNanos >= 0 || options.fresh() != null;
     Duration wait = Objects.requireNonNullElse(options.fresh(), FIRST_WAIT);
-    HubConnection known = first != null ? first : lastRead;
+    long begun = caughtUp.now();
+    Set<HubConnection> askedFresh = ConcurrentHashMap.newKeySet();
     var rules =
         new HubRace.Rules<T>(
             answer -> !searches || label.apply(answer).complete(),
-            hub ->
-                (searches && (options.fresh() != null || !hub.equals(known)))
-                    ? proves(hub, options)
-                    : serves(hub),
+            hub -> (searches && askedFresh.contains(hub)) ? proves(hub, options) : serves(hub),
             quiet,
             timeout.plus(wait));
     HubRace.Won<T> won =
         race(
             first,
             rules,
-            hub ->
-                read.at(
-                    hub,
-                    options.fresh() == null && hub.equals(known)
-                        ? options
-                        : options.withFresh(left(wait, startNanos))));
+            hub -> {
+              if (options.fresh() == null
+                  && (first == null ? caughtUp.has(hub) : hub.equals(first))) {
+                return read.at(hub, options);
+              }
+              askedFresh.add(hub);
+              boolean justFailed = !searches && hub.equals(lastRead);
+              return read.at(
+                  hub, options.withFresh(justFailed ? PROBE_WAIT : left(wait, startNanos)));
+            });
+    // The next page of an open stream may have been sent before this call.
+    if (askedFresh.contains(won.hub())
+        && !won.hub().equals(first)
+        && label.apply(won.answer()).complete()) {
+      caughtUp.completedFreshRead(won.hub(), begun);
+    }
     if (!won.hub().equals(lastRead) && !won.hub().equals(first)) {
       movedNanos = System.nanoTime();
       lastRead = won.hub();
@@ -223,8 +242,25 @@ final class ClusterConnection implements ReadConnection {
     return remember(
         anyAnswer(
             last.hub(),
-            hub -> hub.equals(last.hub()) ? read.at(hub, options) : pageAt(frontier, hub, read)),
+            hub ->
+                hub.equals(last.hub())
+                    ? pageAtSameHub(frontier, hub, options, read)
+                    : pageAt(frontier, hub, read)),
         frontier);
+  }
+
+  /** A hub that has restarted has lost the cursor's proof, but still holds its frontier. */
+  private Reading pageAtSameHub(
+      Frontier frontier, HubConnection hub, ReadOptions options, Read<Reading> read)
+      throws IOException {
+    try {
+      return read.at(hub, options);
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_GONE) {
+        throw e;
+      }
+      return pageAt(frontier, hub, read);
+    }
   }
 
   /**
@@ -306,6 +342,7 @@ final class ClusterConnection implements ReadConnection {
       @Nullable HubConnection first, HubRace.Rules<T> rules, Call<T> call) throws IOException {
     HubRace<T> race = new HubRace<>(hubs.inOrder(first), rules, hub -> learningHubs(hub, call));
     HubRace.Won<T> won = race.run();
+    caughtUp.replied(won.hub());
     if (race.asked().size() > 1) {
       hubs.prefer(won.hub(), race.asked());
     }

@@ -84,7 +84,7 @@ final class MovingChangeStream implements ChangeStream {
       lent = false;
     }
     givenOut = true;
-    return last.page;
+    return cluster.noteShown(last.page);
   }
 
   @Override

@@ -20,6 +20,7 @@ import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -50,7 +51,10 @@ final class OnlineAudit {
       return null;
     }
     try {
-      return trust.require(checker.check(Evidence.toFile(List.of(reading.evidence())), nonce));
+      Verdict.Valid reply =
+          checker.check(Evidence.toFile(List.of(reading.evidence())), nonce).orThrow();
+      // A hub that does not claim to be current may not have heard of the pinned roster.
+      return reply.label() == Label.PROVISIONAL ? reply : trust.require(reply);
     } catch (MalformedException e) {
       throw new MalformedException("the hub's reply to a challenge fails: " + e.getMessage());
     }
@@ -132,14 +136,29 @@ final class OnlineAudit {
           && !reply.hub().equals(checked.hub())
           && !checked.confirmedBy().contains(reply.hub())
           && checked.frontier().entriesOf(lacked.unit()).contains(lacked)
-          && reply.frontier().entriesOf(lacked.unit()).stream()
-              .allMatch(own -> own.size() < lacked.size())) {
+          && !claims(reply, lacked)) {
         throw new IOException(
             reply.hub().name()
                 + " is behind the file, so audit "
                 + checked.hub().name()
                 + " or try later");
       }
+    }
+
+    /** A branch that is as long may be another one, as after a unit's restore. */
+    private boolean claims(Verdict.Valid proof, Entry entry) throws IOException {
+      for (Entry own : proof.frontier().entriesOf(entry.unit())) {
+        if (own.equals(entry)) {
+          return true;
+        }
+        if (own.size() > entry.size()) {
+          Peaks prefix = source.peaks(own, entry.size());
+          if (prefix == null || prefix.root().equals(entry.root())) {
+            return true;
+          }
+        }
+      }
+      return false;
     }
 
     private synchronized void count(int more) {

@@ -96,6 +96,39 @@ class VerdictTest extends OnAFreshCluster {
   }
 
   @Test
+  void aHubThatIsBehindThePinDoesNotMakeAProofInvalid() throws IOException {
+    site.stop("h0");
+    site.sign("set", "u1", "--region", "north").exitedWith(0);
+    site.submit("h2").exitedWith(0);
+    Path newer = prove("h2", "newer");
+    muster("verify", newer, "--trust", site.trust, "--pin").exitedWith(0);
+    site.stop("h1", "h2");
+    site.start("h0");
+
+    muster("verify", newer, "--trust", site.trust, "--audit", site.dir("h0")).exitedWith(3);
+  }
+
+  @Test
+  void aHubThatHasOnlyALongerBranchDoesNotMakeAProofInvalid() throws IOException {
+    site.copy("u0", "restored");
+    site.add("u0", "60s", 2).exitedWith(0);
+    prove("h0", "longer");
+    site.stop("h0", "h1", "h2");
+    site.add("restored", "0s", 1).exitedWith(3);
+    site.start("h1", "h2");
+    muster("flush", site.dir("restored"), "--wait", "60s");
+    Path forked = prove("h2", "forked");
+    site.stop("h1", "h2");
+    site.start("h0");
+
+    assertThat(
+            muster("verify", forked, "--trust", site.trust, "--audit", site.dir("h0"), "--full")
+                .exitedWith(3)
+                .out())
+        .contains("h0 is behind the file");
+  }
+
+  @Test
   void anAuditOfAHubThatIsCutOffCouldNotCheckThatItIsCurrent() {
     site.stop("h0", "h1");
 

@@ -200,6 +200,51 @@ class MovingReadersTest {
   }
 
   @Test
+  void aHubThatIsBehindIsNeverCompleteForAReaderThatAFeedShowedMore() throws IOException {
+    HubClient client = HubClient.open(desk);
+    ReadOptions fresh = ReadOptions.RECENT.withFresh(PATIENCE);
+    var start = client.changes(ChangeFilter.ALL, null, fresh).cursor();
+    cluster.cutOff(2, true);
+    cluster.save(0, road(1));
+    assertThat(keys(client.changes(ChangeFilter.ALL, start, fresh).reading())).contains("R1");
+    cluster.hub(0).close();
+    cluster.hub(1).close();
+
+    for (int read = 0; read < 3; read++) {
+      Reading moved = client.query(ROADS, ReadOptions.RECENT);
+      assertThat(moved.provisional()).isTrue();
+      assertThat(moved.hubsNeeded()).as("hubs that a fresh read has yet to hear").isPositive();
+    }
+  }
+
+  @Test
+  void aHubThatIsBehindCallsAKindThatItLacksProvisionalAndNotMisspelt() throws IOException {
+    Path hub = cluster.folder.hub(0);
+    muster("query", hub, "--kind=casualty", "--count", "--fresh=60s").exitedWith(2);
+    cluster.hub(1).close();
+    cluster.hub(2).close();
+
+    muster("query", hub, "--kind=casualty", "--count", "--fresh=1s").exitedWith(3);
+    muster("query", hub, "--kind=road", "--where=flooded=true", "--fresh=1s").exitedWith(3);
+  }
+
+  @Test
+  void theLaterPagesOfAnAnswerOutlastARestartOfItsHub() throws IOException {
+    cluster.save(0, road(1), road(2));
+    HubClient client = HubClient.openBriefly(desk);
+    Reading first = client.query(ROADS.withLimit(2), ReadOptions.RECENT.withFresh(PATIENCE));
+    int hub = stop(first.hub());
+    cluster.start(hub, UnaryOperator.identity());
+    cluster.save(0, road(3));
+    cluster.awaitCurrent(hub);
+
+    Reading second =
+        client.query(ROADS.withLimit(2).withCursor(first.cursor()), ReadOptions.RECENT);
+
+    assertThat(keys(second)).containsExactly("R2");
+  }
+
+  @Test
   void aTokensFileFollowsTheRoster() throws IOException {
     Path change = work.resolve("change");
     muster("roster", "set", authority(), "h1", "--name", "harbour", "-o", change).exitedWith(0);

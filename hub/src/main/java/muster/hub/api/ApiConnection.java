@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundInvoker;
@@ -131,9 +132,15 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // Netty raises the first event even while a long reply is going out.
-    if (event instanceof IdleStateEvent idle && !idle.isFirst()) {
+    if (event instanceof IdleStateEvent idle && !idle.isFirst() && !awaitsHub(context.channel())) {
       hangUp(context);
     }
+  }
+
+  /** Whether a request is in progress, and its reader has taken all that was sent. */
+  private boolean awaitsHub(Channel channel) {
+    return !calls.isEmpty()
+        && channel.bytesBeforeUnwritable() >= channel.config().getWriteBufferHighWaterMark();
   }
 
   static void hangUp(ChannelOutboundInvoker connection) {

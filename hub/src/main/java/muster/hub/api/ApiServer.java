@@ -51,7 +51,7 @@ public final class ApiServer implements AutoCloseable {
    */
   static final int MAX_CONNECTIONS = 4096;
 
-  /** Longer than any wait. Progress in reading or writing counts as activity. */
+  /** Progress in reading or writing counts as activity, as does work on a reply. */
   private static final int IDLE_SECONDS = 90;
 
   private static final int RENEWAL_SECONDS = 2;

@@ -3,6 +3,7 @@ package muster.hub.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -58,6 +59,7 @@ final class TableReplies {
 
   private final Semaphore places = new Semaphore(MAX_AT_ONCE, true);
   private final Map<RowBuffer, Long> spooledBytes = new ConcurrentHashMap<>();
+  private final RowRation largeRows = new RowRation(PATIENCE);
   private final Reads reads;
   private final ReadLimiter turns;
 
@@ -84,7 +86,7 @@ final class TableReplies {
     }
     Question question = ReadParameters.question(request).withLimit(Page.MAX_LIMIT);
     Instant asked = Instant.now();
-    Reading first = WrittenJson.forTable(reads.query(question, options));
+    Reading first = reads.query(question, options);
     if (first.warning() != null && !first.provisional()) {
       // An empty table has no row to say it in.
       throw ApiException.badRequest(first.warning());
@@ -157,12 +159,19 @@ final class TableReplies {
       throw new ApiException(
           503, "This hub is making as many long tables as it can. Try again, or ask another hub.");
     }
-    try (WholeAnswer answer = new WholeAnswer(this::page, question, first)) {
+    try (RowRation.Share room = largeRows.share();
+        WholeAnswer answer =
+            new WholeAnswer((asked, options) -> page(asked, options, room), question, first)) {
       for (Reading next = answer.nextPage(); next != null; next = answer.nextPage()) {
-        Reading page = next;
+        Reading page = parsed(next, room);
         label.add(page);
         turns.take(() -> {
           for (JsonNode listed : page.results()) {
+            if (question.subject() instanceof Question.ContestedKeys
+                && listed instanceof ObjectNode key) {
+              // Its whole value is read in its place, which may wait for room.
+              key.retain("kind", "key");
+            }
             JsonNode row = answer.withAllCandidates(listed, page);
             for (JsonNode candidate : row.path("candidates")) {
               if (!mayOmit && candidate.has("omitted")) {
@@ -174,6 +183,7 @@ final class TableReplies {
           }
           return page;
         });
+        room.close();
         check.run();
       }
     } finally {
@@ -181,10 +191,21 @@ final class TableReplies {
     }
   }
 
-  /** A row may be filled in during a turn, and to wait for a second one could last for ever. */
-  private Reading page(Question question, ReadOptions options) throws IOException {
+  private static Reading parsed(Reading page, RowRation.Share room)
+      throws ApiException, InterruptedException {
+    room.growTo(WrittenJson.largestResultBytes(page));
+    return WrittenJson.forTable(page);
+  }
+
+  /**
+   * A row may be filled in during a turn, and to wait for a second one could last for ever. A page
+   * that is read ahead stays text until it is printed.
+   */
+  private Reading page(Question question, ReadOptions options, RowRation.Share room)
+      throws IOException {
     try (var _ = ReadLimiter.lend()) {
-      return WrittenJson.forTable(turns.take(() -> reads.query(question, options)));
+      Reading page = turns.take(() -> reads.query(question, options));
+      return question.cursor() == null ? parsed(page, room) : page;
     } catch (InterruptedException _) {
       throw new InterruptedIOException("The reader has gone, or the hub is stopping.");
     }

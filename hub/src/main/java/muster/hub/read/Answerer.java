@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import muster.api.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
@@ -52,6 +53,12 @@ final class Answerer {
 
   /** Throws {@link IndexBehindException} if the index does not reach the frontier in time. */
   Answered answer(Query query, boolean rendered, ReadPoint proof) throws ApiException {
+    return answer(query, rendered, proof, () -> false);
+  }
+
+  private Answered answer(
+      Query query, boolean rendered, ReadPoint proof, BooleanSupplier provisional)
+      throws ApiException {
     byte[] asked = query.encode();
     Hash name = Hash.of(new Encoder().hash(proof.frontier().root()).bool(rendered).raw(asked));
     Answered known = kept.get(name);
@@ -61,13 +68,17 @@ final class Answerer {
     try {
       Query abridging = query.with(query.page().abridging());
       Answer answer = ask(abridging, proof);
-      if (query instanceof Query.Select select && select.page().after() == null) {
-        UnknownNames.refuse(select, answer, index, proof);
+      String unknown =
+          query instanceof Query.Select select && select.page().after() == null
+              ? UnknownNames.objection(select, answer, index, proof)
+              : null;
+      if (unknown != null && !provisional.getAsBoolean()) {
+        throw ApiException.badRequest(unknown);
       }
       // With nothing left out, this is also the answer to the query as it was asked.
       boolean abridged = answer.results().stream().anyMatch(Result::abridged);
-      Answered made = render(abridged ? abridging : query, answer, proof, rendered);
-      if (made.heldBytes() >= MIN_KEPT_BYTES) {
+      Answered made = render(abridged ? abridging : query, answer, proof, rendered, unknown);
+      if (unknown == null && made.heldBytes() >= MIN_KEPT_BYTES) {
         kept.put(name, made);
       }
       return made;
@@ -81,7 +92,17 @@ final class Answerer {
   }
 
   Answered answer(Question question, @Nullable Cursor cursor, ReadPoint point) throws ApiException {
-    Answered page = answer(Queries.of(question, cursor, point), question.rendered(), point);
+    return answer(question, cursor, point, () -> false);
+  }
+
+  /**
+   * A provisional copy may only be behind, so a kind or field that it lacks gets just a warning.
+   */
+  Answered answer(
+      Question question, @Nullable Cursor cursor, ReadPoint point, BooleanSupplier provisional)
+      throws ApiException {
+    Answered page =
+        answer(Queries.of(question, cursor, point), question.rendered(), point, provisional);
     return question.subject() instanceof Question.OneCandidate one ? page.only(one.id()) : page;
   }
 
@@ -95,7 +116,8 @@ final class Answerer {
     ask(NOTHING, proof);
   }
 
-  private Answered render(Query query, Answer answer, ReadPoint proof, boolean rendered) {
+  private Answered render(
+      Query query, Answer answer, ReadPoint proof, boolean rendered, @Nullable String unknown) {
     List<KeyDoubt> doubts =
         switch (query) {
           case Query.Values values when rendered ->
@@ -109,7 +131,8 @@ final class Answerer {
             ? new ResultJson(proof.roster(), true)
                 .marking(index.supersedesDenied(answer, proof.frontier(), proof.roster()))
             : null;
-    String warning = rendered ? UnknownNames.warning(query, answer, index, proof) : null;
+    String warning =
+        rendered && unknown == null ? UnknownNames.warning(query, answer, index, proof) : unknown;
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);

@@ -144,9 +144,15 @@ public final class Overview implements AutoCloseable {
 
     private Changes first(Start start, Basis basis) throws ApiException {
       ChangeFilter filter = subscription.filter();
-      if (filter.kind() != null && !filter.rows().equals(Filter.NONE)) {
+      if (filter.kind() != null
+          && !filter.rows().equals(Filter.NONE)
+          && !service.isProvisional(basis)) {
         answerer.requireIndexed(basis.proof());
-        UnknownNames.refuse(filter.kind(), filter.rows().fields(), index, basis.proof());
+        String unknown =
+            UnknownNames.objection(filter.kind(), filter.rows().fields(), index, basis.proof());
+        if (unknown != null) {
+          throw ApiException.badRequest(unknown);
+        }
       }
       return after(cursorOf(start, basis.proof()).text(), basis, null);
     }

@@ -21,6 +21,7 @@ import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Answers;
+import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
@@ -240,6 +241,12 @@ public final class ReadService implements Reads, AutoCloseable {
     return state != null && proof.claim().completeAt(clock.get(), maxAgeMillis, state.view());
   }
 
+  boolean isProvisional(Basis basis) {
+    Published state = desk.published();
+    return state == null
+        || Labelling.of(basis, state, clock.get(), pauses).label() == Label.PROVISIONAL;
+  }
+
   private static ApiException noAnswerYet(IndexBehindException cause) {
     return new ApiException(
         503, "No answer yet: " + cause.getMessage() + ". Try again soon, or ask another hub.");
@@ -290,7 +297,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private Reading answer(
       Question question, @Nullable Cursor cursor, Basis basis, ReadOptions options)
       throws ApiException {
-    Answered page = answerer.answer(question, cursor, basis.proof());
+    Answered page = answerer.answer(question, cursor, basis.proof(), () -> isProvisional(basis));
     List<JsonNode> results = opened(page.results(), question);
     Reading reading = finish(basis, page, page.authors(), options.includeProof());
     return reading.results().isEmpty() ? reading : reading.withPage(results, reading.cursor());

@@ -24,29 +24,30 @@ import org.jspecify.annotations.Nullable;
 final class UnknownNames {
   private UnknownNames() {}
 
-  /** Refuses a question that names a kind with no record, or a field that no record of it has. */
-  static void refuse(Query.Select query, Answer answer, QueryIndex index, ReadPoint point)
-      throws ApiException {
+  /** Says that a question names a kind with no record, or a field that no record of it has. */
+  static @Nullable String objection(
+      Query.Select query, Answer answer, QueryIndex index, ReadPoint point) throws ApiException {
     List<RowGroup> groups = Objects.requireNonNull(answer.summary()).groups();
     Set<String> unseen = unseenFields(query, groups);
-    if (!unseen.isEmpty() || !hasRows(groups)) {
-      refuse(query.keys().kind(), unseen, index, point);
-    }
+    return unseen.isEmpty() && hasRows(groups)
+        ? null
+        : objection(query.keys().kind(), unseen, index, point);
   }
 
-  static void refuse(String kind, Collection<String> fields, QueryIndex index, ReadPoint point)
+  static @Nullable String objection(
+      String kind, Collection<String> fields, QueryIndex index, ReadPoint point)
       throws ApiException {
     Set<String> unseen = new LinkedHashSet<>(fields);
     unseen.removeIf(FieldName::isOfKey);
     Set<String> known = index.fieldsOf(kind, unseen, point.frontier(), point.roster());
     if (known != null && known.containsAll(unseen)) {
-      return;
+      return null;
     }
     if (index.isOutOfReach()) {
       throw new ApiException(503, "No answer yet: the query index is behind. Ask another hub.");
     }
     if (known == null) {
-      throw ApiException.badRequest(noSuchKind(kind));
+      return noSuchKind(kind);
     }
     unseen.removeAll(known);
     RosterChange.ProtectKind rule = point.roster().protection(kind);
@@ -57,17 +58,16 @@ final class UnknownNames {
                   KeyDoubt.spelt(kind),
                   rule.clear().isEmpty() ? "none" : Words.some(rule.clear())));
     }
-    throw ApiException.badRequest(
-        "No record of kind %s here has %s. Their fields are: %s."
-            .formatted(
-                KeyDoubt.spelt(kind),
-                unseen.stream().map(UnknownNames::describe).collect(Collectors.joining(" or ")),
-                Words.some(
-                    known.stream()
-                        .filter(one -> !one.equals(FieldName.PLACE))
-                        .sorted()
-                        .map(KeyDoubt::spelt)
-                        .toList())));
+    return "No record of kind %s here has %s. Their fields are: %s."
+        .formatted(
+            KeyDoubt.spelt(kind),
+            unseen.stream().map(UnknownNames::describe).collect(Collectors.joining(" or ")),
+            Words.some(
+                known.stream()
+                    .filter(one -> !one.equals(FieldName.PLACE))
+                    .sorted()
+                    .map(KeyDoubt::spelt)
+                    .toList()));
   }
 
   /** A plain read is not refused, since a program may be waiting for its kind's first record. */

@@ -38,6 +38,17 @@ public record WrittenJson(byte[] utf8) implements JsonSerializable {
         page.cursor());
   }
 
+  /** The most JSON that {@link #forTable} parses at once for this page. */
+  public static int largestResultBytes(Reading page) {
+    return page.results().stream()
+        .mapToInt(result ->
+            result instanceof POJONode node && node.getPojo() instanceof WrittenJson json
+                ? json.utf8.length
+                : 0)
+        .max()
+        .orElse(0);
+  }
+
   static JsonNode readable(JsonNode result) {
     return switch (result instanceof POJONode node ? node.getPojo() : result) {
       case WrittenJson json -> json.parse();
