@@ -14,6 +14,7 @@ import muster.cli.read.RunningCluster.Ran;
 import muster.proof.crypto.Hash;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export is whole or says what it lacks, and one bad item keeps no other out. */
 class ExportFaultsTest extends OnAFreshCluster {
@@ -91,13 +92,8 @@ class ExportFaultsTest extends OnAFreshCluster {
 
   @Test
   void damageKeepsOutNoPhotoWhoseRecordTheHubHas() throws IOException {
-    site.stop("h0", "h1", "h2");
-    String photo = append("u0", "0s", 3, "rot-strikes-here");
-    Path stick = shelf.resolve("stick");
-    muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
-    site.start("h0", "h1", "h2").total("h0");
-    muster("ingest", site.dir("h0"), Files.copy(stick, root.resolve("alone"))).exitedWith(3);
-    site.total("h0");
+    String photo = saveWithoutItsPhoto("rot-strikes-here");
+    Path stick = root.resolve("stick");
     damage(stick, "rot-strikes-here", 40);
 
     muster("ingest", site.dir("h0"), stick).exitedWith(1);
@@ -146,13 +142,7 @@ class ExportFaultsTest extends OnAFreshCluster {
   @Test
   void aPhotoThatNeverArrivedIsGivenUpOnceItsUnitIsRevokedAndEnoughHubsSaySo() throws Exception {
     String saved = save("u0", "saved");
-    site.stop("h0", "h1", "h2");
-    String lost = append("u0", "0s", 3, "lost");
-    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
-    site.start("h0", "h1", "h2").total("h0");
-    muster("ingest", site.dir("h0"), Files.copy(root.resolve("stick"), root.resolve("alone")))
-        .exitedWith(3);
-    site.total("h0");
+    String lost = saveWithoutItsPhoto("lost");
     Path last = shelf.resolve("last");
     export(last).exitedWith(3);
     site.sign("revoke", "u0", "--keep", 2, "--hub", site.dir("h0")).exitedWith(0);
@@ -252,6 +242,31 @@ class ExportFaultsTest extends OnAFreshCluster {
     assertThat(link).isSymbolicLink();
     assertThat(verify(backup).exitedWith(0).out()).contains("1 record");
     verify(link).exitedWith(0);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/sync-by-proof-forgets-late-photo.md")
+  void aSyncByProofBringsThePhotoThatTheLastOneLeftOut() throws IOException {
+    String late = saveWithoutItsPhoto("late");
+    export(shelf.resolve("first")).exitedWith(3);
+    Path proof = root.resolve("site.proof");
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof).exitedWith(0);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    export(shelf.resolve("second"), "--since", proof).exitedWith(0);
+
+    assertThat(shelf.resolve("second.attachments/" + late)).exists();
+  }
+
+  private String saveWithoutItsPhoto(String key) throws IOException {
+    site.stop("h0", "h1", "h2");
+    String photo = append("u0", "0s", 3, key);
+    Path stick = root.resolve("stick");
+    muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
+    site.start("h0", "h1", "h2").total("h0");
+    muster("ingest", site.dir("h0"), Files.copy(stick, root.resolve("alone"))).exitedWith(3);
+    site.total("h0");
+    return photo;
   }
 
   private void replaceAllHubs(Path seen) throws IOException {
