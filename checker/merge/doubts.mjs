@@ -255,7 +255,7 @@ function buriedReport({ records, series, set }) {
     .reportsByDevice(series)
     .map((reports) => reports.slice(reports.findLastIndex(isResolved) + 1).filter(({ superseded }) => !superseded).slice(-MAX_REPORTS_SEARCHED))
     .flatMap((open) => open.filter((report, i) => !open.some((later, k) => k > i && ends(later, report))))
-    .filter((report) => !set.candidates.includes(report) && set.candidates.some((other) => !agree(other, report)));
+    .filter((report) => !set.candidates.includes(report) && (set.candidates.length === 0 || set.candidates.some((other) => !agree(other, report))));
 }
 
 function revived(at) {
