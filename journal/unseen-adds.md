@@ -14,6 +14,7 @@ Every such doubt is on a record that the count does not cover, or that it does n
 | Doubt every later entry of a name that ever had two amounts | It would come back after each count. An entry with the amount of the first covered one is the same again |
 | Compare with the amounts of all covered entries | Quadratic in the entries of one name |
 | Take only a covered add itself for seen | A transcript failed on a covered retry, and seed 238 of `DepotModelTest`'s clean days on a take of which only a cut-off copy was covered. Both count as seen |
+| Ask only of the added record whether a count includes its id | 100 hostile stories passed, but of 20,000, 1,077 of 600,000 steps were wrong with no doubt: a second entry or a correction has no such id. It is asked of the whole fact |
 | Let a denied add make its name known | Not done: a unit could then raise doubts outside its grant |
 | Follow corrections through any number of names | Quadratic in the index. It stops at eight |
 | Change the values to match | A count with no unit in its `includes` cannot say which record it meant, so no value is surely right |
@@ -23,6 +24,8 @@ Every such doubt is on a record that the count does not cover, or that it does n
 `ShelfStory` was judged once, at its end, and one excuse pardoned a whole story. Now each prefix of a story is finished and judged, a count clears the excuse,
 and half of the stories are protected. The habit `HOSTILE` has no excuse. Its clerks reuse and mistype waybills, correct them up to three times, enter them again
 undated, number their ids from 1, include by id and retype counts, amid restores, carries and revocations.
+
+Of 20,000 new hostile stories of 1 to 30 steps, judged at their ends, none was wrong with no doubt. Of as many clean ones, none was wrong or in doubt.
 
 ## Two true stories with the same records
 

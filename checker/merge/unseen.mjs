@@ -21,15 +21,15 @@ function knownFacts({ series, sum }) {
 export function notPlainlyNew({ series, sum }) {
   if (!sum.winner) return [];
   const standing = adds(series.standing);
-  const crossed = new Set([...knownFacts({ series, sum }), ...standing.filter(sum.takesIn).map(factOf)]);
+  const counts = liveCounts(series);
+  const folds = new Set(counts.flatMap(({ count }) => count.names.map(foldName)));
+  const isNamed = (add) => textsOf(add).some((text) => folds.has(foldName(text))) || counts.some((count) => lists(count, add));
+  const crossed = new Set([...knownFacts({ series, sum }), ...standing.filter((add) => sum.takesIn(add) || isNamed(add)).map(factOf)]);
   for (let round = 0; round < MAX_RENAMINGS; round++) {
     const corrections = standing.filter((add) => crossed.has(factOf(add))).flatMap(({ superseders }) => superseders);
     adds(corrections).filter((by) => by.series === series).forEach((by) => crossed.add(factOf(by)));
   }
-  const counts = liveCounts(series);
-  const folds = new Set(counts.flatMap(({ count }) => count.names.map(foldName)));
-  const isNamed = (add) => textsOf(add).some((text) => folds.has(foldName(text))) || counts.some((count) => lists(count, add));
-  return sum.added.filter((add) => add.amount !== 0n && (crossed.has(factOf(add)) || isNamed(add)));
+  return sum.added.filter((add) => add.amount !== 0n && crossed.has(factOf(add)));
 }
 
 export function presumedCounted({ series, sum }) {

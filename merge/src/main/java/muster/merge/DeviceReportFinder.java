@@ -46,7 +46,9 @@ final class DeviceReportFinder {
         });
   }
 
-  /** The reports that nothing has ended, that are no candidates, and that the value may not show. */
+  /**
+   * The reports that nothing has ended, that are no candidates, and that the value may not show.
+   */
   static Stream<PlacedRecord> buriedIn(SeriesRecords set) {
     if (reports(set).findAny().isEmpty()) {
       return Stream.empty();
@@ -77,7 +79,11 @@ final class DeviceReportFinder {
         .flatMap(sent -> DeviceReports.unended(sent).stream())
         .map(set.frontier()::at)
         .filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
-        .filter(one -> candidates.isEmpty() || candidates.stream().anyMatch(other -> !other.report().content().agreesWith(one.report().content())));
+        .filter(one ->
+            candidates.isEmpty()
+                || candidates.stream()
+                    .anyMatch(
+                        other -> !other.report().content().agreesWith(one.report().content())));
   }
 
   private static Stream<PlacedRecord> reports(SeriesRecords set) {

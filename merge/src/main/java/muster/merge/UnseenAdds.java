@@ -51,13 +51,6 @@ public final class UnseenAdds {
 
   /** The added records that are not plainly new. */
   Stream<PlacedRecord> crossing() {
-    ScratchTable crossed =
-        factsOf(
-            standing().filter(one -> known.has(LookupKey.ofFact(one)) || coverage.takesIn(one)));
-    // Each fact has the round that found it.
-    for (int round = 1; round <= MAX_RENAMINGS && spread(crossed, round); ) {
-      round++;
-    }
     ScratchTable included = records.newTable();
     MergedSum.liveCounts(sum)
         .map(CountCoverage::countOf)
@@ -65,11 +58,21 @@ public final class UnseenAdds {
           count.names().forEach(name -> included.add(LookupKey.ofFold(name)));
           count.records().forEach(id -> included.add(LookupKey.of(id)));
         });
+    ScratchTable crossed =
+        factsOf(
+            standing()
+                .filter(one ->
+                    known.has(LookupKey.ofFact(one))
+                        || coverage.takesIn(one)
+                        || handlesOf(one).anyMatch(included::has)));
+    // Each fact has the round that found it.
+    for (int round = 1; round <= MAX_RENAMINGS && spread(crossed, round); ) {
+      round++;
+    }
     return coverage
         .added()
         .filter(one -> one.amount().signum() != 0)
-        .filter(
-            one -> crossed.has(LookupKey.ofFact(one)) || handlesOf(one).anyMatch(included::has));
+        .filter(one -> crossed.has(LookupKey.ofFact(one)));
   }
 
   /** The adds that the count takes in unseen, and that are not plainly the same again. */

@@ -65,7 +65,9 @@ final class DeviceReportReader {
     return onEachBranch(set, DeviceReportReader::lasts);
   }
 
-  /** The reports that nothing has ended, that are no candidates, and that the value may not show. */
+  /**
+   * The reports that nothing has ended, that are no candidates, and that the value may not show.
+   */
   static List<RecordAddress> buriedIn(SetReader set) {
     Set<RecordAddress> unended = onEachBranch(set.series(), DeviceReportReader::unended);
     List<SetReader.Tip> candidates = unended.isEmpty() ? List.of() : set.candidates();
@@ -73,7 +75,9 @@ final class DeviceReportReader {
     return unended.stream()
         .filter(one -> {
           Content said = Content.of(set.series().source().read(one), false);
-          return candidates.isEmpty() || candidates.stream().anyMatch(other -> !set.contentOf(other, false).agreesWith(said));
+          return candidates.isEmpty()
+              || candidates.stream()
+                  .anyMatch(other -> !set.contentOf(other, false).agreesWith(said));
         })
         .toList();
   }

@@ -53,7 +53,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
 
   /** For an added record. */
   boolean isPlainlyNew(Posting add, Verdicts verdicts) {
-    return !isCrossed(add, UnseenAdds.MAX_RENAMINGS, verdicts) && !isNamedByAnyCount(add, verdicts);
+    return !isCrossed(add, UnseenAdds.MAX_RENAMINGS, verdicts);
   }
 
   /** Whether it supersedes a standing add of its sum that passes a test. */
@@ -92,6 +92,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
         own ->
             isKnown(add, own)
                 || onTop().takesIn(add, own)
+                || anyOfItsFact(add, own, one -> isNamedByAnyCount(one, own))
                 || (renamings > 0
                     && anyOfItsFact(
                         add,
