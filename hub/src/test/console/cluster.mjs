@@ -1,4 +1,5 @@
 // Three real hubs, any two of which save and prove, and a browser to look at the first.
+import assert from 'node:assert/strict';
 import { execFile, execFileSync } from 'node:child_process';
 import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
@@ -38,6 +39,12 @@ export async function startCluster(lowestPort = 16_900) {
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
   let files = 0;
 
+  async function append(unit, records, wait) {
+    const file = `${folder}/${files++}.jsonl`;
+    writeFileSync(file, records.map((record) => (typeof record === 'string' ? record : JSON.stringify(record))).join('\n'));
+    await muster('append', `${path}/units/${unit}`, file, '--wait', wait);
+  }
+
   return {
     path,
     hub,
@@ -46,10 +53,12 @@ export async function startCluster(lowestPort = 16_900) {
     /** An empty page's, which may call the hubs. */
     origin,
 
-    async save(unit, ...records) {
-      const file = `${folder}/${files++}.jsonl`;
-      writeFileSync(file, records.map((record) => (typeof record === 'string' ? record : JSON.stringify(record))).join('\n'));
-      await muster('append', `${path}/units/${unit}`, file, '--wait', '2m');
+    save: (unit, ...records) => append(unit, records, '2m'),
+
+    /** The hubs are paused meanwhile, so the unit cannot learn which ids another copy of it has used. */
+    async queueWhileAway(unit, ...records) {
+      this.signal('SIGSTOP', 'h0', 'h1', 'h2');
+      await assert.rejects(append(unit, records, '0s'), { code: 3 }).finally(() => this.signal('SIGCONT', 'h0', 'h1', 'h2'));
     },
 
     signal(signal, ...hubs) {

@@ -36,6 +36,8 @@ const alter = (page, path, change) =>
 
 before(async () => {
   cluster = await startCluster();
+  cpSync(`${cluster.path}/units/u2`, `${cluster.path}/units/restored`, { recursive: true });
+  await cluster.queueWhileAway('restored', set('ferry', 'reused', 'closed', { id: '7' }));
   await cluster.save('u0',
     set('road', 'R12', { state: 'open' }),
     set('bridge', 'B1', { state: 'open' }),
@@ -231,9 +233,8 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('a reused id, a hidden report and a doubled import are each named', async (t) => {
     const { path } = cluster;
-    cpSync(`${path}/units/u2`, `${path}/units/restored`, { recursive: true });
     await cluster.save('u2', set('ferry', 'reused', 'open', { id: '7' }));
-    await cluster.save('restored', set('ferry', 'reused', 'closed', { id: '7' }));
+    await muster('flush', `${path}/units/restored`, '--wait=2m');
     await cluster.save('u1', set('ferry', 'hidden', 'closed'), set('ferry', 'hidden', 'open', { time: '2020-01-01T00:00:00Z' }));
     writeFileSync(`${path}/fuel.csv`, 'item,amount\ndoubled,5\n');
     for (const unit of ['u0', 'u1']) {
@@ -474,6 +475,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     const page = await search(t, { kind: 'bridge' });
     const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download')]);
     assert.equal(download.suggestedFilename(), 'muster.proof');
+    await shows(page, '#download-note', 'holds no answer');
     await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`);
   });
 

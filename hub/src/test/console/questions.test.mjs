@@ -73,11 +73,28 @@ describe('questions', { concurrency: 3 }, () => {
   });
 
   test('the map says what it leaves out, and shows both sides of a contest', async (t) => {
-    await shows(await open(t, 'kind=road&show=map'), '#map-note', /4 on the map.*red: 2.*NOT ON THE MAP.*1 row/);
+    await shows(await open(t, 'kind=road&show=map'), '#map-note', /3 on the map.*red: 1.*NOT ON THE MAP.*1 row/);
     const page = await open(t, 'kind=road&key=R2&show=map');
-    await shows(page, '#map-note', '2 on the map');
+    await shows(page, '#map-note', '1 on the map');
     await page.click('#map');
     await shows(page, '.leaflet-popup', /R2 CONTESTED.*closed.*open/);
+  });
+
+  test('a click on the map opens every row at that spot', async (t) => {
+    const around = { type: 'Polygon', coordinates: [[[84.99, 27.49], [85.01, 27.49], [85.01, 27.51], [84.99, 27.51], [84.99, 27.49]]] };
+    await cluster.save('u2',
+      set('bridge', 'B1', { state: 'closed', lat: 27.5, lon: 85 }),
+      set('bridge', 'B2', { state: 'open', lat: 27.5, lon: 85 }),
+      set('bridge', 'B3', { state: 'flooded', geometry: around }));
+    const page = await open(t, 'kind=bridge&show=map');
+    await shows(page, '#map-note', '3 on the map');
+    await page.click('#map');
+    await shows(page, '.leaflet-popup', /B3.*flooded.*B2.*open.*B1.*closed/);
+  });
+
+  test('a history gives the op and the name of each record', async (t) => {
+    await cluster.save('u3', { kind: 'stock', key: 'rice', op: 'add', value: 5, name: 'WB-881' });
+    await shows(await open(t, 'kind=stock&show=history'), '#results', /add · named .?WB-881/i);
   });
 
   test("the map has the operator's base layers, runs no text, and loads nothing from elsewhere", async (t) => {

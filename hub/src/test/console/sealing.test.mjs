@@ -50,3 +50,53 @@ test("a hub's tables open what is erasable, and mark the rest", async () => {
   const [{ attachments }] = (await (await get('query?kind=casualty')).json()).results;
   assert.equal((await get(`attachments/${attachments[0].sha256}?open=true`)).status, 403);
 });
+
+test('sealed reports that disagree are not said to read alike, nor to be whole on the map', async (t) => {
+  await sign(['roster', 'kind'], 'found', '--seal', 'u1', '--clear', 'lat,lon');
+  await cluster.save('u0', set('found', 'F-1', { state: 'alive', lat: 27.5, lon: 85 }));
+  await cluster.save('u2', set('found', 'F-1', { state: 'dead', lat: 27.5, lon: 85 }));
+  const page = await cluster.open(t, { token: cluster.token, kind: 'found', show: 'map' });
+  await shows(page, '#results', 'cannot be compared');
+  assert.doesNotMatch(await textOf(page, '#results'), /read alike/);
+  await page.click('#map');
+  await shows(page, '.leaflet-popup', 'it is sealed');
+});
+
+test('a denied report is pointed out when it is the only one of its key, or the newest', async (t) => {
+  await cluster.save('u0', set('road', 'R1', 'open', { time: '2024-01-01T00:00:00Z' }));
+  await cluster.save('u3', set('road', 'R1', 'closed'), set('road', 'R2', 'closed'));
+  const change = `${cluster.path}/change`;
+  await muster('roster', 'set', `${cluster.path}/authority`, 'u3', '--writes', 'other', '--keep', '0', '--hub', cluster.hub, '-o', change);
+  await muster('roster', 'submit', cluster.hub, change);
+  const search = (key) => cluster.open(t, { token: cluster.token, kind: 'road', key });
+  await shows(await search('R2'), '#search-cautions', 'none that counts');
+  const page = await search('R1');
+  await shows(page, '#search-doubts', 'newer report from u3');
+  assert.equal(await page.locator('#search-label.good').count(), 0);
+});
+
+test('a picture that arrives late is shown by itself', async (t) => {
+  const page = await cluster.open(t, { token: cluster.token });
+  await page.route(/attachments\/[0-9a-f]{64}/, (route) => route.fulfill({ status: 404, json: { error: 'No hub has it.' } }), { times: 1 });
+  await page.fill('#kind', 'missing');
+  await page.press('#kind', 'Enter');
+  await page.locator('#results figure').scrollIntoViewIfNeeded();
+  await page.locator('#results figure img').waitFor();
+  await page.locator('#results figure', { hasNotText: 'not arrived' }).waitFor();
+});
+
+const OPEN = { todo: 'journal/bugs/console-open-faults.md' };
+
+test('an erased report of a sealed kind is called erased', OPEN, async (t) => {
+  await sign(['erase'], '--kind', 'found', '--key', 'F-1');
+  const page = await open(t, 'found');
+  await shows(page, '#search-count', '1 found');
+  assert.match(await textOf(page, '#results'), /Erased/);
+});
+
+test('two identical reports of an erasable kind are not listed as contested', OPEN, async (t) => {
+  for (const unit of ['u0', 'u2']) await cluster.save(unit, set('missing', 'M-3', { name: 'Bina' }));
+  const page = await cluster.open(t, { token: cluster.token, kind: 'missing', show: 'contested' });
+  await shows(page, '#search-count', 'found');
+  assert.doesNotMatch(await textOf(page, '#results'), /M-3/);
+});

@@ -7,6 +7,8 @@ import { bytes, element } from "./text.js";
 const PICTURES = ["image/jpeg", "image/png", "image/gif", "image/webp"];
 const MAX_UNASKED_BYTES = 8 << 20;
 const FETCH_MILLIS = 600_000;
+const LOOK_MILLIS = 5000;
+const NOT_YET = "It has not arrived yet.";
 
 /** The address has a type that the console chose, so that opening it in a tab runs nothing. */
 async function addressOf(file, type) {
@@ -18,6 +20,7 @@ async function addressOf(file, type) {
 
 export function attachmentView(file) {
   let isPicture = PICTURES.includes(file.type);
+  let nextLook;
   const button = Object.assign(element("button", "", isPicture ? "Show" : "Download"), { type: "button" });
   const state = element("span", "");
   const view = element("figure", "attached", element("figcaption", "quiet", `${file.type}, ${bytes(file.size)} `, button, " ", state));
@@ -34,6 +37,20 @@ export function attachmentView(file) {
     Object.assign(element("a", ""), { href: await addressOf(file, "application/octet-stream"), download: `${file.sha256}.${ending}` }).click();
   }
 
+  /** The row is not drawn again when a file arrives, since its report has not changed. */
+  async function lookAgain() {
+    if (!view.isConnected || state.textContent !== NOT_YET) return;
+    const status = await getJson(`attachments/status/${encodeURIComponent(file.sha256)}`, {}, FETCH_MILLIS).catch(() => null);
+    if (!status || status.shares < status.needed_to_read) return lookLater();
+    state.textContent = "";
+    if (isPicture) button.click();
+  }
+
+  function lookLater() {
+    clearTimeout(nextLook);
+    nextLook = setTimeout(lookAgain, LOOK_MILLIS);
+  }
+
   button.onclick = async () => {
     button.disabled = true;
     try {
@@ -41,7 +58,8 @@ export function attachmentView(file) {
       const { saved } = await getJson(`attachments/status/${encodeURIComponent(file.sha256)}`, {}, FETCH_MILLIS);
       state.textContent = saved ? "" : "Not saved: too few hubs in reach have a share.";
     } catch (refusal) {
-      state.textContent = refusal.status === 404 ? "It has not arrived yet." : refusal.message;
+      state.textContent = refusal.status === 404 ? NOT_YET : refusal.message;
+      lookLater();
     }
     button.disabled = false;
   };

@@ -33,6 +33,9 @@ function excerpts(values) {
 export function differences(candidates) {
   const shown = candidates.filter((candidate) => !candidate.omitted);
   const values = shown.map((candidate) => candidate.value);
+  if (allAlike(values) && candidates.some((candidate) => candidate.unopened || candidate.omitted)) {
+    return [element("p", "bad", "They cannot be compared here, since part of what they say is not shown.")];
+  }
   if (allAlike(values)) return [element("p", "bad", "Their values read alike. They differ in an attachment, or in how they were written.")];
   if (values.every((value) => JSON.stringify(value).length <= 2 * CONTEXT_CHARACTERS)) return [];
   const fields = [...differing(values, [])];

@@ -29,6 +29,8 @@ export async function explainNothing(kind, typed) {
   }
   const any = await getJson("query", { kind, prefix: typed, limit: 1, abridged: true }, PATIENCE_MILLIS);
   if (any.results.length) return { known: true };
+  const past = await getJson("query", { kind, prefix: typed, history: true, limit: 1, abridged: true }, PATIENCE_MILLIS);
+  if (past.results.length) return { known: true, hint: `${JSON.stringify(past.results[0].key)} has reports, but none that counts. History shows them, and why.` };
   const near = await nearKeys(kind, typed);
   const advice = near.length ? `Did you mean ${quoted(near)}?` : "Capitals and punctuation count.";
   return { known: false, hint: `No key starts with ${JSON.stringify(typed)}. ${advice}` };

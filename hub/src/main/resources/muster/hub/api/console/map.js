@@ -67,11 +67,16 @@ function makeMap() {
 
 const isInDoubt = ({ warning = "" }) => /IN DOUBT|this one may be too/.test(warning);
 const isTroubled = ({ properties }) => Boolean(properties.contested) || isInDoubt(properties);
+const covers = (shape, spot) => (shape.getLayers ? shape.getLayers().some((part) => covers(part, spot)) : shape._containsPoint(spot));
+
+/** A contested key or a log has a feature for each report. */
+const rowsIn = (features) => new Set(features.map(({ properties }) => `${properties.op} ${properties.key}`)).size;
 
 function reportOf({ properties }) {
   const fields = Object.entries(properties).filter(([name]) => name.startsWith(FIELD));
   const value = "value" in properties ? properties.value : Object.fromEntries(fields.map(([name, field]) => [name.slice(FIELD.length), field]));
-  return report({ ...properties, value });
+  const [partial] = properties.warning?.match(/^Only clear fields are shown: [^.]*\./) ?? [];
+  return element("div", "", report({ ...properties, value }), ...(partial ? [element("p", "wait", partial)] : []));
 }
 
 /** The reports of a contested key may lie on one spot, so each shows them all. */
@@ -82,7 +87,17 @@ function popup(feature, all) {
   return element("div", "", element("strong", "", keyLink(own), " ", element("span", "bad", trouble.join(", "))), ...reports.map(reportOf));
 }
 
+/** Leaflet gives a click to the topmost shape alone, so this asks each shape by Leaflet's own test. */
+function openAllAt({ latlng, layer: topmost, originalEvent }) {
+  const spot = map.mouseEventToLayerPoint(originalEvent);
+  const under = drawn.layer.getLayers().filter((shape) => shape === topmost || covers(shape, spot)).map((shape) => shape.feature).reverse();
+  const distinct = Map.groupBy(under, (feature) => (feature.properties.contested ? feature.properties.key : feature));
+  const content = element("div", "", ...[...distinct.values()].map(([feature]) => popup(feature, drawn.features)));
+  map.openPopup(content, latlng, { maxHeight: 240, minWidth: 200, maxWidth: 240 });
+}
+
 export function clearMap() {
+  map?.closePopup();
   drawn?.layer.remove();
   drawn = null;
   byId("map").hidden = true;
@@ -105,14 +120,14 @@ export function showMap(features) {
     coordsToLatLng: ([lon, lat]) => leaflet.latLng(Number(numberText(lat)), Number(numberText(lon))),
     pointToLayer: (_, place) => leaflet.circleMarker(place),
     style: (feature) => (isTroubled(feature) ? TROUBLED : PLAIN),
-    onEachFeature: (feature, shape) => shape.bindPopup(() => popup(feature, features), { maxHeight: 240, minWidth: 200, maxWidth: 240 }),
-  });
+  }).on("click", openAllAt);
   if (placed.length && !drawn?.fitted) map.fitBounds(layer.getBounds(), { maxZoom: FIRST_MAX_ZOOM, padding: [20, 20], animate: false });
+  map.closePopup();
   drawn?.layer.remove();
   drawn = { features, layer: layer.addTo(map), fitted: drawn?.fitted || placed.length > 0 };
-  const [troubled, unplaced] = [placed.filter(isTroubled).length, features.length - placed.length];
+  const [troubled, unplaced] = [rowsIn(placed.filter(isTroubled)), rowsIn(features.filter((feature) => !feature.geometry))];
   setText(byId("map-note"), [
-    `${count(placed.length)} on the map.`,
+    `${count(rowsIn(placed))} on the map.`,
     troubled && `Contested or in doubt, in dashed red: ${count(troubled)}.`,
     unplaced && `NOT ON THE MAP, for lack of a place: ${rows(unplaced)}. The list below has them.`,
   ].filter(Boolean).join(" "));

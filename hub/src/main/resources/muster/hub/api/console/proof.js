@@ -7,6 +7,7 @@ import { byId, element, say } from "./text.js";
 
 const FRESH_MILLIS = 5000;
 const PATIENCE_MILLIS = 60_000;
+const NO_ANSWER = "It is about this hub's whole copy, and holds no answer. To prove an answer, use muster query -o FILE.";
 
 function save(file, name) {
   const link = element("a", "");
@@ -51,9 +52,9 @@ byId("download").addEventListener("click", async () => {
     const { file, complete } = await prove();
     if (complete) {
       save(file, "muster.proof");
-      say(note, "quiet", "Check it with: muster verify muster.proof --trust trust.json");
+      say(note, "quiet", `${NO_ANSWER} Check it with: muster verify muster.proof --trust trust.json`);
     } else {
-      say(note, "wait", "This proof is PROVISIONAL. It does not show that the copy is complete now.");
+      say(note, "wait", `This proof is PROVISIONAL. It does not show that the copy is complete now. ${NO_ANSWER}`);
       anyway.hidden = false;
       anyway.onclick = () => save(file, "muster-provisional.proof");
     }

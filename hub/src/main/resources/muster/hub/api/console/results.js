@@ -44,6 +44,8 @@ keepPainting(() => byId("look-up").querySelectorAll(".age").forEach(paintAge));
 export function report(item, lead = "from ") {
   const marks = [item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
+  if (item.state) source.append(" · ", element("b", "", item.op));
+  if (item.name) source.append(" · named ", userText(item.name));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
   const value = item.omitted ? element("i", "quiet", "Too large to show with the others. It is in the history.") : valueView(item.value);

@@ -56,6 +56,16 @@ async function readPages({ keys, narrowing }) {
   return pages;
 }
 
+/** A denied report is no part of a value, but a dispatcher should know of one that is newer than it. */
+async function newerDenied({ kind, key, time }, proof) {
+  const asked = { kind, key, history: true, after: time, limit: PAGE_ROWS };
+  for (let page = await query({ ...asked, proof }); ; page = await query({ ...asked, cursor: page.cursor })) {
+    const denied = page.results.find((record) => record.state === "denied");
+    if (denied) return [`${JSON.stringify(key)} has a newer report from ${denied.unit}, which is outside that unit's grant and does not count. See History.`];
+    if (!page.cursor) return [];
+  }
+}
+
 async function listIn(pages, keys) {
   const partial = Boolean(pages.at(-1).cursor);
   const { wholeRows, ...checks } = await readWholeKeys(keys, pages);
@@ -64,6 +74,9 @@ async function listIn(pages, keys) {
   const { known, hint } = results.length || partial ? { known: true } : await explainNothing(keys.kind, keys.prefix ?? keys.key);
   // Among keys that exist, an empty list of contested ones is good news.
   const unknown = !known || (!results.length && !partial && !keys.contested);
+  const proof = pages[0].evidence?.proof_hash;
+  const dated = wholeRows.filter(({ op, time }) => op === "set" && /^\d{4}-/.test(time));
+  checks.doubts.push(...(await Promise.all(dated.map((row) => newerDenied(row, proof)))).flat());
   return { results, partial, unknown, hint, ...checks };
 }
 
