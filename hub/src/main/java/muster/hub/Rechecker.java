@@ -48,7 +48,7 @@ final class Rechecker implements AutoCloseable {
         more = job.work().step((query, at, roster) -> index.answer(query, at, roster, INDEX_WAIT));
       }
     } finally {
-      node.accept(new Event.Rechecked(job.hub(), (System.nanoTime() - startNanos) / 1_000));
+      node.accept(new Event.Rechecked(job.lane(), (System.nanoTime() - startNanos) / 1_000));
     }
   }
 

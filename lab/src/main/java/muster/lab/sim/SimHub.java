@@ -332,7 +332,7 @@ final class SimHub extends Machine {
   private void recheck(Effect.Confirm job) {
     boolean _ =
         job.work().step((query, at, roster) -> Objects.requireNonNull(answer(query, at, roster)));
-    later(QUERY_MICROS, () -> handle(new Event.Rechecked(job.hub(), QUERY_MICROS)));
+    later(QUERY_MICROS, () -> handle(new Event.Rechecked(job.lane(), QUERY_MICROS)));
   }
 
   /** What came of the {@link Event.ConfirmationsWanted} of that ticket; null until it has ended. */

@@ -152,6 +152,19 @@ class ConfirmingTest {
   }
 
   @Test
+  void anAnswerOnOneKeyDoesNotWaitBehindTheSameHubsLongQuestions() {
+    Query wholeKind = new Query.Values(Keys.all("kind"), Page.FIRST);
+    for (int figure = 0; figure < 40; figure++) {
+      seek(0, held(0), wholeKind, 1_000, Hash.ZERO);
+    }
+    stage.run(5_000);
+
+    long startMillis = stage.world.scheduler.millis();
+    assertThat(confirm(0, held(0)).confirmations()).hasSize(1);
+    assertThat(stage.world.scheduler.millis() - startMillis).isLessThan(100);
+  }
+
+  @Test
   void aLeanProofLeavesOutABacklogThatOnlyThisHubLists() {
     stage.isolate(stage.unit(0), 0);
     stage.add(stage.unit(0), 1);
@@ -243,9 +256,13 @@ class ConfirmingTest {
   }
 
   private long seek(int hub, Frontier frontier, int queries, Hash answer) {
+    return seek(hub, frontier, TOTAL, queries, answer);
+  }
+
+  private long seek(int hub, Frontier frontier, Query query, int queries, Hash answer) {
     var answers =
         new Answers(
-            Collections.nCopies(queries, Bytes.of(TOTAL.encode())),
+            Collections.nCopies(queries, Bytes.of(query.encode())),
             Collections.nCopies(queries, answer));
     Wanted wanted = new Wanted(stage.view(hub).roster(), frontier, answers, 1, WAIT_MILLIS);
     stage.hub(hub).handle(new Event.ConfirmationsWanted(++tickets, wanted));

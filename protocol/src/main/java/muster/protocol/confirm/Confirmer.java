@@ -26,11 +26,11 @@ import muster.transport.flow.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Signs this hub's own answers to other hubs' queries, once it holds their frontier. Each asker has
+ * Signs this hub's own answers to other hubs' queries, once it holds their frontier. Each {@link Lane} has
  * its own share of memory and of time, and they take turns, so none can keep another waiting long.
  */
 public final class Confirmer {
-  /** An asker's share of one core. */
+  /** A lane's share of one core. */
   private static final double MICROS_PER_SECOND = 250_000;
 
   private static final long BURST_MILLIS = 8_000;
@@ -88,7 +88,7 @@ public final class Confirmer {
     void await(long unit, long size);
   }
 
-  private record Asker(Peer peer, TokenBucket micros, Deque<Request> requests) {}
+  private record Asker(Peer peer, Lane lane, TokenBucket micros, Deque<Request> requests) {}
 
   private record Job(Asker asker, Request request) {}
 
@@ -97,12 +97,12 @@ public final class Confirmer {
   private final Checks checks;
   private final Turn turn;
   private final StateTrees trees = new StateTrees();
-  private final Map<Integer, Asker> askers = new HashMap<>();
+  private final Map<Lane, Asker> askers = new HashMap<>();
 
   /** Those with requests and no job, with the longest wait first. */
-  private final SequencedMap<Integer, Asker> line = new LinkedHashMap<>();
+  private final SequencedMap<Lane, Asker> line = new LinkedHashMap<>();
 
-  private final Map<Integer, Job> jobs = new HashMap<>();
+  private final Map<Lane, Job> jobs = new HashMap<>();
   private long lookedAtVersion = -1;
   private long dueAtMillis = Long.MAX_VALUE;
 
@@ -114,15 +114,17 @@ public final class Confirmer {
   }
 
   public void receive(Peer peer, Confirm asked) {
+    Lane lane = Lane.of(peer.hub(), asked);
     Asker asker =
         askers.computeIfAbsent(
-            peer.hub(),
+            lane,
             _ ->
                 new Asker(
                     peer,
+ lane,
                     new TokenBucket(MICROS_PER_SECOND, BURST_MILLIS, turn.millis()),
                     new ArrayDeque<>()));
-    Job job = jobs.get(peer.hub());
+    Job job = jobs.get(lane);
     Request known =
         Stream.concat(asker.requests.stream(), Stream.ofNullable(job).map(Job::request))
             .filter(request -> request.asked.id() == asked.id())
@@ -150,8 +152,8 @@ public final class Confirmer {
    *
    * @param sound false if the hub is lost or damaged, and so may sign nothing
    */
-  public void worked(int hub, long micros, Hash cluster, boolean sound) {
-    Job job = Objects.requireNonNull(jobs.remove(hub));
+  public void worked(Lane lane, long micros, Hash cluster, boolean sound) {
+    Job job = Objects.requireNonNull(jobs.remove(lane));
     Recheck work = Objects.requireNonNull(job.request.work);
     long id = job.request.asked.id();
     job.asker.micros.spend((double) micros, turn.millis());
@@ -183,10 +185,11 @@ public final class Confirmer {
     for (Asker asker : List.copyOf(line.values())) {
       asker.requests.removeIf(request -> turn.millis() - request.askedAtMillis >= KEPT_MILLIS);
       long debtMillis = asker.micros.debtMillis(turn.millis());
-      // One worker more than there are liars to keep them busy.
-      boolean free = debtMillis == 0 && jobs.size() <= Math.max(1, held.roster().quorum().liars());
+      // For each sort of lane, one worker more than there are liars to keep them busy.
+      long working = jobs.keySet().stream().filter(lane -> lane.scans() == asker.lane.scans()).count();
+      boolean free = debtMillis == 0 && working <= Math.max(1, held.roster().quorum().liars());
       if (asker.requests.isEmpty() || (free && start(asker, held))) {
-        line.remove(asker.peer.hub());
+        line.remove(asker.lane);
       } else {
         long waitMillis = debtMillis > 0 ? debtMillis : KEPT_MILLIS;
         dueAtMillis = Math.min(dueAtMillis, turn.millis() + waitMillis);
@@ -201,8 +204,8 @@ public final class Confirmer {
       }
       if (request.work != null) {
         asker.requests.remove(request);
-        jobs.put(asker.peer.hub(), new Job(asker, request));
-        turn.emit(new Effect.Confirm(asker.peer.hub(), request.work));
+        jobs.put(asker.lane, new Job(asker, request));
+        turn.emit(new Effect.Confirm(asker.lane, request.work));
         return true;
       }
       request.awaitOnce(held, checks);
@@ -211,8 +214,8 @@ public final class Confirmer {
   }
 
   private void queue(Asker asker) {
-    if (!asker.requests.isEmpty() && !jobs.containsKey(asker.peer.hub())) {
-      line.putIfAbsent(asker.peer.hub(), asker);
+    if (!asker.requests.isEmpty() && !jobs.containsKey(asker.lane)) {
+      line.putIfAbsent(asker.lane, asker);
     }
     dueAtMillis = line.isEmpty() ? Long.MAX_VALUE : turn.millis();
   }

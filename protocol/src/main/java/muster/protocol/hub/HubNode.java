@@ -1,5 +1,6 @@
 package muster.protocol.hub;
 
+import muster.protocol.confirm.Lane;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import muster.proof.claim.Receipt;
@@ -227,7 +228,7 @@ public final class HubNode implements Node {
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
       case Event.ConfirmationsWanted(long ticket, Wanted wanted) ->
           confirmations.seek(ticket, wanted);
-      case Event.Rechecked(int hub, long micros) -> rechecked(hub, micros);
+      case Event.Rechecked(Lane lane, long micros) -> rechecked(lane, micros);
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();
       case Event.RetiredHubsWanted _ -> enrolment.wantRetiredHubs();
@@ -376,10 +377,10 @@ public final class HubNode implements Node {
     signer.synced();
   }
 
-  private void rechecked(int hub, long micros) {
+  private void rechecked(Lane lane, long micros) {
     Standing standing = currentStanding.standing();
     boolean sound = identity.isEnrolled() && !standing.lost() && standing.damaged().isEmpty();
-    confirmer.worked(hub, micros, ledger.roster().cluster(), sound);
+    confirmer.worked(lane, micros, ledger.roster().cluster(), sound);
   }
 
   private void stopping() {

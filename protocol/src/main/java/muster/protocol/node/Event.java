@@ -1,5 +1,6 @@
 package muster.protocol.node;
 
+import muster.protocol.confirm.Lane;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
@@ -71,8 +72,8 @@ public sealed interface Event {
   /** A reader wants other hubs' signatures. {@link Effect.ConfirmationsGathered} follows. */
   record ConfirmationsWanted(long ticket, Wanted wanted) implements Event {}
 
-  /** The {@link Effect.Confirm} for that hub has had its turn, which took so long. */
-  record Rechecked(int hub, long micros) implements Event {}
+  /** The {@link Effect.Confirm} for that lane has had its turn, which took so long. */
+  record Rechecked(Lane lane, long micros) implements Event {}
 
   /** Sampling or an audit has caught this peer at something. */
   record Suspect(int hub, String reason) implements Event {}

@@ -1,0 +1,26 @@
+package muster.protocol.confirm;
+
+import muster.merge.Query;
+import muster.protocol.wire.ConfirmMessage.Confirm;
+
+/**
+ * One hub's requests of one sort. A decision asks only about single keys and request ids, so it
+ * never shares a lane with a query that may read a whole kind.
+ *
+ * @param scans whether they read ranges of keys or of a log
+ */
+public record Lane(int hub, boolean scans) {
+  static Lane of(int hub, Confirm asked) {
+    try {
+      return new Lane(hub, asked.queries().stream().anyMatch(query -> isScan(Query.decode(query.toArray()))));
+    } catch (IllegalArgumentException _) {
+      // It is declined when its turn comes.
+      return new Lane(hub, true);
+    }
+  }
+
+  private static boolean isScan(Query query) {
+    var keys = query.keys();
+    return !(query instanceof Query.Requested) && (keys == null || !keys.exact());
+  }
+}
