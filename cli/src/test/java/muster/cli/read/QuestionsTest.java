@@ -22,6 +22,8 @@ import muster.client.read.Reading;
 import muster.client.read.RowTotals;
 import muster.merge.Comparison;
 import muster.merge.Filter;
+import java.util.stream.IntStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import muster.merge.Grouping;
 import muster.merge.Page;
 import muster.merge.Query;
@@ -228,6 +230,30 @@ class QuestionsTest {
         .containsPattern("F2 set open.*outside the filter")
         .contains("F4 set closed", "cannot judge them: 1 record")
         .doesNotContain("F3", "F5");
+  }
+
+  @Test
+  void aFollowerWithAFilterReadsAgainAfterAReportOfALookAlikeKind() throws IOException {
+    Object[] closed = {"--kind=pass", "--where=state=closed", "--fresh=60s", "--cursor", temp.resolve("passes")};
+    cluster.save(2, record("pass", "P1", "set", "{'state':'open'}"));
+    cluster.save(3, record("Pass", "P1", "set", "{'state':'closed'}"));
+    query(closed).exitedWith(0);
+    assertThat(query(closed).exitedWith(0).out()).doesNotContain("may no longer count");
+    cluster.save(3, record("Pass", "P1", "set", "{'state':'open'}"));
+
+    assertThat(query(closed).exitedWith(0).out()).contains("may no longer count").doesNotContain("P1");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/old-frontier-answered-only-when-warm.md")
+  void aFieldThatOnlyLaterRecordsHaveIsUnknownAtAnEarlierFrontier() throws IOException {
+    Path earlier = temp.resolve("earlier.proof");
+    cluster.save(0, record("track", "T0", "set", "{'state':'open'}"));
+    muster("prove", hub, "--fresh=60s", "-o", earlier).exitedWith(0);
+    cluster.save(0, IntStream.range(1, 300).mapToObj(i -> record("track", "T" + i, "set", "{'flooded':true}")).toArray(String[]::new));
+    query("--kind=track", "--count", "--fresh=60s").exitedWith(0);
+
+    query("--kind=track", "--where=flooded=true", "--count", "--at", earlier).exitedWith(2);
   }
 
   @Test

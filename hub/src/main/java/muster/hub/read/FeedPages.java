@@ -177,8 +177,10 @@ final class FeedPages {
     Roster roster = proof.claim().roster();
     ChangeFilter filter = asked.subscription.filter();
     String cursor = found.more() || !found.heldBack().isEmpty() ? found.next().text() : "";
+    // A look-alike kind's records are not listed, since the token may not allow them.
+    var own = found.records().stream().filter(one -> asked.subscription.hasKind(one.record().kind())).toList();
     FilteredChanges changes =
-        index.reports(found.records(), filter.rows(), filter.blobs(), frontier, roster);
+        index.reports(own, filter.rows(), filter.blobs(), frontier, roster);
     List<Report> reports = changes.listed();
     ResultJson json = new ResultJson(roster, true);
     List<byte[]> rows =
@@ -196,7 +198,7 @@ final class FeedPages {
         reports.stream().mapToLong(report -> report.id().unit()).toArray(),
         cursor,
         found.more(),
-        found.readAgain(),
+        found.readAgain() || own.size() < found.records().size(),
         changes.lacking(),
         found.heldBack(),
         work.isSlow(),
@@ -210,7 +212,7 @@ final class FeedPages {
     ChangeFilter filter = subscription.filter();
     Long onlyUnit = filter.unit() == null ? null : new Names(roster).idOf(filter.unit());
     return new Interest(
-        subscription::hasKind,
+        subscription::watchesKind,
         filter.narrowsKeys() ? filter::hasKey : null,
         unit -> onlyUnit == null || unit == onlyUnit);
   }

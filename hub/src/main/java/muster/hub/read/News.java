@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.merge.Filter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,6 +110,9 @@ final class News {
     ChangeFilter filter = subscription.filter();
     if (!unitsOfAnyKind.isEmpty() || filter.kind() == null) {
       return !unitsOfAnyKind.isEmpty() || byKind.keySet().stream().anyMatch(subscription::hasKind);
+    }
+    if (!filter.rows().equals(Filter.NONE) && byKind.keySet().stream().anyMatch(subscription::watchesAsLookAlike)) {
+      return true;
     }
     OfKind news = byKind.get(filter.kind());
     if (news == null) {

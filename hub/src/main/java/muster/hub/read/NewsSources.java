@@ -38,7 +38,7 @@ final class NewsSources {
     Set<Long> units = new HashSet<>();
     for (Map.Entry<@Nullable String, Map<Long, Long>> kind : byKind.entrySet()) {
       String name = kind.getKey();
-      if (name == null || subscription.hasKind(name)) {
+      if (name == null || subscription.watchesKind(name)) {
         for (Map.Entry<Long, Long> unit : kind.getValue().entrySet()) {
           if (unit.getValue() > look && units.add(unit.getKey()) && units.size() > most) {
             return null;

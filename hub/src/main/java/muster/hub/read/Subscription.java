@@ -1,5 +1,7 @@
 package muster.hub.read;
 
+import muster.merge.Spelling;
+import muster.merge.Filter;
 import java.util.List;
 import muster.client.read.ChangeFilter;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,16 @@ public record Subscription(String token, @Nullable List<String> grantedKinds, Ch
   boolean hasKind(String kind) {
     return (filter.kind() == null || filter.kind().equals(kind))
         && (grantedKinds == null || grantedKinds.contains(kind));
+  }
+
+  /** A filter also lists a row by its look-alikes, so their records bear on what it matches. */
+  boolean watchesKind(String kind) {
+    return hasKind(kind) || watchesAsLookAlike(kind);
+  }
+
+  boolean watchesAsLookAlike(String kind) {
+    String own = filter.kind();
+    return own != null && !own.equals(kind) && !filter.rows().equals(Filter.NONE) && Spelling.fold(own).equals(Spelling.fold(kind));
   }
 
   /** The same, for pages that hold nothing of one token's own. No token has an empty name. */
