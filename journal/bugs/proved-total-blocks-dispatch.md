@@ -6,7 +6,7 @@
 
 **Cause.** Each peer had one job and one budget of time for each asking hub. The total held the job, and then left the budget in debt.
 
-**Fix.** An asker has two `Lane`s, each with its own job, budget and workers: one for single keys and request ids, and one for all else. The peer picks the lane from the queries, so no message changes and an asker cannot claim the quick lane for a total.
+**Fix.** An asker has two `AskerLane`s, each with its own job, budget and workers: one for single keys and request ids, and one for all else. The peer picks the lane from the queries, so no message changes and an asker cannot claim the quick lane for a total.
 
 **Test.** `ConfirmingTest.anAnswerOnOneKeyDoesNotWaitBehindTheSameHubsLongQuestions`.
 

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.read.ApiAccess;
@@ -22,8 +23,6 @@ import muster.client.read.Reading;
 import muster.client.read.RowTotals;
 import muster.merge.Comparison;
 import muster.merge.Filter;
-import java.util.stream.IntStream;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import muster.merge.Grouping;
 import muster.merge.Page;
 import muster.merge.Query;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters and counts at real hubs: as a command, over HTTP, in Java, and in a proof. */
 class QuestionsTest {
@@ -234,14 +234,18 @@ class QuestionsTest {
 
   @Test
   void aFollowerWithAFilterReadsAgainAfterAReportOfALookAlikeKind() throws IOException {
-    Object[] closed = {"--kind=pass", "--where=state=closed", "--fresh=60s", "--cursor", temp.resolve("passes")};
+    Object[] closed = {
+      "--kind=pass", "--where=state=closed", "--fresh=60s", "--cursor", temp.resolve("passes")
+    };
     cluster.save(2, record("pass", "P1", "set", "{'state':'open'}"));
     cluster.save(3, record("Pass", "P1", "set", "{'state':'closed'}"));
     query(closed).exitedWith(0);
     assertThat(query(closed).exitedWith(0).out()).doesNotContain("may no longer count");
     cluster.save(3, record("Pass", "P1", "set", "{'state':'open'}"));
 
-    assertThat(query(closed).exitedWith(0).out()).contains("may no longer count").doesNotContain("P1");
+    assertThat(query(closed).exitedWith(0).out())
+        .contains("may no longer count")
+        .doesNotContain("P1");
   }
 
   @Test
@@ -250,7 +254,11 @@ class QuestionsTest {
     Path earlier = temp.resolve("earlier.proof");
     cluster.save(0, record("track", "T0", "set", "{'state':'open'}"));
     muster("prove", hub, "--fresh=60s", "-o", earlier).exitedWith(0);
-    cluster.save(0, IntStream.range(1, 300).mapToObj(i -> record("track", "T" + i, "set", "{'flooded':true}")).toArray(String[]::new));
+    cluster.save(
+        0,
+        IntStream.range(1, 300)
+            .mapToObj(i -> record("track", "T" + i, "set", "{'flooded':true}"))
+            .toArray(String[]::new));
     query("--kind=track", "--count", "--fresh=60s").exitedWith(0);
 
     query("--kind=track", "--where=flooded=true", "--count", "--at", earlier).exitedWith(2);

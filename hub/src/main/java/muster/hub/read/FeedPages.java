@@ -178,9 +178,11 @@ final class FeedPages {
     ChangeFilter filter = asked.subscription.filter();
     String cursor = found.more() || !found.heldBack().isEmpty() ? found.next().text() : "";
     // A look-alike kind's records are not listed, since the token may not allow them.
-    var own = found.records().stream().filter(one -> asked.subscription.hasKind(one.record().kind())).toList();
-    FilteredChanges changes =
-        index.reports(own, filter.rows(), filter.blobs(), frontier, roster);
+    var own =
+        found.records().stream()
+            .filter(one -> asked.subscription.hasKind(one.record().kind()))
+            .toList();
+    FilteredChanges changes = index.reports(own, filter.rows(), filter.blobs(), frontier, roster);
     List<Report> reports = changes.listed();
     ResultJson json = new ResultJson(roster, true);
     List<byte[]> rows =

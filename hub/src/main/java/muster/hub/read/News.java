@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.merge.Filter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import muster.client.read.ChangeFilter;
 import muster.hub.index.CoveredEntries.Growth;
 import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
+import muster.merge.Filter;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
@@ -111,7 +111,8 @@ final class News {
     if (!unitsOfAnyKind.isEmpty() || filter.kind() == null) {
       return !unitsOfAnyKind.isEmpty() || byKind.keySet().stream().anyMatch(subscription::hasKind);
     }
-    if (!filter.rows().equals(Filter.NONE) && byKind.keySet().stream().anyMatch(subscription::watchesAsLookAlike)) {
+    if (!filter.rows().equals(Filter.NONE)
+        && byKind.keySet().stream().anyMatch(subscription::watchesAsLookAlike)) {
       return true;
     }
     OfKind news = byKind.get(filter.kind());

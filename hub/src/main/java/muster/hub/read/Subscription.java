@@ -1,9 +1,9 @@
 package muster.hub.read;
 
-import muster.merge.Spelling;
-import muster.merge.Filter;
 import java.util.List;
 import muster.client.read.ChangeFilter;
+import muster.merge.Filter;
+import muster.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,10 @@ public record Subscription(String token, @Nullable List<String> grantedKinds, Ch
 
   boolean watchesAsLookAlike(String kind) {
     String own = filter.kind();
-    return own != null && !own.equals(kind) && !filter.rows().equals(Filter.NONE) && Spelling.fold(own).equals(Spelling.fold(kind));
+    return own != null
+        && !own.equals(kind)
+        && !filter.rows().equals(Filter.NONE)
+        && Spelling.fold(own).equals(Spelling.fold(kind));
   }
 
   /** The same, for pages that hold nothing of one token's own. No token has an empty name. */

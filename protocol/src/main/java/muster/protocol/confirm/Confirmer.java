@@ -26,8 +26,9 @@ import muster.transport.flow.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Signs this hub's own answers to other hubs' queries, once it holds their frontier. Each {@link Lane} has
- * its own share of memory and of time, and they take turns, so none can keep another waiting long.
+ * Signs this hub's own answers to other hubs' queries, once it holds their frontier. Each {@link
+ * AskerLane} has its own share of memory and of time, and they take turns, so none can keep another
+ * waiting long.
  */
 public final class Confirmer {
   /** A lane's share of one core. */
@@ -88,7 +89,7 @@ public final class Confirmer {
     void await(long unit, long size);
   }
 
-  private record Asker(Peer peer, Lane lane, TokenBucket micros, Deque<Request> requests) {}
+  private record Asker(Peer peer, AskerLane lane, TokenBucket micros, Deque<Request> requests) {}
 
   private record Job(Asker asker, Request request) {}
 
@@ -97,12 +98,12 @@ public final class Confirmer {
   private final Checks checks;
   private final Turn turn;
   private final StateTrees trees = new StateTrees();
-  private final Map<Lane, Asker> askers = new HashMap<>();
+  private final Map<AskerLane, Asker> askers = new HashMap<>();
 
   /** Those with requests and no job, with the longest wait first. */
-  private final SequencedMap<Lane, Asker> line = new LinkedHashMap<>();
+  private final SequencedMap<AskerLane, Asker> line = new LinkedHashMap<>();
 
-  private final Map<Lane, Job> jobs = new HashMap<>();
+  private final Map<AskerLane, Job> jobs = new HashMap<>();
   private long lookedAtVersion = -1;
   private long dueAtMillis = Long.MAX_VALUE;
 
@@ -114,14 +115,14 @@ public final class Confirmer {
   }
 
   public void receive(Peer peer, Confirm asked) {
-    Lane lane = Lane.of(peer.hub(), asked);
+    AskerLane lane = AskerLane.of(peer.hub(), asked);
     Asker asker =
         askers.computeIfAbsent(
             lane,
             _ ->
                 new Asker(
                     peer,
- lane,
+                    lane,
                     new TokenBucket(MICROS_PER_SECOND, BURST_MILLIS, turn.millis()),
                     new ArrayDeque<>()));
     Job job = jobs.get(lane);
@@ -152,7 +153,7 @@ public final class Confirmer {
    *
    * @param sound false if the hub is lost or damaged, and so may sign nothing
    */
-  public void worked(Lane lane, long micros, Hash cluster, boolean sound) {
+  public void worked(AskerLane lane, long micros, Hash cluster, boolean sound) {
     Job job = Objects.requireNonNull(jobs.remove(lane));
     Recheck work = Objects.requireNonNull(job.request.work);
     long id = job.request.asked.id();
@@ -186,7 +187,8 @@ public final class Confirmer {
       asker.requests.removeIf(request -> turn.millis() - request.askedAtMillis >= KEPT_MILLIS);
       long debtMillis = asker.micros.debtMillis(turn.millis());
       // For each sort of lane, one worker more than there are liars to keep them busy.
-      long working = jobs.keySet().stream().filter(lane -> lane.scans() == asker.lane.scans()).count();
+      long working =
+          jobs.keySet().stream().filter(lane -> lane.scans() == asker.lane.scans()).count();
       boolean free = debtMillis == 0 && working <= Math.max(1, held.roster().quorum().liars());
       if (asker.requests.isEmpty() || (free && start(asker, held))) {
         line.remove(asker.lane);

@@ -1,6 +1,5 @@
 package muster.protocol.hub;
 
-import muster.protocol.confirm.Lane;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import muster.proof.claim.Receipt;
@@ -10,6 +9,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.confirm.AskerLane;
 import muster.protocol.confirm.ConfirmationGatherer;
 import muster.protocol.confirm.Confirmer;
 import muster.protocol.confirm.Wanted;
@@ -228,7 +228,7 @@ public final class HubNode implements Node {
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
       case Event.ConfirmationsWanted(long ticket, Wanted wanted) ->
           confirmations.seek(ticket, wanted);
-      case Event.Rechecked(Lane lane, long micros) -> rechecked(lane, micros);
+      case Event.Rechecked(AskerLane lane, long micros) -> rechecked(lane, micros);
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();
       case Event.RetiredHubsWanted _ -> enrolment.wantRetiredHubs();
@@ -377,7 +377,7 @@ public final class HubNode implements Node {
     signer.synced();
   }
 
-  private void rechecked(Lane lane, long micros) {
+  private void rechecked(AskerLane lane, long micros) {
     Standing standing = currentStanding.standing();
     boolean sound = identity.isEnrolled() && !standing.lost() && standing.damaged().isEmpty();
     confirmer.worked(lane, micros, ledger.roster().cluster(), sound);

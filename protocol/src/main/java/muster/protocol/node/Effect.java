@@ -1,9 +1,9 @@
 package muster.protocol.node;
 
-import muster.protocol.confirm.Lane;
 import java.util.List;
 import muster.proof.log.Head;
 import muster.proof.roster.Roster;
+import muster.protocol.confirm.AskerLane;
 import muster.protocol.confirm.Gathered;
 import muster.protocol.confirm.Recheck;
 import muster.protocol.replica.Donor;
@@ -75,7 +75,7 @@ public sealed interface Effect {
   record Ingested(long ticket, long fresh, @Nullable String refusal) implements Effect {}
 
   /** Takes a few steps of the work off this thread. {@link Event.Rechecked} follows. */
-  record Confirm(Lane lane, Recheck work) implements Effect {}
+  record Confirm(AskerLane lane, Recheck work) implements Effect {}
 
   /** Ends the {@link Event.ConfirmationsWanted} of that ticket. */
   record ConfirmationsGathered(long ticket, Gathered gathered) implements Effect {}

@@ -1,9 +1,9 @@
 package muster.protocol.node;
 
-import muster.protocol.confirm.Lane;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
+import muster.protocol.confirm.AskerLane;
 import muster.protocol.confirm.Wanted;
 import muster.protocol.replica.Replica;
 import muster.protocol.wire.Message;
@@ -73,7 +73,7 @@ public sealed interface Event {
   record ConfirmationsWanted(long ticket, Wanted wanted) implements Event {}
 
   /** The {@link Effect.Confirm} for that lane has had its turn, which took so long. */
-  record Rechecked(Lane lane, long micros) implements Event {}
+  record Rechecked(AskerLane lane, long micros) implements Event {}
 
   /** Sampling or an audit has caught this peer at something. */
   record Suspect(int hub, String reason) implements Event {}

@@ -9,13 +9,14 @@ import muster.protocol.wire.ConfirmMessage.Confirm;
  *
  * @param scans whether they read ranges of keys or of a log
  */
-public record Lane(int hub, boolean scans) {
-  static Lane of(int hub, Confirm asked) {
+public record AskerLane(int hub, boolean scans) {
+  static AskerLane of(int hub, Confirm asked) {
     try {
-      return new Lane(hub, asked.queries().stream().anyMatch(query -> isScan(Query.decode(query.toArray()))));
+      return new AskerLane(
+          hub, asked.queries().stream().anyMatch(query -> isScan(Query.decode(query.toArray()))));
     } catch (IllegalArgumentException _) {
       // It is declined when its turn comes.
-      return new Lane(hub, true);
+      return new AskerLane(hub, true);
     }
   }
 
