@@ -59,6 +59,14 @@ Only a ledger that has purely grown gives all its new rows the file's time.
 With the first design, 300 stories of each habit had 27 silently wrong `ROUGH` stories, one `MENDED`, and one clean `REMARKED` story in doubt.
 It then found two faults in the new design: a remark that was edited back looked like a returning row, and a second unit knew no version before an undo.
 
+| 2,000 stories each, by their worst step | Right | Right, in doubt | Wrong, in doubt | Wrong, excused | Wrong otherwise |
+|---|---|---|---|---|---|
+| `APPENDED`, `INSERTED` and `REMARKED`, each | 2,000 | 0 | 0 | 0 | 0 |
+| `MENDED` | 1,156 | 62 | 755 | 27 | 0 |
+| `ROUGH` | 1,086 | 89 | 798 | 25 | 2 |
+
+Of the last two, seed 1809 has a row whose remark changed while it was left out, and whose key was mended later. The other has not been traced.
+
 The excuses for a line that gives its place to an equal one were added after such stories failed. A hash cannot tell a new waybill from an edited remark.
 
 ## Tests that changed

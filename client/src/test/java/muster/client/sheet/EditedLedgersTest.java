@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import muster.merge.Keys;
 import muster.merge.Report;
+import muster.proof.log.FieldRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -162,6 +164,32 @@ class EditedLedgersTest extends OnAnImportSite {
         Keys.one(ImportSite.KIND, "w"),
         row -> times.add(row.status() == Report.Status.COUNTED ? row.timeMillis() : 0));
     assertThat(Collections.max(times)).isEqualTo(changed.savedMillis());
+  }
+
+  @Test
+  void rowsThatWereStoredWithTheirKeyInTheHashAreStillExactCopies() throws IOException {
+    u1.online = false;
+    load(u1, "w,100,W1", "");
+    FieldRecord row = u1.log.getFirst();
+    byte[] place =
+        "2 %08x %d".formatted(List.of("W1", "w").hashCode(), row.timeMillis()).getBytes(UTF_8);
+    u0.write(
+        FieldRecord.of(
+            row.kind(),
+            row.key(),
+            row.op(),
+            row.timeMillis(),
+            "",
+            List.of(),
+            "100".getBytes(UTF_8),
+            place,
+            row.details()));
+    u0.write(u1.log.getLast());
+    u0.count("w", 1000);
+
+    load(u0, "w,100,W2~w,100,W1~w,5,W3", "");
+    load(u0, "w,30,W2~w,100,W1~w,5,W3", "");
+    assertThat(site.sureValues()).isEqualTo("w=1035");
   }
 
   @Test
