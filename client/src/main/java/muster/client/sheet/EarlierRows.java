@@ -75,7 +75,7 @@ final class EarlierRows {
   }
 
   /** Whether some version had more of these rows than the last has. */
-  boolean hadMoreOf(RowGroup group) {
+  boolean hadMoreOf(LedgerRowGroup group) {
     return partsOfVersions.stream()
         .anyMatch(parts ->
             group.inLast()

@@ -75,12 +75,12 @@ final class LedgerChange {
   }
 
   private void part(SortedRows all, EarlierRows earlier) {
-    var byCells = new RowGroup.Reader(all, BY_CELLS);
-    var byKey = new RowGroup.Reader(all, BY_CELLS_AND_KEY);
-    var byContent = new RowGroup.Reader(all, BY_CONTENT);
+    var byCells = new LedgerRowGroup.Reader(all, BY_CELLS);
+    var byKey = new LedgerRowGroup.Reader(all, BY_CELLS_AND_KEY);
+    var byContent = new LedgerRowGroup.Reader(all, BY_CONTENT);
     for (TableRow row : all) {
-      RowGroup ofKey = byKey.of(row);
-      RowGroup copies = byContent.of(row);
+      LedgerRowGroup ofKey = byKey.of(row);
+      LedgerRowGroup copies = byContent.of(row);
       int tag = tagOf(byCells.of(row), copies);
       if (row.tag() == IN_FILE) {
         boolean mayReturn =
@@ -102,7 +102,7 @@ final class LedgerChange {
     }
   }
 
-  private static int tagOf(RowGroup cells, RowGroup copies) {
+  private static int tagOf(LedgerRowGroup cells, LedgerRowGroup copies) {
     boolean alone = cells.inFile() == 1 && cells.inLast() == copies.inLast();
     boolean relabelled = cells.inFile() == 1 && cells.inLast() == 1 && cells.gone() == 1;
     return (alone || cells.gone() == 0 ? LedgerGrowth.LABELLED : 0)
@@ -136,8 +136,8 @@ final class LedgerChange {
     news.forEach(row -> both.add(row.tagged(IN_FILE)));
     SortedRows sources = sorts.by(byContent);
     copied.forEach(sources::add);
-    var byCells = new RowGroup.Reader(both, BY_CELLS);
-    var byAmount = new RowGroup.Reader(both, BY_CELLS_AND_AMOUNT);
+    var byCells = new LedgerRowGroup.Reader(both, BY_CELLS);
+    var byAmount = new LedgerRowGroup.Reader(both, BY_CELLS_AND_AMOUNT);
     Iterator<TableRow> unused = sources.iterator();
     TableRow source = SortedRows.nextOf(unused);
     for (TableRow row : both) {

@@ -21,9 +21,9 @@ final class NamedRowTimes {
     earlier.forEach(all::add);
     rows.forEach(row -> all.add(row.tagged(IN_FILE)));
     GoneRows gone = goneFrom(all);
-    var facts = new RowGroup.Reader(all, TableRow.BY_FACT);
+    var facts = new LedgerRowGroup.Reader(all, TableRow.BY_FACT);
     for (TableRow row : all) {
-      RowGroup fact = facts.of(row);
+      LedgerRowGroup fact = facts.of(row);
       if (row.tag() == IN_FILE) {
         action.accept(
             fact.byPart().isEmpty()
@@ -35,9 +35,9 @@ final class NamedRowTimes {
 
   private static GoneRows goneFrom(SortedRows all) {
     GoneRows gone = new GoneRows();
-    var facts = new RowGroup.Reader(all, TableRow.BY_FACT);
+    var facts = new LedgerRowGroup.Reader(all, TableRow.BY_FACT);
     for (TableRow row : all) {
-      RowGroup fact = facts.of(row);
+      LedgerRowGroup fact = facts.of(row);
       if (fact.inLast() > 0 && fact.inFile() == 0) {
         gone.add(row);
       }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param oldestMillis the oldest time of those in any earlier version
  * @param byPart how many each part has, by its number
  */
-record RowGroup(long inLast, long inFile, long gone, long oldestMillis, Map<Long, Long> byPart) {
+record LedgerRowGroup(
+    long inLast, long inFile, long gone, long oldestMillis, Map<Long, Long> byPart) {
   /** How many of the file's have no copy in the last version. */
   long gained() {
     return inFile - inLast + gone;
@@ -27,7 +28,7 @@ record RowGroup(long inLast, long inFile, long gone, long oldestMillis, Map<Long
     private final Iterator<TableRow> ahead;
     private final Comparator<TableRow> likeness;
     private @Nullable TableRow next;
-    private RowGroup current = new RowGroup(0, 0, 0, Long.MAX_VALUE, Map.of());
+    private LedgerRowGroup current = new LedgerRowGroup(0, 0, 0, Long.MAX_VALUE, Map.of());
 
     Reader(SortedRows rows, Comparator<TableRow> likeness) {
       this.ahead = rows.iterator();
@@ -36,14 +37,14 @@ record RowGroup(long inLast, long inFile, long gone, long oldestMillis, Map<Long
     }
 
     /** It must be asked about each row in turn. */
-    RowGroup of(TableRow row) {
+    LedgerRowGroup of(TableRow row) {
       if (next != null && likeness.compare(next, row) == 0) {
         current = read(row);
       }
       return current;
     }
 
-    private RowGroup read(TableRow first) {
+    private LedgerRowGroup read(TableRow first) {
       long inLast = 0;
       long inFile = 0;
       long gone = 0;
@@ -69,7 +70,7 @@ record RowGroup(long inLast, long inFile, long gone, long oldestMillis, Map<Long
           surplus++;
         }
       }
-      return new RowGroup(inLast, inFile, gone + Math.max(0, surplus), oldestMillis, byPart);
+      return new LedgerRowGroup(inLast, inFile, gone + Math.max(0, surplus), oldestMillis, byPart);
     }
   }
 }
