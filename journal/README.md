@@ -17,14 +17,14 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The roster, lost disks and forks
 
-[administration](administration.md), [hand-over](hand-over.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
+[administration](administration.md), [hand-over](hand-over.md), [hand-over-of-shares](hand-over-of-shares.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
 [late-loss-notices](late-loss-notices.md), [forked-logs](forked-logs.md), [lost-cut-offs](lost-cut-offs.md), [beyond-a-gap](beyond-a-gap.md),
 [upgrading](upgrading.md), [rolling-upgrade](rolling-upgrade.md), [what-earlier-releases-left](what-earlier-releases-left.md)
 
 ## Values and doubts
 
 [record-version-2](record-version-2.md), [record-versions-at-units](record-versions-at-units.md), [doubts](doubts.md),
-[second-rules-of-doubt](second-rules-of-doubt.md), [doubts-for-old-readers](doubts-for-old-readers.md), [counts](counts.md),
+[second-rules-of-doubt](second-rules-of-doubt.md), [doubts-for-old-readers](doubts-for-old-readers.md), [query-version-2](query-version-2.md), [counts](counts.md), [unseen-adds](unseen-adds.md),
 [time-of-a-count](time-of-a-count.md), [age-of-a-sum](age-of-a-sum.md), [what-a-correction-saw](what-a-correction-saw.md), [copies](copies.md),
 [look-alike-names](look-alike-names.md), [fold-tables](fold-tables.md)
 
@@ -36,8 +36,8 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 ## Units and decisions
 
 [outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
-[other-copies](other-copies.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
-[requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md)
+[other-copies](other-copies.md), [a-unit-reads-its-own-log](a-unit-reads-its-own-log.md), [what-a-writer-is-told](what-a-writer-is-told.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
+[requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md), [notes-from-the-log](notes-from-the-log.md)
 
 ## Reading
 
@@ -48,13 +48,13 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 ## Access and privacy
 
 [cluster-tokens](cluster-tokens.md), [tokens-for-kinds](tokens-for-kinds.md), [strangers](strangers.md), [grants](grants.md),
-[telling-of-denied-records](telling-of-denied-records.md), [sealing](sealing.md), [erasure](erasure.md)
+[telling-of-denied-records](telling-of-denied-records.md), [sealing](sealing.md), [erasure](erasure.md), [privacy-limits](privacy-limits.md)
 
 ## Storage and sampling
 
 [storage-layout](storage-layout.md), [bad-sectors](bad-sectors.md), [sharing-the-disks](sharing-the-disks.md), [large-store](large-store.md),
 [attachments](attachments.md), [erasure-coding](erasure-coding.md), [coding-by-transform](coding-by-transform.md), [sampling-rule](sampling-rule.md),
-[sample-speed](sample-speed.md)
+[sample-speed](sample-speed.md), [room-for-saved-shares](room-for-saved-shares.md), [evidence-in-exports](evidence-in-exports.md)
 
 ## Links
 

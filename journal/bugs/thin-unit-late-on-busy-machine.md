@@ -1,0 +1,11 @@
+# A unit on a thin link once saved too slowly
+
+Status: open
+
+**Found by** the script `thin-unit-drowns-in-dials`, in one run on a busy machine.
+
+**How it shows.** Only 96 of 120 records were saved in time.
+
+**Cause.** That run was not traced. [Two likely causes](thin-link-filled-by-probes-and-quotes.md) are fixed, but the failure was never reproduced, so it is not known to be gone.
+
+**Test.** None in the repository.
