@@ -193,8 +193,12 @@ class ExportIngestTest extends OnAFreshCluster {
     }
     site.start("h3", "h4");
 
-    Ran early = muster("query", site.dir("h4"), "--kind", "supply", "--fresh", "4s");
-    assertThat(early.exitedWith(3).out()).contains("Ingest the exports", "lacks 3 records");
+    Ran early =
+        RunningCluster.eventually(
+            () ->
+                muster("query", site.dir("h4"), "--kind", "supply", "--fresh", "4s").exitedWith(3),
+            ran -> ran.out().contains("lacks 3 records"));
+    assertThat(early.out()).contains("Ingest the exports", "lacks 3 records");
 
     if (ingested) {
       ingest("h3", backup).exitedWith(0);

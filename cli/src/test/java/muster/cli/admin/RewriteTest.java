@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** A unit whose log the hubs cannot take saves again under its own key. */
 class RewriteTest extends OnAFreshCluster {
   @Test
-  void pastAGapThatNobodyFillsAndItsRecordsCountOnceIfSomebodyDoes() throws IOException {
+  void pastAGapThatNobodyFillsAndItsRecordsCountOnceIfSomebodyDoes() throws Exception {
     site.start("h0", "h1", "h2");
     site.add("u0", "60s", 1).exitedWith(0);
     site.total("h2");
@@ -28,7 +29,10 @@ class RewriteTest extends OnAFreshCluster {
     site.sign("retire-hub", "h0", "h1", "--crashes=0", "--force", "--hub", site.dir("h2"))
         .exitedWith(0);
     site.submit("h2").exitedWith(0);
-    assertThat(site.add("restored", "5s", 4000).exitedWith(3).err()).contains("muster carry");
+    site.add("restored", "0s", 4000).exitedWith(3);
+    eventually(
+        () -> muster("flush", restored, "--wait=5s").exitedWith(3).err(),
+        said -> said.contains("muster carry"));
 
     Files.writeString(Files.createDirectory(restored.resolve(".carry-killed")).resolve("file"), "");
 

@@ -248,6 +248,8 @@ class SharingProofsTest {
 
   @Test
   void soDoesAPauseThatOnlyTheHardwareClockSaw() throws Exception {
+    // A pause is added to the monotonic age, which must therefore be the greater of the two.
+    pass(1_000, 0);
     long ageMillis = read(ReadOptions.RECENT).ageMillis();
     pausedMillis = 5_000;
     assertThat(read(ReadOptions.RECENT).ageMillis()).isEqualTo(ageMillis + 5_000);

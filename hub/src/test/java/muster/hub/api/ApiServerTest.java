@@ -358,6 +358,14 @@ class ApiServerTest {
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void anUploadOverTlsEndsIfTheFarSideStopsReading() throws Exception {
+    Duration timeout = Duration.ofSeconds(5);
+    while (!stallsAnUpload(timeout)) {
+      timeout = timeout.multipliedBy(2);
+    }
+  }
+
+  /** Returns false if the same timeout ended the handshake, so that no upload began. */
+  private boolean stallsAnUpload(Duration timeout) throws Exception {
     X509Bundle identity = selfSigned();
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(identity.toKeyManagerFactory().getKeyManagers(), null, null);
@@ -372,12 +380,15 @@ class ApiServerTest {
       var huge = new FeedCursor(0, 1, Collections.nCopies(40_000, log), false);
       var upload =
           new FutureTask<>(() ->
-              new HubClient(access, Duration.ofSeconds(5))
-                  .changes(ChangeFilter.ALL, huge, ReadOptions.RECENT));
+              new HubClient(access, timeout).changes(ChangeFilter.ALL, huge, ReadOptions.RECENT));
       Thread.ofPlatform().daemon().start(upload);
       try (Socket frozen = listener.accept()) {
         assertThat(frozen.getInputStream().read()).isEqualTo('P');
         assertThatThrownBy(upload::get).hasMessageContaining("No answer");
+        return true;
+      } catch (IOException _) {
+        assertThatThrownBy(upload::get).hasMessageContaining("No answer");
+        return false;
       }
     }
   }

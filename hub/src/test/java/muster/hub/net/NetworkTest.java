@@ -3,9 +3,11 @@ package muster.hub.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -257,14 +260,25 @@ class NetworkTest {
         new HandMadePackets(Tls.protection(socket.getSession(), true)).with(0, Wire.encode(large));
     DataOutputStream slow = new DataOutputStream(socket.getOutputStream());
     slow.writeInt(frame.length);
-    connect(hubKeys.get(1), Purpose.HUB);
 
-    int sent = 0;
+    // The hub's own loop writes, so the writer cannot stall while that loop counts silence.
+    ByteArrayInputStream rest = new ByteArrayInputStream(frame);
+    Future<?> crawl =
+        h0.every(
+            100,
+            () -> {
+              try {
+                slow.write(rest.read());
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    connect(hubKeys.get(1), Purpose.HUB);
     while (!h0.has(new Event.PeerDown(1))) {
-      slow.write(frame[sent++]);
       Thread.sleep(100);
     }
-    slow.write(frame, sent, frame.length - sent);
+    h0.run(_ -> crawl.cancel(false));
+    rest.transferTo(slow);
 
     assertThat(h0.await(Event.FromPeer.class)).isEqualTo(new Event.FromPeer(2, large));
     assertThat(h0.linkedHubs).containsExactly(2);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -67,6 +68,10 @@ final class Station implements AutoCloseable {
       default -> {}
     }
     events.add(event);
+  }
+
+  Future<?> every(long millis, Runnable onLoop) {
+    return threads.loop().scheduleWithFixedDelay(onLoop, 0, millis, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the port. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -125,16 +126,23 @@ class RunningHubsTest {
   void aHubThatIsCutOffIsCompleteUntilMaxAgeAndProvisionalAfter() throws Exception {
     HubLinkSwitch cable = new HubLinkSwitch();
     AtomicLong aheadMillis = new AtomicLong();
+    AtomicReference<Moment> stopsAt = new AtomicReference<>();
+    Supplier<Moment> clock =
+        () -> {
+          Moment real =
+              new Moment(System.nanoTime(), System.currentTimeMillis() + aheadMillis.get());
+          Moment last = stopsAt.get();
+          return last != null && real.millis() > last.millis() ? last : real;
+        };
     start(1, 2, 3, 4);
-    start(
-        0,
-        parts ->
-            parts
-                .withLinks(cable)
-                .withClock(() ->
-                    new Moment(System.nanoTime(), System.currentTimeMillis() + aheadMillis.get())));
+    start(0, parts -> parts.withLinks(cable).withClock(clock));
     save(1);
     proveFresh(0);
+    long halfAgeMillis = Roster.DEFAULT_MAX_AGE_MILLIS / 2;
+    stopsAt.set(
+        new Moment(
+            System.nanoTime() + halfAgeMillis * 1_000_000,
+            System.currentTimeMillis() + halfAgeMillis));
     cable.setCut(true);
     while (Objects.requireNonNull(running.get(0).view()).sync().peers().stream()
         .anyMatch(peer -> peer.reach() != SyncStatus.Reach.NONE)) {
@@ -145,6 +153,7 @@ class RunningHubsTest {
     assertThat(verify().exitCode()).isEqualTo(Exit.DONE);
 
     aheadMillis.set(Roster.DEFAULT_MAX_AGE_MILLIS + 1);
+    stopsAt.set(null);
     Typed late = muster("query", cluster.hub(0), "--kind=road", "--json");
     assertThat(late.exitCode()).isEqualTo(Exit.NOT_YET);
     assertThat(late.json().path("status").asText()).isEqualTo("provisional");
@@ -158,8 +167,20 @@ class RunningHubsTest {
   @Test
   void plainReadsSendNothingBetweenHubs() throws Exception {
     AtomicReference<Moment> stopped = new AtomicReference<>();
+    List<Semaphore> ticks = new ArrayList<>();
     for (int hub = 0; hub < 4; hub++) {
-      start(hub, parts -> parts.withClock(unless(stopped, parts.clock())));
+      Semaphore ticked = new Semaphore(0);
+      ticks.add(ticked);
+      start(
+          hub,
+          parts ->
+              parts
+                  .withClock(unless(stopped, parts.clock()))
+                  .withNode(node ->
+                      (Event event, Moment now) -> {
+                        ticked.release(event instanceof Event.Tick ? 1 : 0);
+                        return node.handle(event, now);
+                      }));
     }
     save(0);
     proveFresh(0);
@@ -168,6 +189,11 @@ class RunningHubsTest {
     do {
       before = messagesSent();
       Thread.sleep(1_000);
+      // A hub that has had no processor is silent too, so each must have run meanwhile.
+      ticks.forEach(Semaphore::drainPermits);
+      for (Semaphore ticked : ticks) {
+        ticked.acquire(20);
+      }
     } while (messagesSent() != before);
 
     HubClient client = HubClient.open(cluster.hub(0));

@@ -1,0 +1,111 @@
+// What only 0.4.0 stored opens whole: shares, sealed and erased records, phones' notes, cluster tokens and counts. See `run` beside this file.
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import { once } from 'node:events';
+import { request } from 'node:https';
+import { test } from 'node:test';
+import { FROM, NEW, OLD, Site, eventually } from './site.mjs';
+import { TRUST, append, change, hub, named, queue, road, unit } from './steps.mjs';
+
+const HUBS = [0, 1, 2, 3].map(hub);
+const AT_HUB = `--hub=${HUBS[0]} --fresh=60s`;
+const KINDS = ['supply', 'road', 'delivery', 'casualty', 'stock', 'decision'];
+const READER = '--reader=c/reader';
+const PATIENTS = `import ${unit(1)} patients.csv --kind=casualty --op=set --key=tag --value=name --wait=60s`;
+const LEDGER = `import ${unit(1)} ledger.csv --sheet=ledger --kind=stock --op=add --key=item --value=n --wait=60s`;
+const FORM = `<data id="delivery" version="1"><depot>north</depot><waybill>WB-9</waybill><goods><item>rice</item><amount>40</amount></goods>
+<photo>1.jpg</photo><finished>${new Date().toISOString()}</finished><meta><instanceID>uuid:first</instanceID></meta></data>`;
+
+const photo = (name) => name.repeat(5_000);
+const hashOf = (name) => createHash('sha256').update(photo(name)).digest('hex');
+const casualty = (key, name) => ({ kind: 'casualty', key, op: 'set', value: { name } });
+const valuesIn = ({ results }) => results.map(({ key, op, value, count }) =>
+  ({ key, op, count, value: op === 'log' ? value.map((entry) => [entry.record_id, entry.value]) : value }));
+
+async function submit(port, password) {
+  const form = new FormData();
+  form.append('xml_submission_file', new Blob([FORM], { type: 'text/xml' }), 'form.xml');
+  form.append('1.jpg', new Blob([photo('phone')], { type: 'image/jpeg' }), '1.jpg');
+  const body = new Response(form);
+  const sending = request({ host: '127.0.0.1', port, path: '/submission', method: 'POST', auth: `team:${password}`, agent: false,
+    rejectUnauthorized: false, headers: { 'content-type': body.headers.get('content-type'), 'x-openrosa-version': '1.0' } });
+  sending.end(Buffer.from(await body.arrayBuffer()));
+  const [reply] = await once(sending, 'response');
+  assert.equal(reply.statusCode, 201, (await reply.toArray()).join(''));
+}
+
+test(`what ${FROM} added`, async (t) => {
+  const site = await Site.create(t, '--hubs=4 --units=4 --crashes=1 --liars=1 --seal=casualty');
+  const attaching = (record, name) => {
+    site.write(`${name}.jpg`, photo(name));
+    return { ...record, attach: [`${name}.jpg`] };
+  };
+  const fetches = (from, name) => {
+    site.run(NEW, `fetch ${from} ${hashOf(name)} ${READER} -o fetched`);
+    assert.equal(site.read('fetched'), photo(name));
+    site.delete('fetched');
+  };
+  const phonePort = site.port + 7;
+  const servePhones = (release) => site.start(release, 'unit', unit(2), `--listen=127.0.0.1:${phonePort}`, '--forms=forms', `--hub=${HUBS[0]}`);
+
+  await Promise.all(HUBS.map((each) => site.start(OLD, 'hub', each)));
+  append(site, OLD, unit(0), attaching(road('open'), 'bridge'), attaching(casualty('C-1', 'KEPT'), 'wound'), casualty('C-2', 'ERASED'), named(70, 'WB-1'));
+  site.run(OLD, `count ${unit(0)} ${AT_HUB} --kind=supply --key=water --value=60 --wait=60s`);
+  site.run(OLD, `decide ${unit(0)} ${AT_HUB} --require=road:R12:state=open --take=supply:water=5 --ref=SENT --wait=60s`);
+  site.write('patients.csv', 'tag,name\nC-3,THIRD\nC-4,FOURTH\n');
+  site.write('ledger.csv', 'item,n\ntents,5\nropes,8\n');
+  for (const command of [PATIENTS, LEDGER]) site.run(OLD, command);
+  await servePhones(OLD);
+  const { password } = site.json(OLD, `device add ${unit(2)} --name=team`);
+  await eventually(() => submit(phonePort, password));
+  site.run(OLD, `erase c/authority --kind=casualty --key=C-2 --hub=${HUBS[0]} -o order`);
+  site.run(OLD, `roster submit ${HUBS[0]} order --wait=60s`);
+  site.run(OLD, `erased ${HUBS[0]} --wait=60s`);
+  for (const name of ['desk', 'gone']) site.run(OLD, `token add c/authority --name=${name} --kind=road -o ${name}.json`);
+  change(site, OLD, 'revoke-token c/authority gone');
+  const answers = await site.allJson(OLD, KINDS.map((kind) => `query ${HUBS[0]} --kind=${kind} --fresh=60s ${READER}`));
+  for (const kind of KINDS) await eventually(() => site.run(OLD, `query ${HUBS[0]} --kind=${kind} --fresh=60s -o ${kind}.proof`));
+  site.run(OLD, `export ${HUBS[0]} -o all.export`);
+  for (const node of [unit(2), ...HUBS]) await site.stop(node, 'SIGKILL');
+  queue(site, OLD, unit(3), attaching({ ...road('closed'), kind: 'late' }, 'unsent'));
+  await Promise.all(HUBS.map((each) => site.start(NEW, 'hub', each)));
+
+  const hasTheSameValues = async (source) => {
+    const read = await site.allJson(NEW, KINDS.map((kind) => `query ${source} --kind=${kind} ${READER}`));
+    assert.deepEqual(read.map(valuesIn), answers.map(valuesIn));
+    assert.match(JSON.stringify(read), /KEPT/);
+    assert.doesNotMatch(JSON.stringify(read), /ERASED/);
+  };
+
+  await t.test('opens with the same values, and no form or import counts again', async () => {
+    await servePhones(NEW);
+    await eventually(() => submit(phonePort, password));
+    for (const command of [PATIENTS, LEDGER]) site.run(NEW, command);
+    await hasTheSameValues(`${HUBS[1]} --fresh=60s`);
+    site.run(NEW, `erased ${HUBS[0]} --wait=60s`);
+  });
+
+  await t.test('has shares that give its files, and unsent files that are sent', async () => {
+    site.run(NEW, `flush ${unit(3)} --wait=60s`);
+    for (const name of ['bridge', 'wound', 'phone', 'unsent']) await eventually(() => fetches(HUBS[3], name));
+  });
+
+  await t.test('has cluster tokens that read what they did, and no more', () => {
+    site.run(NEW, 'query desk.json --kind=road --fresh=60s');
+    site.run(NEW, 'query desk.json --kind=supply', { exits: [1, 2] });
+    site.run(NEW, 'query gone.json --kind=road', { exits: [1, 2] });
+  });
+
+  await t.test('has confirmed proofs and a decision that pass a full audit, at a hub and in its export', async () => {
+    for (const source of [HUBS[2], 'all.export']) {
+      const audits = await site.allJson(NEW, KINDS.map((kind) => `verify ${kind}.proof ${TRUST} --audit=${source} --full`));
+      assert.ok(audits.every((audit) => audit.answer_recomputed), source);
+    }
+  });
+
+  await t.test('has an export with the same values and files', async () => {
+    site.run(NEW, `verify all.export ${TRUST}`);
+    await hasTheSameValues('all.export');
+    for (const name of ['bridge', 'wound', 'phone']) fetches('all.export', name);
+  });
+});
