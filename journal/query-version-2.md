@@ -31,6 +31,9 @@ so a verdict that was kept for one version and served to the other would show.
 
 Upgrade checkers, then hubs, then dispatchers. While only one hub is new, no other can confirm its answers of version 2.
 
+"old commands read and check a new hub, but not its decisions" in `history.test.mjs` expected checkers of 0.1 and 0.2 to name version 4 of a decision.
+They stop sooner, at the query. The test demands that refusal, and that they name the decision's version, 5, in a proof of their own query.
+
 ## Left as it is: a go past a denied closure
 
 A no-go was considered for a denied report that an ended grant would have allowed. An honest unit that was away and a thief whose grant was narrowed write

@@ -171,7 +171,9 @@ test('a cluster with a history, one node at a time', async (t) => {
     site.run(OLD, `query ${hubs[1]} --kind=supply --fresh=60s -o new.proof`);
     site.run(OLD, `verify new.proof ${TRUST} --audit=${hubs[1]} --full`);
     site.run(NEW, `query ${hubs[1]} --kind=decision --key=TRUCK-4 --fresh=60s --one-hub -o new.proof`);
-    assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, / version 4/);
+    assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, /a query has format version 2/);
+    site.run(OLD, `query ${hubs[1]} --kind=decision --key=TRUCK-4 --fresh=60s -o decision.proof`);
+    assert.match(site.run(OLD, `verify decision.proof ${TRUST}`, { exits: [1] }).text, /TRUCK-4 .* INVALID, .* version 5/);
 
     // 0.1 asks for no doubts. 0.2 does, and must not go ahead on doubts that it cannot read.
     const [exit, verdict] = FROM === '0.1.0' ? [3, /^GO/] : [1, /^NO-GO/];

@@ -18,6 +18,7 @@ const FORM = `<data id="delivery" version="1"><depot>north</depot><waybill>WB-9<
 
 const photo = (name) => name.repeat(5_000);
 const hashOf = (name) => createHash('sha256').update(photo(name)).digest('hex');
+const objectsIn = (json) => (json instanceof Object ? [json, ...Object.values(json).flatMap(objectsIn)] : []);
 const casualty = (key, name) => ({ kind: 'casualty', key, op: 'set', value: { name } });
 const valuesIn = ({ results }) => results.map(({ key, op, value, count }) =>
   ({ key, op, count, value: op === 'log' ? value.map((entry) => [entry.record_id, entry.value]) : value }));
@@ -40,8 +41,11 @@ test(`what ${FROM} added`, async (t) => {
     site.write(`${name}.jpg`, photo(name));
     return { ...record, attach: [`${name}.jpg`] };
   };
+  // A sealed file is fetched by the hash of its ciphertext, which the answer lists.
+  const listedHash = (name) =>
+    objectsIn(answers).find((each) => each.plain_sha256 === hashOf(name))?.sha256 ?? hashOf(name);
   const fetches = (from, name) => {
-    site.run(NEW, `fetch ${from} ${hashOf(name)} ${READER} -o fetched`);
+    site.run(NEW, `fetch ${from} ${listedHash(name)} ${READER} -o fetched`);
     assert.equal(site.read('fetched'), photo(name));
     site.delete('fetched');
   };

@@ -35,7 +35,6 @@ public final class AttachmentFolder {
   public static final String NAME = "attachments";
 
   private static final String NOTE = ".note";
-  private static final int NOTE_VERSION = 1;
   private static final String QUEUED = ".queued";
   private static final String NEW = ".new";
   private static final Duration UNCLAIMED_LIFE = Duration.ofDays(1);
@@ -154,13 +153,12 @@ public final class AttachmentFolder {
   }
 
   void note(Attached attached) throws IOException {
-    Encoder out = new Encoder().u8(NOTE_VERSION);
+    Encoder out = new Encoder();
     attached.write(out);
     FolderDisk.at(folder).replace(noteOf(attached), out.toByteArray());
   }
 
   private static Attached readNote(Decoder in) {
-    in.version(NOTE_VERSION, "a note of an attachment");
     Attached noted = Attached.read(in);
     // Muster 0.4.0 noted an empty file as erasable.
     return noted.file().size() > 0

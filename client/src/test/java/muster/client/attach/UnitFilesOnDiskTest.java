@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import muster.client.outbox.Outbox;
+import muster.proof.codec.Encoder;
 import muster.proof.log.Attachment;
+import muster.proof.roster.ErasedKey;
 import muster.protocol.share.Attached;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,33 @@ class UnitFilesOnDiskTest {
     attachments.whenDiskIsFull(() -> Files.delete(inTheWay));
 
     assertThat(attachments.note(new Attached(UNIT, 0, "road", add(attachments)))).isTrue();
+  }
+
+  @Test
+  void theNotesOfRelease040AreRead() throws IOException {
+    AttachmentFolder files = new AttachmentFolder(folder);
+    Attachment photo = files.add(new ByteArrayInputStream(new byte[9]), "image/png");
+    Attachment empty = files.add(new ByteArrayInputStream(new byte[0]), "image/png");
+
+    noteAs040(photo, false);
+    assertThat(files.unsaved()).containsExactly(new Attached(UNIT, 0, "road", photo));
+    noteAs040(photo, true);
+    Attached.Erasable erasable = new Attached.Erasable(new ErasedKey(1, 2), 3);
+    assertThat(files.unsaved()).containsExactly(new Attached(UNIT, 0, "road", photo, erasable));
+    noteAs040(empty, true);
+    assertThat(files.unsaved()).contains(new Attached(UNIT, 0, "road", empty));
+  }
+
+  private void noteAs040(Attachment file, boolean erasable) throws IOException {
+    Encoder out = new Encoder().i64(UNIT).varint(0).text("road");
+    file.write(out);
+    out.u8(erasable ? 1 : 0);
+    if (erasable) {
+      out.i64(1).i64(2).i64(3);
+    }
+    Files.write(
+        folder.resolve(AttachmentFolder.NAME).resolve(file.hash() + ".100000000-0.note"),
+        out.toByteArray());
   }
 
   private static Attachment add(Attachments attachments) throws IOException {
