@@ -13,3 +13,4 @@ override past its quota until its first go. Only histories and other units' deci
 [The design](../telling-of-denied-records.md) has the options, and what a unit of 0.3 still cannot be told.
 
 **Test.** `GrantCommandsTest`, `DenialTallyTwinTest`, the last cases of `transcripts/grants.txt`, and `launch/upgrade/level.test.mjs` with the real 0.3.
+The scripts `privacy/old-dispatcher-takes-denied-stock` and `sums/dry-run-says-go-outside-grant` are now right too.
