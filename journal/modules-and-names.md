@@ -37,6 +37,9 @@ A review of 0.3 found that two fifths of `proof` was the merge, that `api` had n
 a full audit recomputes answers. `NativeTls` moved after all, to lie beside the cipher in `transport`. A program that only checks proofs is unchanged.
 One that decodes answers changes its imports. Keeping the package `muster.proof.merge` would have spared it that, at the price of a second module whose package is named for another.
 
+That was a wrong choice, and 0.4.1 takes it back. `Question` and `Reading` have `Grouping`, `Match` and `Result` in their signatures, so two scripts that follow the manual stopped compiling
+(`behind-hub-denies-saved-kind`, `age-band-cannot-be-filtered`), and their authors gained nothing. The module stays, with the packages that 0.4.0 released. Only `Audit`, which the manual never named, has a new one.
+
 The move broke the JavaScript checker for twenty minutes. It reaches the table of folds through a symbolic link, and a search of the files' text does not look into links.
 
 **`api` has its own package only in part.**

@@ -136,7 +136,7 @@ test('both merges give the same bytes', () => {
     return [made.story.merged(1), made.story.merged(2)].map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
   }).flat();
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
-  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/merge/JavaMerge.java')];
+  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/proof/merge/JavaMerge.java')];
   const answers = execFileSync(JAVA, command, { ...HANG_GUARD, input, maxBuffer: 2 ** 30 }).toString().split('\n').values();
 
   const causes = new Set();

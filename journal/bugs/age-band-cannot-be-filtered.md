@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Such a value goes in double quotes, which the Java client adds. `=<` is still refused, since it is mostly a slip for `<=`.
 
-**Test.** `QuestionsTest.aValueThatStartsWithASignGoesInQuotes`. The script imports the package `muster.proof.merge`, so it gives a verdict only once that is changed to `muster.merge`.
+**Test.** `QuestionsTest.aValueThatStartsWithASignGoesInQuotes`.
 
 **Cost.** The client refuses to send such a filter to an older hub, which would look for the quotes too.

@@ -12,7 +12,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.Writer;
-import muster.merge.field.ValueFields;
+import muster.proof.field.ValueFields;
 
 /** How the API's records map to JSON: snake case, no null fields, exact numbers. */
 public final class ApiJson {

@@ -8,12 +8,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.client.read.Question;
-import muster.merge.Comparison;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.field.Circle;
-import muster.merge.field.ValueFields;
 import muster.proof.codec.MalformedException;
+import muster.proof.field.Circle;
+import muster.proof.field.ValueFields;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a question that filter and count, as a command and a URL both spell them. */

@@ -15,19 +15,19 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.secret.ProtectedJson;
-import muster.merge.Answer;
-import muster.merge.Candidate;
-import muster.merge.Content;
-import muster.merge.Mention;
-import muster.merge.Part;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.log.Attachment;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Part;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 
 /** Renders a canonical answer as the API's JSON. */

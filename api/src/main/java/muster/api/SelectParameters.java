@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
-import muster.merge.Comparison;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.Query;
-import muster.merge.field.Circle;
+import muster.proof.field.Circle;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Spells a filter and a grouping as parameters, which are also the options of a command. */

@@ -13,12 +13,12 @@ import muster.client.sheet.Importer;
 import muster.client.sheet.ImportingUnit;
 import muster.client.sheet.SavedRecords;
 import muster.client.unit.UnitFolder;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /** The real importer at a {@link MemoryUnit}. */

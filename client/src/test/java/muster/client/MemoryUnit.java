@@ -25,11 +25,11 @@ import muster.client.input.RecordVersions;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.unit.UnitFolder;
-import muster.merge.Keys;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import muster.proof.roster.Roster;
 import muster.testkit.MemoryDisk;
 

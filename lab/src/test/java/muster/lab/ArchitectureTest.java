@@ -38,7 +38,7 @@ class ArchitectureTest {
           "testkit",
           "lab");
   private static final String[] PURE = {
-    "muster.proof..", "muster.merge..", "muster.transport..", "muster.protocol.."
+    "muster.proof..", "muster.transport..", "muster.protocol.."
   };
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
@@ -84,20 +84,19 @@ class ArchitectureTest {
   void onlyAFullAuditCallsTheRulesOfEarlierReleases() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("muster.merge.legacy")
+        .resideOutsideOfPackage("muster.proof.legacy")
         .and()
-        .doNotHaveFullyQualifiedName("muster.merge.audit.Recount")
+        .doNotHaveFullyQualifiedName("muster.proof.audit.Recount")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("muster.merge.legacy")
+        .resideInAPackage("muster.proof.legacy")
         .check(SOURCE);
   }
 
   @Test
   void theCheckerNeedsNoLibraryButThoseForCryptography() {
     classes()
-        .that()
-        .resideInAPackage("muster.proof..")
+        .that(inModule("proof"))
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
@@ -166,7 +165,7 @@ class ArchitectureTest {
         .check(SOURCE);
     noClasses()
         .that()
-        .resideInAnyPackage("muster.proof..", "muster.merge..", "muster.io..", "muster.client..")
+        .resideInAnyPackage("muster.proof..", "muster.io..", "muster.client..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "org.rocksdb..", "picocli..")
@@ -177,11 +176,17 @@ class ArchitectureTest {
     noClasses().that(inModule(from)).should().dependOnClassesThat(inModule(to)).check(SOURCE);
   }
 
-  /** The reader is in {@code api}, under the name that users' programs import. */
+  /** The merge and the reader are in packages of the names that users' programs import. */
   private static DescribedPredicate<JavaClass> inModule(String name) {
     DescribedPredicate<JavaClass> named = resideInAPackage("muster." + name + "..");
     DescribedPredicate<JavaClass> reader = resideInAPackage("muster.client.read");
-    return name.equals("api") ? named.or(reader) : named.and(DescribedPredicate.not(reader));
+    DescribedPredicate<JavaClass> merge =
+        resideInAPackage("muster.proof.[merge|field|scratch|legacy|audit]");
+    return switch (name) {
+      case "merge" -> merge;
+      case "api" -> named.or(reader);
+      default -> named.and(DescribedPredicate.not(reader.or(merge)));
+    };
   }
 
   private static void forbidInPureCode(String... targets) {

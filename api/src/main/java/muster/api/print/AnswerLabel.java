@@ -11,7 +11,7 @@ import muster.api.ApiJson;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.client.read.Reading;
-import muster.merge.Spelling;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** The label of an answer: that of its first page, with the doubts of all pages so far. */

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.api.ApiJson;
 import muster.api.Words;
-import muster.merge.field.GeometryFinder;
+import muster.proof.field.GeometryFinder;
 
 /** An answer as an RFC 7946 feature collection. A row with no place keeps a null geometry. */
 public final class GeoJsonPrinter implements TablePrinter {

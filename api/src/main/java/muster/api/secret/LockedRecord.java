@@ -1,11 +1,11 @@
 package muster.api.secret;
 
 import muster.client.read.WantedKey;
-import muster.merge.Candidate;
-import muster.merge.Series;
 import muster.proof.codec.Bytes;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordProtection;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

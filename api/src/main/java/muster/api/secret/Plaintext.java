@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Objects;
-import muster.merge.Content;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -12,6 +11,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.io.transfer.SignedRoster;
-import muster.merge.audit.AuditSource;
+import muster.proof.audit.AuditSource;
 import muster.proof.check.RecordProof;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;

@@ -2,7 +2,7 @@ package muster.client.read;
 
 import java.util.Map;
 import muster.api.SelectParameters;
-import muster.merge.Filter;
+import muster.proof.merge.Filter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,13 +2,13 @@ package muster.client.read;
 
 import muster.api.Names;
 import muster.io.json.CanonicalJson;
-import muster.merge.Content;
-import muster.merge.Keys;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.log.Details;
 import muster.proof.log.Op;
+import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /** Says in words what a signed doubt is, and what settles it. */
 final class DoubtText {

@@ -2,7 +2,6 @@ package muster.client.read;
 
 import java.util.List;
 import java.util.Objects;
-import muster.merge.Answer;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
@@ -10,6 +9,7 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,13 +9,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import muster.api.Names;
 import muster.io.json.CanonicalJson;
-import muster.merge.Answer;
-import muster.merge.Keys;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.Series;
-import muster.merge.Spelling;
 import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 
 /**
  * A reason not to rely on a key's value, until someone settles it.
@@ -27,7 +27,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
   /** The rows of a {@link Query.Doubts} that a reader is told of. */
   public static final int ROWS = 100;
 
-  /** What is wrong. It has the name of each {@link muster.merge.Cause}. */
+  /** What is wrong. It has the name of each {@link muster.proof.merge.Cause}. */
   public enum Cause {
     @JsonProperty("look_alike")
     LOOK_ALIKE,

@@ -2,14 +2,14 @@ package muster.client.read;
 
 import java.util.Map;
 import muster.api.SelectParameters;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.Keys;
-import muster.merge.NewestReport;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.QueryVersion;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
+import muster.proof.merge.NewestReport;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**

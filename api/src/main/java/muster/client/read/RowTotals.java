@@ -11,13 +11,13 @@ import java.util.Map;
 import muster.api.ApiJson;
 import muster.api.SelectParameters;
 import muster.api.Words;
-import muster.merge.Answer;
-import muster.merge.Grouping;
-import muster.merge.Query;
-import muster.merge.RowGroup;
-import muster.merge.RowSummary;
-import muster.merge.field.FieldName;
 import muster.proof.codec.MalformedException;
+import muster.proof.field.FieldName;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowGroup;
+import muster.proof.merge.RowSummary;
 import org.jspecify.annotations.Nullable;
 
 /**

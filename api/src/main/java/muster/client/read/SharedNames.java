@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.secret.ProtectedJson;
-import muster.merge.Page;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /**

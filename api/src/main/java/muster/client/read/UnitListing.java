@@ -2,15 +2,15 @@ package muster.client.read;
 
 import java.util.HashSet;
 import java.util.Set;
-import muster.merge.Query;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Attestation;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitProof;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /**
  * Checks that the pages of one unit's records reach the end of every branch under their state root.

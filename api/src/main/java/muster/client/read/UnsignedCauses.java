@@ -3,12 +3,12 @@ package muster.client.read;
 import java.time.Instant;
 import muster.api.Names;
 import muster.io.json.CanonicalJson;
-import muster.merge.BatchName;
-import muster.merge.Keys;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.log.Op;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /**
  * Reads a row of the doubts of releases 0.2 and 0.3, which has no cause. Only their hubs, and

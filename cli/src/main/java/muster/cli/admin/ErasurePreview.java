@@ -19,8 +19,8 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecordKeys;
-import muster.merge.Page;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Page;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(

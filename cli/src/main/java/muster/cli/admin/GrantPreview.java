@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import muster.api.Words;
 import muster.cli.CommandFailure;
-import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
 import muster.proof.roster.WriteGrant;
 

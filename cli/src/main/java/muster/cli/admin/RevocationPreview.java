@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import muster.api.Words;
-import muster.merge.Report;
-import muster.merge.Series;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 

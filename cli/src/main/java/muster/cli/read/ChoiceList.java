@@ -21,7 +21,7 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.merge.Page;
+import muster.proof.merge.Page;
 
 /**
  * A kind's answer as the CSV from which a phone's form takes its choices: one row for each value.

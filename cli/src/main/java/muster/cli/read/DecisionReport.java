@@ -9,8 +9,8 @@ import muster.api.Names;
 import muster.api.Words;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
-import muster.merge.Report;
 import muster.proof.check.Verdict;
+import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 
 /** Adds a file's decisions to what {@code verify} reports. */

@@ -13,16 +13,16 @@ import muster.api.SelectParameters;
 import muster.client.decision.Decision;
 import muster.client.read.KeyDoubt;
 import muster.client.read.RowTotals;
-import muster.merge.Answer;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.Result;
 import muster.proof.codec.Bytes;
 import muster.proof.file.Answers;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that a proof file answers, the results on its pages, and their doubts. */

@@ -7,11 +7,11 @@ import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Grounds;
 import muster.client.decision.ProofParts;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.audit.Audit;
+import muster.proof.audit.Audit;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import muster.api.print.GeoJsonPrinter;
 import muster.api.print.RowBuffer;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
-import muster.merge.field.GeometryFinder;
+import muster.proof.field.GeometryFinder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -38,9 +38,9 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.folder.BadFolderException;
-import muster.merge.Keys;
 import muster.proof.file.ProofFile;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of a unit's HTTP API that read a hub, such as {@code decide} and {@code count}. */

@@ -11,9 +11,9 @@ import muster.cli.Output;
 import muster.client.outbox.KeptRecords;
 import muster.client.read.KeyDoubt;
 import muster.client.unit.UnitFolder;
-import muster.merge.Spelling;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,8 +17,8 @@ import muster.cli.Main;
 import muster.client.read.HubClient;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
-import muster.merge.Page;
 import muster.proof.check.Trust;
+import muster.proof.merge.Page;
 import muster.proof.roster.Roster;
 import org.junit.jupiter.api.Test;
 

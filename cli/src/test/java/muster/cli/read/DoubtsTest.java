@@ -18,7 +18,7 @@ import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.merge.Page;
+import muster.proof.merge.Page;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import muster.client.outbox.CarriedLog.Original;
 import muster.client.outbox.Outbox;
 import muster.client.sheet.Importer;
-import muster.merge.Series;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -19,6 +18,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,17 +16,17 @@ import muster.client.outbox.Outbox;
 import muster.client.read.HubReads;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
-import muster.merge.Answer;
-import muster.merge.BatchName;
-import muster.merge.Cause;
-import muster.merge.Keys;
-import muster.merge.Query;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Answer;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /**
  * Spares a recount after the upgrade. A sum that an earlier release corrected is in doubt until it

@@ -13,13 +13,6 @@ import muster.client.input.RefusedException;
 import muster.client.table.Table;
 import muster.client.unit.GrantCheck;
 import muster.client.unit.UnitFolder;
-import muster.merge.Answer;
-import muster.merge.Keys;
-import muster.merge.Query;
-import muster.merge.QueryVersion;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
@@ -33,6 +26,13 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 
 /**

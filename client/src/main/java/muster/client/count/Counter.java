@@ -14,11 +14,11 @@ import muster.client.outbox.Outbox;
 import muster.client.read.HubReads;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
-import muster.merge.Keys;
-import muster.merge.Series;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one unit's counts. A count says what it covers, so two of them never add up. */

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.merge.Report;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Report;
 
 /**
  * The time in which a read waited for its hub. A count of the moment when it began will cover the

@@ -21,14 +21,14 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
 import muster.io.json.CanonicalJson;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /**
  * Gives one key a value, and leaves it neither contested nor in doubt. On a sum that is a count.

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import muster.client.input.RefusedException;
-import muster.merge.Keys;
-import muster.merge.Query;
 import muster.proof.codec.Bytes;
 import muster.proof.file.Answers;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /**

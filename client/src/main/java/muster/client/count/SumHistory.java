@@ -17,11 +17,11 @@ import muster.client.input.RefusedException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.client.table.Table;
-import muster.merge.Report;
-import muster.merge.Series;
-import muster.merge.Spelling;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 
 /** Finds records of a sum that a read has, and that the person who counted cannot have known. */
 record SumHistory(CheckedRead read, Series sum) {

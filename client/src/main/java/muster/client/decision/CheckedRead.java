@@ -13,14 +13,14 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.merge.Answer;
-import muster.merge.Page;
-import muster.merge.Result;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Page;
+import muster.proof.merge.Result;
 
 /** Answers at one frontier, whose proof has been checked and has all that the unit knew. */
 public final class CheckedRead {

@@ -19,15 +19,15 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
 import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package muster.client.decision;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.merge.Keys;
+import muster.proof.merge.Keys;
 
 /** One key that a decision reads, written {@code KIND:KEY}. A kind with a colon is in quotes. */
 public record Item(Keys keys) {

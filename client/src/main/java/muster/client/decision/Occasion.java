@@ -1,6 +1,6 @@
 package muster.client.decision;
 
-import muster.merge.DoubtRules;
+import muster.proof.merge.DoubtRules;
 
 /**
  * When a decision was made, and under which rules. An auditor must decide again under the same.

@@ -14,13 +14,13 @@ import muster.api.secret.Opening;
 import muster.api.secret.Plaintext;
 import muster.api.secret.ProtectedJson;
 import muster.api.secret.RecordOpener;
-import muster.merge.Answer;
-import muster.merge.Candidate;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

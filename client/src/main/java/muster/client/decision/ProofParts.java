@@ -7,12 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import muster.merge.Report;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
 
 /** A proof file too large for its decision's record, as further records under the same key. */
 public final class ProofParts {

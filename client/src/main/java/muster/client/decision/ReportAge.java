@@ -5,10 +5,10 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import muster.api.Words;
-import muster.merge.Mention;
-import muster.merge.Part;
-import muster.merge.Report;
-import muster.merge.Result;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Part;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Judges how old a value is, by the time that its newest report gives. */

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import muster.api.ResultJson;
-import muster.merge.Report;
-import muster.merge.Result;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,15 +5,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.merge.Answer;
-import muster.merge.Keys;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Stock that a go or an override takes from an {@code add} value, written {@code KIND:KEY=N}. */

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.client.input.RecordVersions;
 import muster.io.disk.Disk;
-import muster.merge.Retries;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Retries;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,8 +2,8 @@ package muster.client.outbox;
 
 import java.io.IOException;
 import muster.io.disk.Disk;
-import muster.merge.Retries;
 import muster.proof.crypto.Hash;
+import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 

@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
-import muster.merge.Retries;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Retries;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import muster.merge.Keys;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,12 +10,12 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.merge.Answer;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 
 /** Reads what is saved at a hub. Reading a unit's log takes a token that may read every kind. */

@@ -15,8 +15,6 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.OtherCopies;
 import muster.client.unit.UnitFolder;
-import muster.merge.Report;
-import muster.merge.Series;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -25,6 +23,8 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import muster.client.count.CountBasis;
 import muster.client.table.Numerals;
 import muster.client.table.Table;
-import muster.merge.Keys;
 import muster.proof.log.Count;
 import muster.proof.log.Op;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**

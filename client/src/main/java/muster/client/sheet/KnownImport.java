@@ -1,12 +1,12 @@
 package muster.client.sheet;
 
 import java.util.Objects;
-import muster.merge.Spelling;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**

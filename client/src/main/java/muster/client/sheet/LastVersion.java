@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import muster.client.outbox.KeptRecords;
 import muster.client.sheet.ImportPlan.Write;
-import muster.merge.Keys;
 import muster.proof.crypto.Hash;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**

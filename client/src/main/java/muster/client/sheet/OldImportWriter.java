@@ -18,11 +18,11 @@ import java.util.stream.StreamSupport;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.OtherCopies;
-import muster.merge.SheetSample;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.SheetSample;
 import org.jspecify.annotations.Nullable;
 
 /**

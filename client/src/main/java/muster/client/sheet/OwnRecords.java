@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitFolder;
-import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
 import org.jspecify.annotations.Nullable;
 

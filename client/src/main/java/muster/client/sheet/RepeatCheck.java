@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.ImportRequest.Treatment;
-import muster.merge.Keys;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** A file is called already imported only if that import has had the effect that this one would. */

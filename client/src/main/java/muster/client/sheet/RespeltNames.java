@@ -3,7 +3,7 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import muster.merge.Spelling;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**

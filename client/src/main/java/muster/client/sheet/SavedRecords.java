@@ -2,8 +2,8 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.function.Consumer;
-import muster.merge.Keys;
-import muster.merge.Report;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 
 /** What a complete read at a hub shows. {@link HubRecords} reads it from one. */
 public interface SavedRecords {

@@ -11,10 +11,10 @@ import muster.client.MemoryUnit;
 import muster.client.read.Evidence;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
-import muster.merge.Cause;
-import muster.merge.Keys;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -4,20 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import muster.merge.Answer;
-import muster.merge.Candidate;
-import muster.merge.Content;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import org.junit.jupiter.api.Test;
 
 class LaterRecordsTest {

@@ -28,13 +28,13 @@ import muster.client.model.DepotTruth.Move;
 import muster.client.model.DepotTruth.Returned;
 import muster.client.model.DepotTruth.Road;
 import muster.client.outbox.IdInUseException;
-import muster.merge.Cause;
-import muster.merge.Keys;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
 
 /** One seeded day at a depot: what its people do, through the real client, and what they meant. */
 final class Depot {

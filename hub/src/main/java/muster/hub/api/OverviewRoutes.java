@@ -11,8 +11,8 @@ import muster.client.read.FeedCursor;
 import muster.hub.read.Overview;
 import muster.hub.read.Overview.Start;
 import muster.hub.read.Subscription;
-import muster.merge.Filter;
 import muster.proof.codec.MalformedException;
+import muster.proof.merge.Filter;
 
 /** Changes, as pages and as a stream, and the list of kinds. */
 public final class OverviewRoutes {

@@ -10,12 +10,12 @@ import muster.api.QuestionText;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
-import muster.merge.Filter;
-import muster.merge.Page;
-import muster.merge.QueryVersion;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Page;
+import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a question and its options from a URL. */

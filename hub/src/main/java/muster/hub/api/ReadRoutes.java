@@ -17,13 +17,13 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
-import muster.merge.Query;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Queries, proofs, status and monitoring. */

@@ -33,8 +33,8 @@ import muster.hub.read.Caller;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.hub.read.WrittenJson;
-import muster.merge.Page;
-import muster.merge.field.GeometryFinder;
+import muster.proof.field.GeometryFinder;
+import muster.proof.merge.Page;
 
 /**
  * Whole answers as CSV or GeoJSON. A table takes a reader's turn for each page, so that other reads

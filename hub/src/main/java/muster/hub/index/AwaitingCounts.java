@@ -1,8 +1,8 @@
 package muster.hub.index;
 
 import java.util.Objects;
-import muster.merge.Query;
 import muster.proof.log.Count;
+import muster.proof.merge.Query;
 
 /** The counts that a {@link Query.Counts} lists even if they are no candidates. */
 record AwaitingCounts() implements Selection {

@@ -14,19 +14,19 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.merge.BatchName;
-import muster.merge.Cause;
-import muster.merge.Content;
-import muster.merge.ImportTraits;
-import muster.merge.QueryVersion;
-import muster.merge.Report;
-import muster.merge.Series;
-import muster.merge.SheetChoice;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Content;
+import muster.proof.merge.ImportTraits;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /** The doubts of one series that follow from the totals of its {@link ImportBatch}es. */

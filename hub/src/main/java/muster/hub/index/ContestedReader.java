@@ -4,14 +4,14 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import muster.merge.Answer;
-import muster.merge.Candidate;
-import muster.merge.Content;
-import muster.merge.PageBuilder;
-import muster.merge.Query;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

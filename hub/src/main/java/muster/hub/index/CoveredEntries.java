@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import muster.hub.index.kv.OrderedStore.Pair;
-import muster.merge.Series;
 import muster.proof.log.Count;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Series;
 
 /**
  * Where the entries that counts cover end. The record that completes one can change the count's

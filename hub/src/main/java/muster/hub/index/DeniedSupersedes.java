@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import muster.merge.Answer;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /** Finds the records that an answer's rows list as superseded, with no right to supersede them. */
 final class DeniedSupersedes {

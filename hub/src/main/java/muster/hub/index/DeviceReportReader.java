@@ -12,11 +12,11 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import muster.hub.index.Selector.Range;
-import muster.merge.Content;
-import muster.merge.DeviceReports;
-import muster.merge.Keys;
-import muster.merge.Series;
 import muster.proof.log.Device;
+import muster.proof.merge.Content;
+import muster.proof.merge.DeviceReports;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
 
 /** Finds the last reports of each phone on a {@code set} value, from their subtotals. */
 final class DeviceReportReader {

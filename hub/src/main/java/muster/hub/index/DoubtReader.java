@@ -9,18 +9,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import muster.merge.Cause;
-import muster.merge.Content;
-import muster.merge.Mention;
-import muster.merge.PageBuilder;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.QueryVersion;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Content;
+import muster.proof.merge.Mention;
+import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /** Puts on a page the rows that one series gives a {@link Query.Doubts}. */
 final class DoubtReader {

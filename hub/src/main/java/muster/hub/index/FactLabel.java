@@ -1,10 +1,10 @@
 package muster.hub.index;
 
-import muster.merge.Spelling;
-import muster.merge.Subtraction;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Spelling;
+import muster.proof.merge.Subtraction;
 
 /** Something that records of one series may have in common, by which each finds the others. */
 record FactLabel(Bytes bytes) {

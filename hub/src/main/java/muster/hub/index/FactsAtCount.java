@@ -3,12 +3,12 @@ package muster.hub.index;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import muster.merge.Inclusions;
-import muster.merge.QueryVersion;
-import muster.merge.Report.Status;
-import muster.merge.UnseenAdds;
-import muster.merge.Withdrawals;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Inclusions;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.UnseenAdds;
+import muster.proof.merge.Withdrawals;
 
 /** Judges single adds by the rules of {@link UnseenAdds}. Each fact is searched once in a read. */
 record FactsAtCount(RecordAddress count, long countedMillis) {
@@ -21,7 +21,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
 
   private record Asked(RecordAddress count, Search search, FactLabel fact, int renamings) {}
 
-  /** For {@link muster.merge.Cause#PRESUMED_COUNTED}. */
+  /** For {@link muster.proof.merge.Cause#PRESUMED_COUNTED}. */
   record Presumed(FactsAtCount facts) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {

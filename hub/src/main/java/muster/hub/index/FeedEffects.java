@@ -3,8 +3,8 @@ package muster.hub.index;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
-import muster.merge.Series;
 import muster.proof.log.Op;
+import muster.proof.merge.Series;
 
 /** Tells when a follower that adds up counted records would no longer show what a query does. */
 final class FeedEffects {

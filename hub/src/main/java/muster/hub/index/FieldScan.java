@@ -2,15 +2,15 @@ package muster.hub.index;
 
 import java.util.HashSet;
 import java.util.Set;
-import muster.merge.Filter;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Report;
-import muster.merge.RowReport;
-import muster.merge.field.FieldName;
-import muster.merge.field.ValueFields;
+import muster.proof.field.FieldName;
+import muster.proof.field.ValueFields;
 import muster.proof.log.Op;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.RowReport;
 import org.jspecify.annotations.Nullable;
 
 /** Finds which fields the records of a kind have. */

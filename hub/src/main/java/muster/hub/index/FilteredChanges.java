@@ -8,18 +8,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Report;
-import muster.merge.RowReport;
-import muster.merge.SelectedRows;
-import muster.merge.Series;
-import muster.merge.field.FieldName;
+import muster.proof.field.FieldName;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.RowReport;
+import muster.proof.merge.SelectedRows;
+import muster.proof.merge.Series;
 
 /**
  * The new records that a follower with a filter must see: those that meet it, and those that may

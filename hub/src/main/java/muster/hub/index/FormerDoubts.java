@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import muster.merge.Answer;
-import muster.merge.BatchName;
-import muster.merge.DoubtRules;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Series;
 import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Series;
 
 /**
  * Answers a program of release 0.3 that asks for the doubts on a key. Hubs no longer run its rules.

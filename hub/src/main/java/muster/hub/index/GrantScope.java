@@ -9,10 +9,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import muster.merge.Revocation;
-import muster.merge.Series;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
+import muster.proof.merge.Revocation;
+import muster.proof.merge.Series;
 import muster.proof.roster.Grants;
 import muster.proof.roster.WriteGrant;
 

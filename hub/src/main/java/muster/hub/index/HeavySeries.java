@@ -3,12 +3,12 @@ package muster.hub.index;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.hub.index.kv.OrderedStore;
-import muster.merge.DoubtRules;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Series;
 import muster.proof.log.Op;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,15 +13,15 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import muster.hub.index.Selector.Range;
 import muster.hub.index.SetReader.Tip;
-import muster.merge.Content;
-import muster.merge.DoubtRules;
-import muster.merge.Fate;
-import muster.merge.Keys;
-import muster.merge.Series;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
 
 /** Finds the reports on a {@code set} value that a wrong clock or a withdrawal keeps from view. */
 final class HiddenReportReader {

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.merge.BatchName;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -8,6 +7,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
+import muster.proof.merge.BatchName;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import muster.merge.Cause;
-import muster.merge.Keys;
-import muster.merge.Series;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,18 +7,18 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import muster.merge.Answer;
-import muster.merge.Candidate;
-import muster.merge.Page;
-import muster.merge.PageBuilder;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.RowSource;
-import muster.merge.Series;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Page;
+import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.RowSource;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** The series of the index, as a question reads them one at a time. */

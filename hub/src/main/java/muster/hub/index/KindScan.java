@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import muster.merge.Keys;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Lists kinds in the order of their bytes, with one seek for each. */

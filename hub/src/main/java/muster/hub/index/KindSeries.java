@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import muster.merge.Keys;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Names the series of some kinds, in order. It keeps no cursor open between calls. */

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.hub.index.kv.OrderedStore;
-import muster.merge.Spelling;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LiveTable}s of one opening of the index, by the folds of their kinds. Thread-safe. */

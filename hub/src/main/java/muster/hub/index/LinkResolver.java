@@ -8,11 +8,11 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import muster.merge.Series;
 import muster.proof.codec.Bytes;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,12 +7,12 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import muster.hub.index.Selection.Rule;
-import muster.merge.Inclusions;
-import muster.merge.QueryVersion;
 import muster.proof.log.Count;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Inclusions;
+import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**

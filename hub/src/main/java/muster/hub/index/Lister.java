@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import muster.merge.PageBuilder;
-import muster.merge.Report;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**

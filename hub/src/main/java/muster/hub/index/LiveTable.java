@@ -12,9 +12,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import muster.hub.index.column.ColumnSpace;
 import muster.hub.index.column.KeptResults;
-import muster.merge.Result;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package muster.hub.index;
 
-import muster.merge.Series;
-import muster.merge.Spelling;
 import muster.proof.crypto.Hash;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**

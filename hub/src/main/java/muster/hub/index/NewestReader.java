@@ -3,11 +3,11 @@ package muster.hub.index;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import muster.merge.BatchName;
-import muster.merge.NewestReport;
-import muster.merge.Query;
-import muster.merge.Withdrawals;
 import muster.proof.log.OldImport;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.NewestReport;
+import muster.proof.merge.Query;
+import muster.proof.merge.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link Query.Newest}: the highest record that qualifies, if few enough are higher. */

@@ -1,7 +1,7 @@
 package muster.hub.index;
 
 import java.util.stream.Stream;
-import muster.merge.Series;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** One series as one query reads it. It serves until the next is opened on the same view. */

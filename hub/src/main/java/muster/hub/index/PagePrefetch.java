@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import muster.merge.Answer;
-import muster.merge.Query;
 import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Query;
 import muster.protocol.replica.Branch;
 
 /**

@@ -1,10 +1,10 @@
 package muster.hub.index;
 
 import java.math.BigInteger;
-import muster.merge.Content;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 
 /**

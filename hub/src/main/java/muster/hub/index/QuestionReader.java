@@ -9,15 +9,15 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import muster.merge.Answer;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.RowCounter;
-import muster.merge.RowSource;
-import muster.merge.SelectedRows;
-import muster.merge.Series;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowCounter;
+import muster.proof.merge.RowSource;
+import muster.proof.merge.SelectedRows;
+import muster.proof.merge.Series;
 
 /**
  * Answers a {@link Query.Select}. A few series are read from the index. For more, it scans their

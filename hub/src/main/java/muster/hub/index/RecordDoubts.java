@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import muster.merge.Content;
-import muster.merge.Report.Status;
-import muster.merge.Series;
-import muster.merge.Spelling;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
+import muster.proof.merge.Content;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of records that are in doubt for a cause that any op can have. */

@@ -5,13 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.hub.index.kv.OrderedStore.Pair;
-import muster.merge.Query;
-import muster.merge.Retries;
-import muster.merge.Series;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Query;
+import muster.proof.merge.Retries;
+import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 
 /**

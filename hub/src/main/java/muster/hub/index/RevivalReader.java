@@ -2,10 +2,10 @@ package muster.hub.index;
 
 import java.util.Set;
 import java.util.stream.Collectors;
-import muster.merge.Report;
-import muster.merge.Withdrawals;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
+import muster.proof.merge.Withdrawals;
 
 /** The selections of reports and log entries that may only say again what was withdrawn. */
 final class RevivalReader {

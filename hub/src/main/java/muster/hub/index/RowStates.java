@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import muster.merge.Keys;
-import muster.merge.Series;
-import muster.merge.SheetChoice;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
+import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import muster.merge.Revocation;
 import muster.proof.log.Entry;
+import muster.proof.merge.Revocation;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 

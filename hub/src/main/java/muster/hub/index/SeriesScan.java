@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 

@@ -7,12 +7,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import muster.merge.Content;
-import muster.merge.Mention;
-import muster.merge.Query;
-import muster.merge.Result;
-import muster.merge.SetRow;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.SetRow;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code set} value. Its fold serves, but for phones, forks and lasts that do not count. */

@@ -4,16 +4,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import muster.merge.Keys;
-import muster.merge.Report;
-import muster.merge.Report.Status;
-import muster.merge.Series;
-import muster.merge.SheetChoice;
 import muster.proof.cache.BoundedCache;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.Series;
+import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /** The current version of each sheet that one read meets, and which batches are void. */

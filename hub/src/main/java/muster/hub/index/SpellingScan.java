@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import muster.merge.Keys;
-import muster.merge.Series;
-import muster.merge.Spelling;
 import muster.proof.log.Op;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** Names, in order, the series with some ops that one key and those that look like it may have. */

@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import muster.merge.CountChoice;
-import muster.merge.Mention;
-import muster.merge.Part;
-import muster.merge.Result;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.CountChoice;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Part;
+import muster.proof.merge.Result;
 
 /** One sum: the count that it starts from, if it has one, and what comes on top of that. */
 final class SumReader {

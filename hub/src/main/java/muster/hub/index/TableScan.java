@@ -8,13 +8,13 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import muster.hub.index.column.ColumnCounter;
 import muster.hub.index.column.ColumnFilter;
-import muster.merge.DoubtedKey;
-import muster.merge.Filter;
-import muster.merge.Query;
-import muster.merge.RowCounter;
-import muster.merge.RowSource;
-import muster.merge.Series;
 import muster.proof.log.Op;
+import muster.proof.merge.DoubtedKey;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowCounter;
+import muster.proof.merge.RowSource;
+import muster.proof.merge.Series;
 
 /**
  * One pass of a question over a {@link KindTable}. It counts the plain rows itself, and finds the

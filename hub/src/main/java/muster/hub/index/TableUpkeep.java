@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import muster.merge.RowReport;
 import muster.proof.log.Op;
+import muster.proof.merge.RowReport;
 
 /**
  * Spares questions the wait for a {@link KindTable}. It keeps up and saves those that were asked

@@ -1,14 +1,14 @@
 package muster.hub.index;
 
-import muster.merge.BatchName;
-import muster.merge.Query;
-import muster.merge.Restatement;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Query;
+import muster.proof.merge.Restatement;
 import muster.proof.roster.WriteGrant;
 
 /** What is true of a record at every frontier. A posting has its traits as bits. */

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import muster.merge.Revocation;
 import muster.proof.log.Entry;
+import muster.proof.merge.Revocation;
 import org.jspecify.annotations.Nullable;
 
 /**

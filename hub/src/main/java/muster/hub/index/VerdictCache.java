@@ -2,9 +2,9 @@ package muster.hub.index;
 
 import java.util.List;
 import java.util.stream.Stream;
-import muster.merge.QueryVersion;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Bytes;
+import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**

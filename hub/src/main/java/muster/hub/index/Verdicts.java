@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import muster.merge.QueryVersion;
-import muster.merge.Report.Status;
-import muster.merge.Restatement;
 import muster.proof.codec.Bytes;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.Restatement;
 import org.jspecify.annotations.Nullable;
 
 /**

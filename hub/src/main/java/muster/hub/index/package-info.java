@@ -1,6 +1,6 @@
 /**
  * The query index, which answers any query at any frontier that the hub holds, exactly as {@link
- * muster.merge.Merge} would. It is derived from the replica, and is rebuilt when in doubt.
+ * muster.proof.merge.Merge} would. It is derived from the replica, and is rebuilt when in doubt.
  *
  * <p>{@link muster.hub.index.QueryIndex} is the hub's way in, and runs an {@link
  * muster.hub.index.Index} on a thread. {@code IndexKeys} lists what is stored. Records go in by

@@ -11,18 +11,18 @@ import muster.api.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.RowTotals;
-import muster.merge.Answer;
-import muster.merge.Page;
-import muster.merge.Part;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 import muster.proof.log.StateTrees;
 import muster.proof.log.UnitProof;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Page;
+import muster.proof.merge.Part;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,12 +2,12 @@ package muster.hub.read;
 
 import java.util.Base64;
 import muster.client.read.ApiException;
-import muster.merge.Filter;
-import muster.merge.Place;
-import muster.merge.Query;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import java.io.IOException;
 import muster.api.ResultJson;
-import muster.merge.Content;
-import muster.merge.Report;
-import muster.merge.Result;
+import muster.proof.merge.Content;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /** A result that becomes JSON only when it is sent, so that a table need not parse it again. */
 record DeferredJson(ResultJson render, Result result) implements JsonSerializable {

@@ -10,17 +10,17 @@ import java.util.stream.Stream;
 import muster.api.Names;
 import muster.client.read.KeyDoubt;
 import muster.hub.index.QueryIndex;
-import muster.merge.Answer;
-import muster.merge.DoubtRules;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.QueryVersion;
-import muster.merge.Report;
-import muster.merge.Series;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 
 /**

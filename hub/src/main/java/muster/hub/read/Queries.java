@@ -5,18 +5,18 @@ import java.util.Objects;
 import muster.api.Names;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
-import muster.merge.DoubtRules;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Place;
-import muster.merge.Query;
-import muster.merge.Series;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a reader's question into the canonical query at a proof's frontier. */

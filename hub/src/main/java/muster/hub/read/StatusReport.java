@@ -15,7 +15,7 @@ import muster.api.Words;
 import muster.client.read.HubStatus;
 import muster.hub.index.ExposedRecords;
 import muster.io.Release;
-import muster.merge.Revocation;
+import muster.proof.merge.Revocation;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;

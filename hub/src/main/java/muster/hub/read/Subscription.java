@@ -2,8 +2,8 @@ package muster.hub.read;
 
 import java.util.List;
 import muster.client.read.ChangeFilter;
-import muster.merge.Filter;
-import muster.merge.Spelling;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**

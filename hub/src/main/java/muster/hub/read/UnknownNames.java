@@ -11,12 +11,12 @@ import muster.api.Words;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.hub.index.QueryIndex;
-import muster.merge.Answer;
-import muster.merge.Grouping;
-import muster.merge.Keys;
-import muster.merge.Query;
-import muster.merge.RowGroup;
-import muster.merge.field.FieldName;
+import muster.proof.field.FieldName;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowGroup;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 

@@ -12,13 +12,13 @@ import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
-import muster.merge.DoubtRules;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.SheetSample;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.SheetSample;
 import org.junit.jupiter.api.Test;
 
 /** The index must flag each sum that has alike sheets, in whatever order their rows reach it. */

@@ -8,15 +8,15 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
-import muster.merge.Answer;
-import muster.merge.DoubtRules;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
-import muster.merge.Series;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Series;
 import org.junit.jupiter.api.Test;
 
 class LongReadsTest {

@@ -10,9 +10,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import muster.merge.NewestReport;
-import muster.merge.Restatement;
-import muster.merge.SheetSample;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
@@ -27,6 +24,9 @@ import muster.proof.log.RecordProtection;
 import muster.proof.log.RecordRole;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.NewestReport;
+import muster.proof.merge.Restatement;
+import muster.proof.merge.SheetSample;
 
 /**
  * Seeded records of both versions on one or two keys, with names, sheets, counts and copies that

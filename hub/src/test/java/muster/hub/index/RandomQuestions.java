@@ -5,11 +5,11 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.QuestionText;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
 
 /** Seeded values with missing, misspelt and mistyped fields, and questions about them. */
 final class RandomQuestions {

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import muster.merge.scratch.Scratch;
+import muster.proof.scratch.Scratch;
 
 /** Scratch memory in unnamed files of a folder, but for small pieces, which are in the heap. */
 public record TemporaryScratch(Path folder) implements Scratch {

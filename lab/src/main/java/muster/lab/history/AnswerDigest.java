@@ -2,12 +2,12 @@ package muster.lab.history;
 
 import java.math.BigInteger;
 import java.util.List;
-import muster.merge.Content;
-import muster.merge.Report;
-import muster.merge.Result;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /**
  * Boils an answer down to 64 bits, so that a history can keep it. The reader feeds it what a hub

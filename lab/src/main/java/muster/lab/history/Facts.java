@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import muster.merge.Restatement;
-import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Restatement;
+import muster.proof.merge.Series;
 
 /** The records of one unit that can bear on an answer that was given. */
 final class Facts {

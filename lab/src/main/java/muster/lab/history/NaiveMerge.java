@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import muster.merge.Series;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** The merge rules, applied afresh to the ledger. No answer is made from an earlier one. */

@@ -16,14 +16,14 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.lab.large.ExpectedAnswers.Row;
-import muster.merge.Answer;
-import muster.merge.Series;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,9 +21,9 @@ import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
-import muster.merge.Page;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.merge.Page;
 
 /**
  * A dashboard, and a dispatcher whose token reads only sums and sets. A method that asks returns

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.lab.scenario.Skew;
-import muster.merge.Series;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Series;
 
 /**
  * What a unit writes at a position. The shares and skews are those of {@code peak.json}, but with

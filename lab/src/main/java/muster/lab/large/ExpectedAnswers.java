@@ -11,13 +11,13 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import muster.merge.Content;
-import muster.merge.Report;
-import muster.merge.Result;
-import muster.merge.Series;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Content;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /**
  * Remembers what was written under some of the keys, and so knows their answers at any frontier.

@@ -17,9 +17,9 @@ import muster.client.read.ReadOptions;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
-import muster.merge.Series;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.merge.Series;
 import muster.testkit.DiskCopies;
 
 /** The measurements that are taken at each size. */

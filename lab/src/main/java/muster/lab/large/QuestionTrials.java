@@ -12,13 +12,13 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.merge.Comparison;
-import muster.merge.Filter;
-import muster.merge.Grouping;
-import muster.merge.Page;
-import muster.merge.field.Circle;
-import muster.merge.field.ValueFields;
+import muster.proof.field.Circle;
+import muster.proof.field.ValueFields;
 import muster.proof.log.Op;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Grouping;
+import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Times questions about the survey's rows, and checks their answers against SQLite's. */

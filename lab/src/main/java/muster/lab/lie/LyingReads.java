@@ -12,7 +12,6 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.lab.scenario.LieMode;
-import muster.merge.Query;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -22,6 +21,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.merge.Query;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 

@@ -2,13 +2,13 @@ package muster.lab.lie;
 
 import java.math.BigInteger;
 import java.util.List;
-import muster.merge.Answer;
-import muster.merge.Candidate;
-import muster.merge.Content;
-import muster.merge.Part;
-import muster.merge.Query;
-import muster.merge.Result;
 import muster.proof.codec.Bytes;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.Part;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
 
 /** The answers of a hub that wants every truck sent: roads are open, and depots are full. */
 final class WrongAnswers {

@@ -19,10 +19,10 @@ import muster.lab.history.AnswerDigest;
 import muster.lab.history.HistoryChecker;
 import muster.lab.history.Read;
 import muster.lab.load.EvidenceChecker.Checked;
-import muster.merge.Answer;
-import muster.merge.Result;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Asks one hub, times the reply, and has its evidence checked. */

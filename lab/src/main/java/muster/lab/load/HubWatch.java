@@ -11,7 +11,7 @@ import muster.lab.history.Read;
 import muster.lab.history.Spans;
 import muster.lab.load.EvidenceChecker.Checked;
 import muster.lab.load.HubReader.Attempt;
-import muster.merge.audit.Audit;
+import muster.proof.audit.Audit;
 import muster.proof.check.Verdict;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;

@@ -13,9 +13,9 @@ import muster.lab.load.EvidenceChecker.Checked;
 import muster.lab.load.HubReader.Attempt;
 import muster.lab.load.ReadPlan.Planned;
 import muster.lab.scenario.NodeId;
-import muster.merge.Report;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Report;
 
 /** Makes each planned read when it is due, on a thread of its own, however slow the last one is. */
 public final class Readers {

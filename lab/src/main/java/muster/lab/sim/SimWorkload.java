@@ -4,12 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import muster.merge.Keys;
-import muster.merge.Page;
-import muster.merge.Query;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 
 /** Makes records and queries over so few keys that they keep colliding. */

@@ -11,14 +11,14 @@ import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Tip;
 import muster.lab.history.Read.Label;
 import muster.lab.history.Read.Purpose;
-import muster.merge.Keys;
-import muster.merge.Merge;
-import muster.merge.Page;
-import muster.merge.Query;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Merge;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 

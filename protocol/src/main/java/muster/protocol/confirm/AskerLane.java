@@ -1,6 +1,6 @@
 package muster.protocol.confirm;
 
-import muster.merge.Query;
+import muster.proof.merge.Query;
 import muster.protocol.wire.ConfirmMessage.Confirm;
 
 /**

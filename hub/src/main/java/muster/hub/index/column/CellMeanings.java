@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import muster.merge.field.FieldName;
+import muster.proof.field.FieldName;
 
 /**
  * Gives what one question makes of one field of each row, and remembers that for cells that recur.

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import muster.merge.RowCounter;
-import muster.merge.field.Scalars;
+import muster.proof.field.Scalars;
+import muster.proof.merge.RowCounter;
 import org.jspecify.annotations.Nullable;
 
 /** Counts a table's rows as {@link RowCounter#add} counts their records, for one thread. */

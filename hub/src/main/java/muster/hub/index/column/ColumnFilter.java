@@ -2,11 +2,11 @@ package muster.hub.index.column;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.merge.Comparison;
-import muster.merge.Filter;
-import muster.merge.Match;
-import muster.merge.Query;
-import muster.merge.field.Circle;
+import muster.proof.field.Circle;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Match;
+import muster.proof.merge.Query;
 
 /** A filter on a table's rows, for one thread. */
 public final class ColumnFilter {

@@ -1,6 +1,6 @@
 package muster.hub.index.column;
 
-import muster.merge.RowReport;
+import muster.proof.merge.RowReport;
 
 /** A table's records, by their row numbers. */
 public interface ColumnRows {

@@ -15,10 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
-import muster.merge.RowReport;
-import muster.merge.field.FieldName;
-import muster.merge.field.ValueFields;
 import muster.proof.codec.Decoder;
+import muster.proof.field.FieldName;
+import muster.proof.field.ValueFields;
+import muster.proof.merge.RowReport;
 import org.jspecify.annotations.Nullable;
 
 /**

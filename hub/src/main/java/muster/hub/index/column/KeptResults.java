@@ -1,9 +1,9 @@
 package muster.hub.index.column;
 
 import java.util.function.Supplier;
-import muster.merge.Result;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.merge.Result;
 
 /** For each series, the result that was last made of two of its rows. Not thread-safe. */
 public final class KeptResults {

@@ -3,8 +3,8 @@ package muster.hub.index.column;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.DoubleSummaryStatistics;
 import java.util.function.DoubleConsumer;
-import muster.merge.Match;
-import muster.merge.field.Circle;
+import muster.proof.field.Circle;
+import muster.proof.merge.Match;
 import org.jspecify.annotations.Nullable;
 
 /**

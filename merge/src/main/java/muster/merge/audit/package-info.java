@@ -1,8 +1,0 @@
-/**
- * Tests a hub against a proof that the checker has found valid: that it holds the records, and that
- * they merge to the answers which it signed. {@link muster.merge.audit.Audit} is the way in.
- */
-@NullMarked
-package muster.merge.audit;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,8 @@
+/**
+ * The rules of doubt of Muster 0.2 and 0.3, which docs/old-doubts.md describes. They are frozen,
+ * and only a full audit calls them, through {@link muster.proof.legacy.OldDoubts}.
+ */
+@NullMarked
+package muster.proof.legacy;
+
+import org.jspecify.annotations.NullMarked;

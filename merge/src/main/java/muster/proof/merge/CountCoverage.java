@@ -1,0 +1,117 @@
+package muster.proof.merge;
+
+import java.math.BigInteger;
+import java.util.Objects;
+import java.util.stream.Stream;
+import muster.proof.log.Count;
+import muster.proof.log.Op;
+import muster.proof.merge.Report.Status;
+import muster.proof.scratch.ScratchTable;
+
+/** The facts of a sum that one count takes in. */
+final class CountCoverage {
+  private final SeriesRecords sum;
+  private final PlacedRecord count;
+  private final ListedEntries covers;
+  private final ListedEntries checked;
+  private final CurrentSheets sheetsThen;
+  private final ScratchTable listed;
+  private final ScratchTable facts;
+
+  CountCoverage(SeriesRecords sum, PlacedRecord count) {
+    this.sum = sum;
+    this.count = count;
+    FrontierRecords records = sum.frontier();
+    covers = new ListedEntries(records, countOf(count).covers());
+    checked = new ListedEntries(records, countOf(count).checked());
+    sheetsThen =
+        new CurrentSheets(
+            records, sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
+    listed = records.newTable();
+    Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
+    facts = records.newTable();
+    sum.standing()
+        .filter(one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || isListed(one)))
+        .forEach(one -> facts.add(LookupKey.ofFact(one)));
+  }
+
+  static Count countOf(PlacedRecord count) {
+    return Objects.requireNonNull(count.details().count());
+  }
+
+  PlacedRecord count() {
+    return count;
+  }
+
+  ListedEntries covers() {
+    return covers;
+  }
+
+  boolean takesIn(PlacedRecord add) {
+    return facts.has(LookupKey.ofFact(add));
+  }
+
+  /** Whether the count includes a name that looks like the one by which it would include this. */
+  boolean includesLookAlike(PlacedRecord add) {
+    String name = add.record().nameOrRequestId();
+    return !listed.isEmpty() && !name.isEmpty() && listed.has(LookupKey.ofFold(name));
+  }
+
+  /** Whether it lies within what the count covers, and its sheet had it then. */
+  boolean wasThere(PlacedRecord add) {
+    return covers.has(add) && !sheetsThen.leaveOut(add);
+  }
+
+  /** Whether it is dated at or before the count, and nobody has said that it came later. */
+  boolean isLate(PlacedRecord add) {
+    return add.record().timeMillis() <= count.record().timeMillis() && !checked.has(add);
+  }
+
+  /** The counted adds that come on top of the count. */
+  Stream<PlacedRecord> added() {
+    return sum.counted().filter(one -> one.record().op() == Op.ADD && !takesIn(one));
+  }
+
+  BigInteger total() {
+    return added().map(PlacedRecord::amount).reduce(count.amount(), BigInteger::add);
+  }
+
+  private boolean wasThereOrACopy(PlacedRecord add) {
+    return coversItOrACopy(add) && !sheetsThen.leaveOut(add);
+  }
+
+  boolean coversItOrACopy(PlacedRecord record) {
+    return covers.has(record) || sum.frontier().allCopiesOf(record).anyMatch(covers::has);
+  }
+
+  /** Notes what counts include, and the request ids of the repeats that are covered. */
+  private void noteListed(PlacedRecord record) {
+    if (!record.id().equals(count.id()) && !covers.has(record)) {
+      return;
+    }
+    Status status = sum.statusOf(record);
+    if (status == Status.REPEAT) {
+      listed.add(LookupKey.of(record.unit(), record.record().requestId()));
+    }
+    if (status == Status.COUNTED && record.record().op() == Op.COUNT && !sum.isSuperseded(record)) {
+      countOf(record).names().forEach(name -> listed.add(LookupKey.of(name)));
+      countOf(record).names().forEach(name -> listed.add(LookupKey.ofFold(name)));
+      countOf(record).records().forEach(id -> listed.add(LookupKey.of(id)));
+    }
+  }
+
+  boolean coversARetryOf(PlacedRecord add) {
+    return !listed.isEmpty() && listed.has(LookupKey.of(add.unit(), add.record().requestId()));
+  }
+
+  private boolean isListed(PlacedRecord add) {
+    String requestId = add.record().requestId();
+    return !listed.isEmpty()
+        && Stream.of(
+                LookupKey.of(add.record().nameOrRequestId()),
+                LookupKey.of(add.id()),
+                LookupKey.of(add.identity()),
+                LookupKey.of(add.unit(), requestId))
+            .anyMatch(listed::has);
+  }
+}

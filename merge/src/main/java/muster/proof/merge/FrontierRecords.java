@@ -1,0 +1,288 @@
+package muster.proof.merge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.log.OldImport;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.proof.scratch.ScratchLists;
+import muster.proof.scratch.ScratchTable;
+import org.jspecify.annotations.Nullable;
+
+/** The held records that lie at or below one frontier: which stand, and what refers to each. */
+public final class FrontierRecords {
+  /** How many series are sorted in the heap at once. */
+  private static final int SERIES_AT_ONCE = 16_384;
+
+  private record BranchOf(long unit, int index) {}
+
+  private final HeldRecords held;
+  private final Frontier frontier;
+  private final Roster roster;
+  private final boolean hasSuspects;
+  private final Map<Long, UnitBranches> units;
+  private final QueryVersion version;
+
+  /**
+   * @param roster the frontier's own: only its cut-offs, grants and names are used
+   * @throws IllegalArgumentException if the records of an entry are not held
+   */
+  public FrontierRecords(HeldRecords held, Frontier frontier, Roster roster) {
+    this.held = held;
+    this.frontier = frontier;
+    this.roster = roster;
+    units = new HashMap<>();
+    version = QueryVersion.LATEST;
+    frontier.entries().forEach(entry -> unit(entry.unit()));
+    hasSuspects = units.values().stream().anyMatch(UnitBranches::isSuspect);
+  }
+
+  private FrontierRecords(FrontierRecords same, QueryVersion version) {
+    held = same.held;
+    frontier = same.frontier;
+    roster = same.roster;
+    hasSuspects = same.hasSuspects;
+    units = same.units;
+    this.version = version;
+  }
+
+  /** The same records, by the rules of that version. */
+  FrontierRecords in(QueryVersion other) {
+    return new FrontierRecords(this, other);
+  }
+
+  QueryVersion version() {
+    return version;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** The roster's own log has no branch here, since its records are in no answer. */
+  public UnitBranches unit(long unit) {
+    return units.computeIfAbsent(
+        unit,
+        _ -> {
+          List<Entry> entries = unit == UnitId.ROSTER ? List.of() : frontier.entriesOf(unit);
+          return new UnitBranches(held, unit, entries, roster);
+        });
+  }
+
+  /** In no order. */
+  public Stream<PlacedRecord> of(Series series) {
+    return listed(held.of(series));
+  }
+
+  /** Those that supersede or restate any record, in no order. */
+  public Stream<PlacedRecord> referring() {
+    return listed(held.referring());
+  }
+
+  /** The series that a query may have rows of, in order, from where its page starts. */
+  public Stream<Series> seriesFor(Query query) {
+    Keys keys = Objects.requireNonNull(query.keys());
+    Place after = query.page().after();
+    Series from = after == null ? null : after.series();
+    if (!keys.exact()) {
+      return Stream.iterate(
+              lowest(keys, series -> from == null || series.compareTo(from) >= 0),
+              some -> !some.isEmpty(),
+              some ->
+                  some.size() < SERIES_AT_ONCE
+                      ? List.of()
+                      : lowest(keys, series -> series.compareTo(some.getLast()) > 0))
+          .flatMap(List::stream);
+    }
+    return query instanceof Query.Doubts doubts
+        ? held.seriesLike(keys, doubts.rules())
+        : Stream.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)
+            .map(op -> new Series(keys.kind(), keys.text(), op));
+  }
+
+  /** In no order, which spares the many passes that sorting takes. */
+  Stream<Series> seriesOf(Keys keys) {
+    return held.seriesOf(keys.kind()).filter(keys::contains);
+  }
+
+  /** The held sheets of its kind whose names have its fold, in the frontier or not. */
+  Stream<Series> sheetsLike(Series sheet) {
+    return held.sheetsLike(sheet);
+  }
+
+  boolean hasSuspects() {
+    return hasSuspects;
+  }
+
+  Stream<PlacedRecord> countsOf(Series sum) {
+    return listed(held.countsOf(sum));
+  }
+
+  /** The copies in its series that have its identity, but for denied ones. */
+  Stream<PlacedRecord> allCopiesOf(PlacedRecord record) {
+    return listed(held.copiesOf(record.identity()))
+        .filter(copy -> copy.series().equals(record.series()) && !unit(copy.unit()).isDenied(copy));
+  }
+
+  ScratchLists newLists() {
+    return new ScratchLists(held.scratch());
+  }
+
+  ScratchTable newTable() {
+    return new ScratchTable(held.scratch());
+  }
+
+  /** Keeps in a table the address of the first record of each fact. */
+  void keepFirst(ScratchTable byFact, PlacedRecord record) {
+    Hash fact = LookupKey.ofFact(record);
+    if (!byFact.has(fact) || record.id().compareTo(at(byFact.get(fact)).id()) < 0) {
+      byFact.put(fact, record.address());
+    }
+  }
+
+  /** The denied records of its own unit that list it as superseded, and that are not cut off. */
+  Stream<PlacedRecord> deniedSuccessors(PlacedRecord record) {
+    UnitBranches unit = unit(record.unit());
+    return listed(held.superseding(record.id()))
+        .filter(by ->
+            by.unit() == record.unit()
+                && unit.isDenied(by)
+                && unit.isFirstOnItsBranch(by)
+                && !unit.branchesOf(by).isEmpty());
+  }
+
+  PlacedRecord at(long address) {
+    return held.at(address);
+  }
+
+  @Nullable PlacedRecord find(RecordId id) {
+    return unit(id.unit()).find(id);
+  }
+
+  /** Whether it is not denied, excluded or a repeat. */
+  boolean stands(PlacedRecord record) {
+    return unit(record.unit()).statusOf(record).stands();
+  }
+
+  /** The standing records of its series that have its identity. It is among them if it stands. */
+  Stream<PlacedRecord> copiesOf(PlacedRecord record) {
+    RecordId origin = record.details().origin();
+    PlacedRecord original = origin == null ? record : find(origin);
+    return Stream.concat(
+            Stream.ofNullable(original).filter(one -> one.details().origin() == null),
+            listed(held.copiesOf(record.identity())))
+        .filter(one -> one.series().equals(record.series()) && stands(one));
+  }
+
+  /** Whether it is the id or the origin of a standing record of the series. */
+  boolean namesStanding(RecordId id, Series series) {
+    return Stream.concat(Stream.ofNullable(find(id)), listed(held.copiesOf(id)))
+        .anyMatch(one -> one.series().equals(series) && stands(one));
+  }
+
+  /** Whether another record with its identity counts in its place. */
+  boolean isSpareCopy(PlacedRecord record) {
+    return record.details().origin() != null
+        && copiesOf(record)
+            .anyMatch(one -> one.details().origin() == null || one.id().compareTo(record.id()) < 0);
+  }
+
+  /** The standing records that supersede it, its origin or a copy. Some may come twice. */
+  Stream<PlacedRecord> superseding(PlacedRecord record) {
+    List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
+    allCopiesOf(record)
+        .filter(copy -> version != QueryVersion.V1 || stands(copy))
+        .forEach(copy -> ids.add(copy.id()));
+    return ids.stream()
+        .distinct()
+        .flatMap(this::superseding)
+        .filter(by -> mayEnd(by, record.series(), record.record().op(), record.unit()));
+  }
+
+  /**
+   * A test of whether a record of the series is superseded, or the report that it restates.
+   *
+   * @param such whether to heed a record that supersedes the one with that id
+   */
+  Predicate<PlacedRecord> supersededBy(Series series, BiPredicate<PlacedRecord, RecordId> such) {
+    Originals originals =
+        new Originals(id -> {
+          PlacedRecord original = find(id);
+          return new Originals.Link(
+              superseding(id)
+                  .anyMatch(by -> mayEnd(by, series, Op.SET, id.unit()) && such.test(by, id)),
+              original == null ? null : Restatement.originalOf(original.record()));
+        });
+    return record -> {
+      RecordId original = Restatement.originalOf(record.record());
+      return superseding(record).anyMatch(by -> such.test(by, record.id()))
+          || (original != null && originals.anyPasses(original));
+    };
+  }
+
+  /** The standing sheet records that replace the old import of which the record is a part. */
+  Stream<PlacedRecord> replacing(PlacedRecord record) {
+    OldImport old = record.oldImport();
+    return old == null
+        ? Stream.empty()
+        : Stream.of(old, new OldImport(record.unit(), old.name()))
+            .flatMap(one -> listed(held.replacing(record.record().kind(), one)))
+            .filter(this::stands);
+  }
+
+  /** Each branch's last of these records, in id order. */
+  public List<PlacedRecord> lastOnEachBranch(Stream<PlacedRecord> records) {
+    Map<BranchOf, PlacedRecord> last = new HashMap<>();
+    records.forEach(record -> {
+      for (int index : unit(record.unit()).branchesOf(record)) {
+        last.merge(
+            new BranchOf(record.unit(), index),
+            record,
+            (one, other) -> one.id().position() > other.id().position() ? one : other);
+      }
+    });
+    TreeSet<PlacedRecord> distinct = new TreeSet<>(Comparator.comparing(PlacedRecord::id));
+    distinct.addAll(last.values());
+    return List.copyOf(distinct);
+  }
+
+  private Stream<PlacedRecord> superseding(RecordId id) {
+    return listed(held.superseding(id)).filter(this::stands);
+  }
+
+  private boolean mayEnd(PlacedRecord by, Series series, Op op, long writer) {
+    return unit(by.unit())
+        .isGranted(
+            by, grant -> grant.allowsEnding(op, series.kind(), series.key(), by.unit() == writer));
+  }
+
+  private Stream<PlacedRecord> listed(Stream<PlacedRecord> records) {
+    return records.filter(record -> unit(record.unit()).lists(record));
+  }
+
+  private List<Series> lowest(Keys keys, Predicate<Series> wanted) {
+    TreeSet<Series> lowest = new TreeSet<>();
+    seriesOf(keys)
+        .filter(wanted)
+        .forEach(series -> {
+          lowest.add(series);
+          if (lowest.size() > SERIES_AT_ONCE) {
+            lowest.removeLast();
+          }
+        });
+    return List.copyOf(lowest);
+  }
+}
