@@ -26,7 +26,6 @@ import muster.proof.merge.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases that {@link PhoneStory} does not draw. */
 class SubmissionsTest {
@@ -93,7 +92,6 @@ class SubmissionsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/withdrawal-leaves-closed-road-absent.md")
   void aClosureIsHeardThoughTheOnlyOtherReportIsWithdrawn() throws IOException {
     send(Patrol.of("2", "road=R", "state=closed", finished(-1)));
     send(Patrol.of("1", "road=R", "state=open", finished(-2)));
