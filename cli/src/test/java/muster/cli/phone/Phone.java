@@ -90,6 +90,18 @@ record Phone(HttpClient http, String url, String name, String password) implemen
     return new Told(reply.statusCode(), Xml.text(Xml.at(Xml.parse(reply.body()), "message")));
   }
 
+  /**
+   * A unit hangs up on the connections that it admitted before it knew of a revocation, at a moment
+   * of its choosing. It must answer on the next one.
+   */
+  Told postPastOneHangUp(byte[] body) throws Exception {
+    try {
+      return post(body);
+    } catch (IOException hungUp) {
+      return post(body);
+    }
+  }
+
   /** Sends the start of a POST, and leaves the link open. */
   Socket begin(byte[] body, int bytes) throws IOException {
     Socket socket =

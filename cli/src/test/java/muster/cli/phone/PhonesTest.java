@@ -133,7 +133,7 @@ class PhonesTest {
             "image/jpeg");
     assertThat(opened(entry)).containsExactly(Hash.of(photo(1, 3_000_000)));
     muster("device", "revoke", cluster.folder.unit(0), "--name", "team-4").exitedWith(0);
-    phone.post(Phone.body(xml, Map.of())).is(401, "revoked");
+    phone.postPastOneHangUp(Phone.body(xml, Map.of())).is(401, "revoked");
   }
 
   @Test
@@ -363,7 +363,7 @@ class PhonesTest {
     muster("flush", unit, "--wait", "60s").exitedWith(0);
     start(0);
 
-    stolen.post(Phone.body(xml, Map.of())).is(401, "revoked");
+    stolen.postPastOneHangUp(Phone.body(xml, Map.of())).is(401, "revoked");
     phone.send(edit(xml).replace(">100<", ">10<")).is(201, "Saved");
     assertThat(value("supply", "d/rice").asInt()).isEqualTo(10);
   }

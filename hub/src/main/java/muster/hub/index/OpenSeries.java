@@ -12,6 +12,7 @@ final class OpenSeries {
   private final SeriesReader reader;
   private final Selector selector;
   private @Nullable Fold fold;
+  private @Nullable Boolean flags;
 
   OpenSeries(QuerySource source, StoreView view, Series series) {
     this.source = source;
@@ -60,6 +61,9 @@ final class OpenSeries {
   }
 
   boolean hasFlags() {
-    return source.relations().hasFlags(key);
+    if (flags == null) {
+      flags = source.relations().hasFlags(key);
+    }
+    return flags;
   }
 }
