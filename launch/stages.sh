@@ -30,9 +30,13 @@ stage() {
 # Waits for every stage, and fails with the names of those that failed.
 await_stages() {
   wait
-  local failed
+  local failed name
   failed=$(ls "$stage_logs" | sed -n 's/\.unfinished$//p' | xargs)
   [ -n "$failed" ] || return 0
+  # A long log is often seen only by its end, so that names each failed test again.
+  for name in $failed; do
+    grep -aE -A8 '<<< (FAILURE|ERROR)!$|^ *✖ [^#]*ms\)$' "$stage_logs/$name.log" | cut -c1-200 | tail -n 100 || true
+  done
   echo "error: These stages failed: $failed" >&2
   return 1
 }
