@@ -1,13 +1,13 @@
-# At an old frontier, one hub answers what another refuses
-
-Status: open
+# At an old frontier, one hub answered what another refused
 
 **Found by** a tester's script, `old-frontier-answered-only-when-warm`.
 
-**How it shows.** A count `--at` an earlier proof names a field that only later records have. A hub that has made the kind's columns answers, and one that has not refuses.
+**How it showed.** A count `--at` an earlier proof named a field that only later records had. A hub that had made the kind's columns answered, and one that had not refused.
 
-**Cause.** `FieldScan.readTable` takes the names of all columns, whatever the frontier.
+**Cause.** `FieldScan.readTable` took the names of all columns, whatever the frontier.
 
-**What is left to do.** Take a name from the table only if a row within the frontier has a cell for it, and otherwise read the records.
+**Fix.** A column vouches for a field only if a row within the frontier has a cell in it. Otherwise the records are read, as at a hub with no columns.
 
-**Test.** `QuestionsTest.aFieldThatOnlyLaterRecordsHaveIsUnknownAtAnEarlierFrontier`, which is expected to fail.
+**Test.** `QuestionsTest.aFieldThatOnlyLaterRecordsHaveIsUnknownAtAnEarlierFrontier`.
+
+**Cost.** A question with no match reads records until it meets its field, if that field only ever holds objects, lists or null.

@@ -249,7 +249,6 @@ class QuestionsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/old-frontier-answered-only-when-warm.md")
   void aFieldThatOnlyLaterRecordsHaveIsUnknownAtAnEarlierFrontier() throws IOException {
     Path earlier = temp.resolve("earlier.proof");
     cluster.save(0, record("track", "T0", "set", "{'state':'open'}"));

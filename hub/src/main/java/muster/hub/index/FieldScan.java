@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.Set;
 import muster.proof.field.FieldName;
@@ -45,7 +46,9 @@ final class FieldScan {
    */
   private boolean readTable(Query.Select all, KindTable table, QuerySource source) {
     Set<String> names = table.fields().names();
-    if (names == null || !table.hasOnly(IndexKeys.prefix(all.keys()))) {
+    if (names == null
+        || !table.hasOnly(IndexKeys.prefix(all.keys()))
+        || !sought.stream().filter(names::contains).allMatch(name -> isWithin(source.scope(), table, name))) {
       return false;
     }
     found.addAll(names);
@@ -62,6 +65,13 @@ final class FieldScan {
       }
     }
     return true;
+  }
+
+  /** The table also has the rows beyond the frontier. */
+  private static boolean isWithin(Scope frontier, KindTable table, String field) {
+    return IntStream.range(0, table.extent().rows())
+        .filter(table.fields().rowsWith(field))
+        .anyMatch(row -> table.position(row) < frontier.end(table.origin(row).group().segment()));
   }
 
   private boolean completes(Report report) {

@@ -1,5 +1,6 @@
 package muster.hub.index.column;
 
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -92,6 +93,12 @@ public final class FieldColumns {
       names.add(FieldName.PLACE);
     }
     return hasAllNames ? names : null;
+  }
+
+  /** The rows that surely have a field. One that holds an object, a list or null has no cell. */
+  public IntPredicate rowsWith(String field) {
+    IntUnaryOperator cells = cells(field);
+    return field.equals(FieldName.PLACE) ? places::has : row -> cells.applyAsInt(row) != 0;
   }
 
   PlaceColumn places() {

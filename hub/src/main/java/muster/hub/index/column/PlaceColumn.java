@@ -47,6 +47,10 @@ final class PlaceColumn {
     set(radii, row, angle + MARGIN);
   }
 
+  boolean has(int row) {
+    return radii.get(row) != 0;
+  }
+
   /** Null if only the record can tell. */
   @Nullable Match isNear(int row, Circle circle) {
     double radius = get(radii, row);
