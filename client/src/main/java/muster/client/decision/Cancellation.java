@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import muster.proof.merge.Result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -120,9 +121,10 @@ public final class Cancellation {
         taken.counted().stream().map(Take::of).toList(), others, span.from(), span.to());
   }
 
-  /** Whether a history of {@link #KIND} has an entry that a cancellation wrote. */
-  static boolean isAmong(Answer history) {
-    return history.results().stream()
+  /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
+  static boolean isAmong(Answer listed) {
+    return listed.results().stream()
+        .map(row -> row instanceof Result.Doubt doubt ? doubt.subject() : row)
         .anyMatch(row ->
             row instanceof Report entry
                 && entry.status().stands()
@@ -138,7 +140,7 @@ public final class Cancellation {
               + " has taken no stock"
               + (unknown.isEmpty() ? "" : " at " + String.join(", ", unknown))
               + (askedHub ? "." : " that this unit's outbox shows."),
-          "Nothing was written. Check the ref" + (askedHub ? "." : ", or give --hub."));
+          "Nothing was written. Spell the ref as its decision does" + (askedHub ? "." : ", or give --hub."));
     }
     if (takenBy.isEmpty() && byUnit.size() > 1 && standingAt(byUnit).findAny().isPresent()) {
       List<String> each = new ArrayList<>();
@@ -192,14 +194,15 @@ public final class Cancellation {
     Entry end = log.end();
     UnitFolder folder = log.folder();
     List<Report> found = new ArrayList<>();
-    if (OutboxInspector.firstUse(folder.disk(), Take.idOf(ref)) != null) {
-      String start = Take.idOf(ref);
+    List<String> ids = Take.everyIdOf(ref);
+    if (hasUsedAny(folder, ids)) {
+      String start = Take.subtractionsOf(ref);
       KeptRecords.walk(
           folder.disk(),
           end.unit(),
           end.size(),
           (record, id) -> {
-            if (record.requestId().startsWith(start)) {
+            if (record.requestId().startsWith(start) || (ids.contains(record.requestId()) && record.key().equals(ref))) {
               found.add(Report.of(id, record, false, Report.Status.COUNTED, false));
             } else if (record.details().role() == RecordRole.CANCEL) {
               found.replaceAll(one ->
@@ -213,6 +216,15 @@ public final class Cancellation {
     return !takes.isEmpty() && found.getFirst().op() == Op.LOG
         ? Map.of(folder.self().name(), new Taken(List.of(found.getFirst()), takes))
         : Map.of();
+  }
+
+  private static boolean hasUsedAny(UnitFolder folder, List<String> ids) throws IOException {
+    for (String id : ids) {
+      if (OutboxInspector.firstUse(folder.disk(), id) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** By the name of the unit, which its successors share. The read has all of this unit's takes. */

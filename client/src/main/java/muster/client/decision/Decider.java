@@ -66,8 +66,10 @@ final class Decider {
    * @throws IdInUseException if the terms take stock, and their ref already has
    */
   Ruling decide(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
-    if (!terms.takes().isEmpty() && known.hasUsed(Take.idOf(terms.ref()))) {
-      throw new IdInUseException(terms.ref());
+    for (String id : Take.everyIdOf(terms.ref())) {
+      if (!terms.takes().isEmpty() && known.hasUsed(id)) {
+        throw new IdInUseException(terms.ref());
+      }
     }
     HubReads hub;
     try {

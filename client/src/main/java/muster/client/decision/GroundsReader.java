@@ -137,8 +137,12 @@ final class GroundsReader {
     if (terms.takes().isEmpty()) {
       return List.of();
     }
+    List<Evidence> searches = new ArrayList<>();
     try {
-      return List.of(search(proof, Keys.one(Decision.KIND, terms.ref()), Take.idOf(terms.ref())));
+      for (String id : Take.everyIdOf(terms.ref())) {
+        searches.add(search(proof, Keys.all(Decision.KIND), id));
+      }
+      return searches;
     } catch (ApiException e) {
       requireForbidden(e, Decision.KIND);
     }
@@ -150,7 +154,6 @@ final class GroundsReader {
     Set<String> kinds =
         new TreeSet<>(granted != null ? granted : hub.allKinds(ReadOptions.RECENT.citing(proof)));
     terms.items().forEach(item -> kinds.add(item.keys().kind()));
-    List<Evidence> searches = new ArrayList<>();
     for (String kind : kinds) {
       searches.add(search(proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
     }
@@ -166,8 +169,11 @@ final class GroundsReader {
       return false;
     }
     try {
+      Hash proof = read.file().proof().hash();
       Question notices = Question.historyOf(Cancellation.KIND, terms.ref());
-      return Cancellation.isAmong(signed(notices, read.file().proof().hash()).decoded());
+      Question speltOtherwise = Question.of(new Question.DoubtsOn(Cancellation.KIND, terms.ref()));
+      return Cancellation.isAmong(signed(notices, proof).decoded())
+          || Cancellation.isAmong(signed(speltOtherwise, proof).decoded());
     } catch (ApiException e) {
       requireForbidden(e, Cancellation.KIND);
       return false;

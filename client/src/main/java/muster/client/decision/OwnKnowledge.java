@@ -56,6 +56,12 @@ public final class OwnKnowledge {
   /** The records that a read has shown. One on any key may supersede them. */
   private final Set<RecordId> shown = new HashSet<>();
 
+  /** Whether a read has shown a sum, which does not name its additions, counts or sheets. */
+  private boolean showsSum;
+
+  /** Records that queued ones supersede, and that the outbox shows to be on other keys. */
+  private final Set<RecordId> elsewhere = new HashSet<>();
+
   /** One attempt at a read. */
   public interface Read<T> {
     T with(ReadOptions options) throws IOException;
@@ -89,18 +95,56 @@ public final class OwnKnowledge {
 
   /** Whether a record could change what one of the keys says, or whether it is in doubt. */
   public boolean bearsOn(FieldRecord record) {
+    return isOnKeys(record)
+        || record.supersedes().stream()
+            .anyMatch(id -> shown.contains(id) || (mayEndUnshown(record) && !elsewhere.contains(id)));
+  }
+
+  private boolean isOnKeys(FieldRecord record) {
     Series series = Series.of(record);
-    return keys.stream().anyMatch(key -> key.contains(series) || key.resembles(series))
-        || (record.op() == Op.SHEET
-            && keys.stream().anyMatch(key -> key.kind().equals(record.kind())))
-        || record.supersedes().stream().anyMatch(shown::contains);
+    return keys.stream()
+        .anyMatch(key ->
+            key.contains(series)
+                || key.resembles(series)
+                || (record.op() == Op.SHEET && key.kind().equals(record.kind())));
+  }
+
+  /** No answer names the sheet records on which it rests. */
+  private boolean mayEndUnshown(FieldRecord record) {
+    return showsSum || (record.op() == Op.SHEET && !shown.isEmpty());
   }
 
   /** Takes a read's answers, before its proof is judged. */
   public void noteShown(Stream<Answer> answers) throws IOException {
-    if (shown.addAll(
-        answers.flatMap(answer -> answer.results().stream()).flatMap(Result::ids).toList())) {
+    List<Result> rows = answers.flatMap(answer -> answer.results().stream()).toList();
+    boolean firstSum = !showsSum && rows.stream().anyMatch(Result.Sum.class::isInstance);
+    showsSum |= firstSum;
+    if (shown.addAll(rows.stream().flatMap(Result::ids).toList()) || firstSum) {
+      placeSuperseded();
       needed = pastLast(this::bearsOn, needed, end.size());
+    }
+  }
+
+  private void placeSuperseded() throws IOException {
+    Set<RecordId> own = new HashSet<>();
+    KeptRecords.visit(
+        folder.disk(),
+        needed,
+        end.size(),
+        (record, _) ->
+            record.supersedes().stream()
+                .filter(id -> id.unit() == end.unit() && mayEndUnshown(record))
+                .forEach(own::add));
+    if (!elsewhere.containsAll(own)) {
+      KeptRecords.walk(
+          folder.disk(),
+          end.unit(),
+          end.size(),
+          (record, id) -> {
+            if (own.contains(id) && !isOnKeys(record)) {
+              elsewhere.add(id);
+            }
+          });
     }
   }
 

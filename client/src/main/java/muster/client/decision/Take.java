@@ -1,5 +1,7 @@
 package muster.client.decision;
 
+import java.util.stream.Stream;
+import muster.proof.merge.Spelling;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -60,14 +62,23 @@ public record Take(Item item, BigInteger amount) {
     return sum.total().compareTo(amount) >= 0 ? null : "there are only " + sum.total();
   }
 
-  /** The request id of the decision that takes stock under a ref. */
+  /** The request id of the decision that takes stock under a ref, however that is spelt. */
   static String idOf(String ref) {
+    return exactIdOf(Spelling.fold(ref));
+  }
+
+  /** With the one that release 0.4.0 and earlier gave it. */
+  static List<String> everyIdOf(String ref) {
+    return Stream.of(idOf(ref), exactIdOf(ref)).distinct().toList();
+  }
+
+  private static String exactIdOf(String ref) {
     return ID_PREFIX + hex(ref);
   }
 
   /** What the request ids of its subtractions start with. */
   static String subtractionsOf(String ref) {
-    return idOf(ref) + ":";
+    return exactIdOf(ref) + ":";
   }
 
   /** Whether this is such a decision, or one of its subtractions. */

@@ -129,6 +129,21 @@ class CancellationTest {
   }
 
   @Test
+  void aRefThatIsSpeltOtherwiseDoesNotTakeAgain() throws IOException {
+    MemoryUnit restored = desk.backup();
+    desk.takes("Truck-7", WATER, 10);
+    for (MemoryUnit unit : List.of(desk, restored)) {
+      assertThatThrownBy(() -> unit.takes("TRUCK -7", WATER, 10)).isInstanceOf(IdInUseException.class);
+    }
+    requireSums(390, 493);
+
+    desk.cancel("Truck-7");
+    desk.flush();
+    assertThatThrownBy(() -> depot.takes("truck-7", RICE, 1)).isInstanceOf(IdInUseException.class);
+    requireSums(400, 493);
+  }
+
+  @Test
   void aTakeThatTheCancellationCouldNotSeeIsInDoubt() throws IOException {
     depot.takes("T1", WATER, 100);
     desk.cancel("T1");
