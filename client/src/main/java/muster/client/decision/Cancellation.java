@@ -1,6 +1,5 @@
 package muster.client.decision;
 
-import muster.proof.merge.Result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -30,6 +29,7 @@ import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +140,8 @@ public final class Cancellation {
               + " has taken no stock"
               + (unknown.isEmpty() ? "" : " at " + String.join(", ", unknown))
               + (askedHub ? "." : " that this unit's outbox shows."),
-          "Nothing was written. Spell the ref as its decision does" + (askedHub ? "." : ", or give --hub."));
+          "Nothing was written. Spell the ref as its decision does"
+              + (askedHub ? "." : ", or give --hub."));
     }
     if (takenBy.isEmpty() && byUnit.size() > 1 && standingAt(byUnit).findAny().isPresent()) {
       List<String> each = new ArrayList<>();
@@ -202,7 +203,8 @@ public final class Cancellation {
           end.unit(),
           end.size(),
           (record, id) -> {
-            if (record.requestId().startsWith(start) || (ids.contains(record.requestId()) && record.key().equals(ref))) {
+            if (record.requestId().startsWith(start)
+                || (ids.contains(record.requestId()) && record.key().equals(ref))) {
               found.add(Report.of(id, record, false, Report.Status.COUNTED, false));
             } else if (record.details().role() == RecordRole.CANCEL) {
               found.replaceAll(one ->

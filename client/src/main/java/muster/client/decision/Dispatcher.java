@@ -108,7 +108,8 @@ public final class Dispatcher {
   private static IdInUseException alreadyTaken(Terms terms) {
     return new IdInUseException(
         terms.ref()
-            + " has already gone ahead and taken its stock. That decision stands, unless it was cancelled." + " Refs that differ only in case or spacing are one ref.");
+            + " has already gone ahead and taken its stock. That decision stands, unless it was cancelled."
+            + " Refs that differ only in case or spacing are one ref.");
   }
 
   /** Takes wait for a silent hub side by side, and not each in turn under the lock. */

@@ -97,7 +97,8 @@ public final class OwnKnowledge {
   public boolean bearsOn(FieldRecord record) {
     return isOnKeys(record)
         || record.supersedes().stream()
-            .anyMatch(id -> shown.contains(id) || (mayEndUnshown(record) && !elsewhere.contains(id)));
+            .anyMatch(
+                id -> shown.contains(id) || (mayEndUnshown(record) && !elsewhere.contains(id)));
   }
 
   private boolean isOnKeys(FieldRecord record) {

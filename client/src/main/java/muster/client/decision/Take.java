@@ -1,12 +1,11 @@
 package muster.client.decision;
 
-import java.util.stream.Stream;
-import muster.proof.merge.Spelling;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -16,6 +15,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** Stock that a go or an override takes from an {@code add} value, written {@code KIND:KEY=N}. */

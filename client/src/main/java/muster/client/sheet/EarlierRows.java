@@ -76,13 +76,22 @@ final class EarlierRows {
 
   /** Whether some version had more of these rows than the last has. */
   boolean hadMoreOf(LedgerRowGroup group) {
+    return mostOf(group) > group.inLast();
+  }
+
+  /** The most of these rows that any one version had. */
+  long mostOf(LedgerRowGroup group) {
+    if (group.byPart().isEmpty()) {
+      return 0;
+    }
     return partsOfVersions.stream()
-        .anyMatch(parts ->
-            group.inLast()
-                < group.byPart().entrySet().stream()
-                    .filter(part -> parts.contains(part.getKey()))
-                    .mapToLong(Map.Entry::getValue)
-                    .sum());
+        .mapToLong(parts ->
+            group.byPart().entrySet().stream()
+                .filter(part -> parts.contains(part.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum())
+        .max()
+        .orElse(0);
   }
 
   /**

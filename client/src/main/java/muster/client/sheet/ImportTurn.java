@@ -128,7 +128,8 @@ final class ImportTurn {
     }
     if (successor == null && hasSheets && same.replacedBy() == null) {
       String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
-      Write again = new Write(sheet, "", same.unnamed(), same, List.of());
+      boolean unnamed = same.unnamed() && request.nameBy.isEmpty();
+      Write again = new Write(sheet, "", unnamed, same, List.of());
       Remedy remedy =
           mayBeEnded
               ? Remedy.WRITE

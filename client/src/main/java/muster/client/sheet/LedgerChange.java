@@ -81,14 +81,18 @@ final class LedgerChange {
     for (TableRow row : all) {
       LedgerRowGroup ofKey = byKey.of(row);
       LedgerRowGroup copies = byContent.of(row);
-      int tag = tagOf(byCells.of(row), copies);
+      LedgerRowGroup cells = byCells.of(row);
+      int tag = tagOf(cells, copies);
       if (row.tag() == IN_FILE) {
         boolean mayReturn =
-            copies.gained() > 0
-                && !copies.byPart().isEmpty()
-                && earlier.hadMoreOf(copies)
-                && earlier.hadMoreOf(ofKey);
-        news.add(row.tagged(tag).dated(mayReturn ? copies.oldestMillis() : unreadMillis));
+            copies.gained() > 0 && earlier.hadMoreOf(copies) && earlier.hadMoreOf(ofKey);
+
+        // Cells that only a dropped row has had, such as its waybill, show it even if it was
+        // mended.
+        boolean returnsMended = cells.inLast() == 0 && earlier.mostOf(cells) == 1;
+        long millis =
+            returnsMended ? cells.oldestMillis() : mayReturn ? copies.oldestMillis() : unreadMillis;
+        news.add(row.tagged(tag).dated(millis));
       } else if (row.tag() == IN_LAST_VERSION) {
         olds.add(row.tagged(tag));
         if (copies.gone() == 0) {
@@ -107,7 +111,8 @@ final class LedgerChange {
     boolean relabelled = cells.inFile() == 1 && cells.inLast() == 1 && cells.gone() == 1;
     return (alone || cells.gone() == 0 ? LedgerGrowth.LABELLED : 0)
         | (cells.inFile() >= cells.inLast() ? LedgerGrowth.CELLS_REMAIN : 0)
-        | (relabelled ? LedgerGrowth.RELABELLED : 0);
+        | (relabelled ? LedgerGrowth.RELABELLED : 0)
+        | (copies.gained() > 0 ? LedgerSort.GAINED : 0);
   }
 
   private void pairInOrder(
@@ -124,12 +129,13 @@ final class LedgerChange {
   }
 
   /**
-   * A row that seems to have moved may be a new one, whose twin was mended. So a fresh row is as
-   * old as any with its other cells, and those that differ from it only in their key lose their
-   * names.
+   * Unless the ledger was only sorted, a row that seems to have moved may be a new one, whose twin
+   * was mended. So a fresh row is as old as any with its other cells, and those that differ from it
+   * only in their key lose their names.
    */
   private void pairMoved(Consumer<TableRow> action) throws IOException {
-    boolean amountsMoved = !LedgerGrowth.RENUMBERED.fits(olds, news);
+    boolean sorted = copied.size() == olds.size() && LedgerSort.explains(olds, news, sorts);
+    boolean mayHideMend = !sorted && !LedgerGrowth.RENUMBERED.fits(olds, news);
     Comparator<TableRow> byContent = BY_CELLS_AND_AMOUNT.thenComparing(TableRow::key);
     SortedRows both = sorts.by(byContent);
     olds.forEach(old -> both.add(old.tagged(IN_LAST_VERSION)));
@@ -142,7 +148,7 @@ final class LedgerChange {
     TableRow source = SortedRows.nextOf(unused);
     for (TableRow row : both) {
       long twinMillis = byCells.of(row).oldestMillis();
-      boolean mayMask = byAmount.of(row).gained() > 0 && amountsMoved;
+      boolean mayMask = byAmount.of(row).gained() > 0 && mayHideMend;
       if (row.tag() != IN_FILE) {
         continue;
       }
@@ -156,7 +162,7 @@ final class LedgerChange {
         action.accept(
             fresh(
                 row,
-                Math.min(gone.oldestMillisFor(row), amountsMoved ? twinMillis : Long.MAX_VALUE)));
+                Math.min(gone.oldestMillisFor(row), mayHideMend ? twinMillis : Long.MAX_VALUE)));
       }
     }
     both.close();

@@ -34,6 +34,10 @@ record RepeatCheck(
 
   /** The import stands, and {@code again} would replace it. */
   Remedy remedyFor(KnownImport same, Write again) throws IOException {
+    if (rows.description().byName() && !rows.areThoseOf(same)) {
+      // It has these cells, but under other names or none.
+      return Remedy.WRITE;
+    }
     if (same.old()) {
       return own.lackRowsOf(same) ? Remedy.WRITE : Remedy.NONE;
     }

@@ -101,9 +101,14 @@ final class RowMapping {
 
   String name(Row row) {
     String name = joined(row, request.nameBy, "the name");
-    if (!name.isEmpty() && NO_NAME.matcher(name).matches()) {
-      throw new MalformedException(
-          "the name is \"" + name + "\", which other rows may have too; give the row its own");
+    for (String column : request.nameBy) {
+      if (NO_NAME.matcher(row.text(column)).matches()) {
+        throw new MalformedException(
+            "the name is \""
+                + name
+                + "\", which other rows may have too; give the row its own "
+                + column);
+      }
     }
     return name;
   }

@@ -133,7 +133,8 @@ class CancellationTest {
     MemoryUnit restored = desk.backup();
     desk.takes("Truck-7", WATER, 10);
     for (MemoryUnit unit : List.of(desk, restored)) {
-      assertThatThrownBy(() -> unit.takes("TRUCK -7", WATER, 10)).isInstanceOf(IdInUseException.class);
+      assertThatThrownBy(() -> unit.takes("TRUCK -7", WATER, 10))
+          .isInstanceOf(IdInUseException.class);
     }
     requireSums(390, 493);
 

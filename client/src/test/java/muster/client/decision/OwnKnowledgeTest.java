@@ -1,13 +1,5 @@
 package muster.client.decision;
 
-import muster.proof.log.RecordId;
-import muster.proof.log.Op;
-import muster.client.sheet.TableFile;
-import muster.client.sheet.ImportRequest;
-import muster.client.sheet.Importer;
-import muster.client.MemoryImports;
-import muster.client.MemoryUnit;
-import muster.client.MemoryCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,6 +8,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import muster.client.MemoryCluster;
+import muster.client.MemoryImports;
+import muster.client.MemoryUnit;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.Importer;
+import muster.client.sheet.TableFile;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

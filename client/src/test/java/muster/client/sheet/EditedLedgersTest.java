@@ -75,6 +75,9 @@ class EditedLedgersTest extends OnAnImportSite {
         "w,100~r,5~w,70 > w,100~r,6~w,70~w,100",
         "w,100~r,5~w,70 > r,5~r,6~w,70~w,100 > r,5~r,6~w,70~w,100~w,100",
         "w,100,Mon~w,70,Tue > w,100,Wed~w,70,Tue~w,100,Mon",
+        "r,50,WFP~w,170,Oxfam > w,170,Oxfam~r,50,WFP~w,100,Oxfam",
+        "w,50,WFP~w,170,Oxfam > w,170,Oxfam~w,100,Oxfam~w,50,WFP",
+        "w,70~r,5~w,30 > r,5~w,30~w,70~w,100",
         "w,100~w,70 > w,100,Mon~w,70,Tue~w,100,Wed",
         "w,100,due~w,70,due~w,5,paid > w,100,paid~w,70,due~w,5,paid~w,100,due",
         "w,30,1~w,70,2~w,5,3~w,9,4 > w,100,1~w,30,2~w,70,3~w,5,4~w,9,5");
@@ -137,6 +140,16 @@ class EditedLedgersTest extends OnAnImportSite {
     load(u0, "r,70,W2~r,5,W3", options);
     u0.count("w", 100);
     load(u0, "w,100,W1~r,70,W2~r,5,W3", options);
+    assertThat(site.doubts()).containsExactly("w");
+  }
+
+  @Test
+  void norIsOneThatWasMendedWhileItWasLeftOut() throws IOException {
+    load(u0, "r,100,W1~w,70,W2", "");
+    u0.count("w", 80);
+    load(u0, "w,70,W2", "");
+    load(u0, "w,10,W1~w,70,W2", "");
+
     assertThat(site.doubts()).containsExactly("w");
   }
 

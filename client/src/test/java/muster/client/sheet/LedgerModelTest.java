@@ -28,17 +28,19 @@ class LedgerModelTest {
   @EnumSource
   void cleanWorkIsInNoDoubtAndAWrongSumIs(Habit habit) throws IOException {
     Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
+    Map<LedgerStory.Excuse, Integer> excuses = new EnumMap<>(LedgerStory.Excuse.class);
     List<String> wrong = new ArrayList<>();
     for (int seed = 0; seed < SEEDS; seed++) {
       LedgerStory story = new LedgerStory(new ImportSite(temp), seed, habit);
       Outcome outcome = story.play();
       outcomes.merge(outcome, 1, Integer::sum);
+      story.excusesUsed.forEach(excuse -> excuses.merge(excuse, 1, Integer::sum));
       if (habit.isClean() ? outcome != Outcome.RIGHT : outcome == Outcome.WRONG) {
         wrong.add("seed " + seed + ": " + story.told);
       }
     }
     if (System.getProperty("ledger.seeds") != null) {
-      System.out.println(habit + " " + outcomes);
+      System.out.println(habit + " " + outcomes + " " + excuses);
     }
     assertThat(wrong.stream().min(Comparator.comparingInt(String::length)))
         .as("%s %s", habit, outcomes)

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,10 @@ final class LedgerStory {
     INSERTED,
     /** The same with a column of waybills, and with remarks that get edited. */
     REMARKED,
+    /**
+     * Rows name one of two donors. They are added at the end, and the file is sorted by its key.
+     */
+    SORTED,
     /** Rows are added at the end, some with a wrong amount or key that is mended later. */
     MENDED,
     /**
@@ -55,6 +60,20 @@ final class LedgerStory {
     WRONG
   }
 
+  /**
+   * Why a sum may be off by a line's amount. journal/rows-with-no-name.md has both stories of each.
+   */
+  enum Excuse {
+    /** A line was mended, and an equal one came. It is the file of an insertion or a sort. */
+    MASKED_MEND,
+    /** A line gave its place to an equal one. It is the file of a corrected waybill. */
+    REPLACED_LINE,
+    /** A line's remark changed while it was left out. It is the file of a new delivery. */
+    EDITED_WHILE_LEFT_OUT
+  }
+
+  private record Leeway(Excuse excuse, Line line) {}
+
   private record Line(int delivery, String key, int amount, String remark) {
     boolean addsTheSameAs(Line other) {
       return key.equals(other.key) && amount == other.amount;
@@ -64,6 +83,7 @@ final class LedgerStory {
   private record Stocktake(long amount, Set<Integer> deliveries) {}
 
   final List<String> told = new ArrayList<>();
+  final Set<Excuse> excusesUsed = EnumSet.noneOf(Excuse.class);
   private final ImportSite site;
   private final Random random;
   private final Habit habit;
@@ -77,7 +97,8 @@ final class LedgerStory {
   private final Map<String, Stocktake> counts = new HashMap<>();
 
   private final Set<Integer> confused = new HashSet<>();
-  private final Set<String> excused = new HashSet<>();
+  private final Set<Integer> returnedAsNew = new HashSet<>();
+  private final List<Leeway> leeways = new ArrayList<>();
   private List<Line> imported = List.of();
   private List<Line> atHub = List.of();
   private boolean undone;
@@ -97,9 +118,15 @@ final class LedgerStory {
       switch (random.nextInt(habit == Habit.ROUGH ? 14 : habit.hasWaybills() ? 9 : 8)) {
         case 0, 1 -> load(file);
         case 2 -> count(line.key);
-        case 3 -> file.set(row, truth.get(line.delivery));
+        case 3 -> {
+          if (habit == Habit.SORTED) {
+            sort();
+          } else {
+            file.set(row, truth.get(line.delivery));
+          }
+        }
         case 8 -> file.set(row, new Line(line.delivery, line.key, line.amount, "seen" + steps % 3));
-        case 9 -> file.sort(Comparator.comparing(Line::key));
+        case 9 -> sort();
         case 10 -> load(file.stream().filter(one -> one.key.equals(line.key)).toList());
         case 11 -> file.removeIf(one -> one.equals(line) && one.delivery > 0);
         case 12 -> undo();
@@ -113,6 +140,10 @@ final class LedgerStory {
     return worst;
   }
 
+  private void sort() {
+    file.sort(Comparator.comparing(Line::key));
+  }
+
   private void deliver() {
     Line line = anyLine();
     Line other = anyLine();
@@ -120,7 +151,7 @@ final class LedgerStory {
     int slip = habit.isClean() ? -1 : random.nextInt(8);
     boolean both = habit == Habit.ROUGH && slip == 2;
     file.add(
-        habit == Habit.APPENDED || habit == Habit.MENDED
+        habit == Habit.APPENDED || habit == Habit.SORTED || habit == Habit.MENDED
             ? file.size()
             : random.nextInt(file.size() + 1),
         new Line(
@@ -147,7 +178,7 @@ final class LedgerStory {
     site.unit("u2").count(key, amount);
     counts.put(key, new Stocktake(amount, Set.copyOf(lastImported.keySet())));
     if (site.unit("u0").online || atHub.equals(imported)) {
-      excused.remove(key);
+      leeways.removeIf(leeway -> leeway.line.key.equals(key));
     }
     told.add("count " + key);
     judge();
@@ -155,7 +186,12 @@ final class LedgerStory {
 
   private void load(List<Line> lines) throws IOException {
     String text = lines.stream().map(this::textOf).collect(Collectors.joining("~"));
-    TableFile table = site.table((habit.hasWaybills() ? "k,v,waybill,remark~" : "k,v~") + text);
+    TableFile table =
+        site.table(
+            (habit.hasWaybills()
+                    ? "k,v,waybill,remark~"
+                    : habit == Habit.SORTED ? "k,v,donor~" : "k,v~")
+                + text);
     String options = "add --totals keep --sheet s";
     if (habit == Habit.APPENDED) {
       site.unit("u0").load(table, options);
@@ -173,19 +209,43 @@ final class LedgerStory {
     noteImport(lines, text);
   }
 
-  /**
-   * A mend cannot be seen if an equal line takes its place, or if it was made while the line was
-   * left out.
-   */
   private void excuseIfMasked(Line line, List<Line> lines) {
     Line before = lastImported.get(line.delivery);
-    if (before != null
-        && !before.addsTheSameAs(line)
-        && copies(before, lines) >= copies(before, imported)) {
-      excused.addAll(List.of(before.key, line.key));
-    } else if (before != null && !before.equals(line) && !imported.contains(before)) {
-      excused.add(line.key);
+    if (before == null || before.equals(line)) {
+      return;
     }
+    if (!imported.contains(before) && !before.remark.equals(line.remark)) {
+      returnedAsNew.add(line.delivery);
+    }
+    if (returnedAsNew.contains(line.delivery)) {
+      excuse(Excuse.EDITED_WHILE_LEFT_OUT, line);
+    } else if (imported.contains(before) && copies(before, lines) >= copies(before, imported)) {
+      excuse(Excuse.MASKED_MEND, before, line);
+    }
+    if (confused.contains(line.delivery)) {
+      excuse(Excuse.REPLACED_LINE, line);
+    }
+  }
+
+  private void excuse(Excuse excuse, Line... lines) {
+    Stream.of(lines).forEach(line -> leeways.add(new Leeway(excuse, line)));
+  }
+
+  /** Whether the sum is that of a story in which some excused lines are new, or are old. */
+  private boolean isExcused(String key, long error) {
+    Map<Long, Excuse> errors = new HashMap<>();
+    for (Leeway leeway : leeways) {
+      if (leeway.line.key.equals(key)) {
+        for (long other : Stream.concat(Stream.of(0L), errors.keySet().stream()).toList()) {
+          errors.putIfAbsent(other + leeway.line.amount, leeway.excuse);
+          if (leeway.excuse != Excuse.EDITED_WHILE_LEFT_OUT) {
+            errors.putIfAbsent(other - leeway.line.amount, leeway.excuse);
+          }
+        }
+      }
+    }
+    Stream.ofNullable(errors.get(error)).forEach(excusesUsed::add);
+    return errors.containsKey(error);
   }
 
   /**
@@ -204,7 +264,7 @@ final class LedgerStory {
     for (Line old : imported) {
       if (habit.hasWaybills() && !lines.contains(old)) {
         if (confused.contains(old.delivery)) {
-          excused.addAll(KEYS);
+          excuse(Excuse.REPLACED_LINE, old);
         }
         boolean remarked =
             lines.stream()
@@ -226,7 +286,8 @@ final class LedgerStory {
               : 0;
     }
     if (found == imported.size()) {
-      gone.forEach(old -> excused.add(old.key));
+      gone.forEach(
+          old -> excuse(habit.hasWaybills() ? Excuse.REPLACED_LINE : Excuse.MASKED_MEND, old));
     }
   }
 
@@ -238,7 +299,8 @@ final class LedgerStory {
     return line.key
         + ","
         + line.amount
-        + (habit.hasWaybills() ? ",WB" + line.delivery + "," + line.remark : "");
+        + (habit.hasWaybills() ? ",WB" + line.delivery + "," + line.remark : "")
+        + (habit == Habit.SORTED ? ",donor" + line.delivery % 2 : "");
   }
 
   private void undo() throws IOException {
@@ -286,7 +348,9 @@ final class LedgerStory {
         outcome = sum == shelf ? Outcome.RIGHT_IN_DOUBT : Outcome.WRONG_IN_DOUBT;
       } else {
         outcome =
-            sum == shelf ? Outcome.RIGHT : excused.contains(key) ? Outcome.EXCUSED : Outcome.WRONG;
+            sum == shelf
+                ? Outcome.RIGHT
+                : isExcused(key, sum - shelf) ? Outcome.EXCUSED : Outcome.WRONG;
       }
       worst = Collections.max(List.of(worst, outcome));
       if (outcome == Outcome.WRONG) {

@@ -42,6 +42,25 @@ class RepeatedImportsTest extends OnAnImportSite {
     assertThat(site.values()).startsWith(unit.equals("u0") ? "R12=closed " : "R12=open? ");
   }
 
+  @ParameterizedTest
+  @CsvSource({"add", "add --name-by from"})
+  void aFileThatIsImportedAgainWithItsWaybillsGetsThoseNames(String first) throws IOException {
+    TableFile file = site.table("k,v,from,waybill~rice,100,WFP,WB5");
+    u0.load(file, first);
+    assertThat(u0.load(file, "add --name-by waybill").changed()).isTrue();
+    assertThat(u0.load(file, "add --name-by waybill").changed()).isFalse();
+    assertThat(u0.load(file, "add").changed()).isFalse();
+    u1.load(site.table("k,v,waybill~rice,100,WB5~rice,1,WB6"), "add --name-by waybill");
+    assertThat(site.sureValues()).isEqualTo("rice=101");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n/a", "-", "1.23457E+11"})
+  void aPlaceholderIsNoPartOfAName(String cell) throws IOException {
+    TableFile file = site.table("k,v,from,waybill~oil,100,WFP," + cell);
+    assertThat(u0.refusal(file, "add --name-by from,waybill")).contains("its own waybill");
+  }
+
   @Test
   void separateLetsNoOldRowWin() throws IOException {
     TableFile found = site.sheet("water,200");

@@ -264,7 +264,7 @@ final class SiteUnit implements ImportingUnit {
         case "--value" -> request.value(rest.next());
         case "--whole-row" -> request.value(null);
         case "--time" -> request.time(rest.next());
-        case "--name-by" -> request.nameBy(rest.next());
+        case "--name-by" -> request.nameBy(rest.next().split(",", -1));
         case "--date-format" -> request.dateFormat(rest.next().replace('_', ' '));
         case "--zone" -> request.zone(ZoneId.of(rest.next()));
         case "--thousands" -> request.thousands(rest.next().charAt(0));

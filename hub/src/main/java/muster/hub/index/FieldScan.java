@@ -1,8 +1,8 @@
 package muster.hub.index;
 
-import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import muster.proof.field.FieldName;
 import muster.proof.field.ValueFields;
 import muster.proof.log.Op;
@@ -48,7 +48,9 @@ final class FieldScan {
     Set<String> names = table.fields().names();
     if (names == null
         || !table.hasOnly(IndexKeys.prefix(all.keys()))
-        || !sought.stream().filter(names::contains).allMatch(name -> isWithin(source.scope(), table, name))) {
+        || !sought.stream()
+            .filter(names::contains)
+            .allMatch(name -> isWithin(source.scope(), table, name))) {
       return false;
     }
     found.addAll(names);
