@@ -4,17 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import muster.cli.write.Delivery;
 import muster.io.Release;
+import muster.io.folder.NodeFolder;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.PositionalParamSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.Spec;
 
@@ -86,6 +91,7 @@ public final class Main implements Callable<Integer> {
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A key that starts with @ is text, not the name of a file of arguments.
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::execute)
         .setOut(out)
         .setErr(err)
         .setParameterExceptionHandler((problem, _) -> Errors.reportUsage(problem))
@@ -100,6 +106,24 @@ public final class Main implements Callable<Integer> {
     }
     err.flush();
     return outputLost && exitCode == Exit.DONE && !writesRecords(line) ? Exit.FAILED : exitCode;
+  }
+
+  private static int execute(ParseResult parsed) {
+    CommandLine command = parsed.asCommandLineList().getLast();
+    // What root opens with a reader's key is not for the node's owner to see.
+    boolean opensSealed =
+        command.getParseResult().hasMatchedOption("--reader") && !writesRecords(command);
+    for (PositionalParamSpec given : command.getParseResult().matchedPositionals().reversed()) {
+      if (!opensSealed && given.getValue() instanceof Path node && NodeFolder.hasKey(node)) {
+        try {
+          Sudo.actForOwnerOf(node);
+        } catch (IOException e) {
+          throw new CommandLine.ExecutionException(command, "Cannot read " + node, e);
+        }
+        break;
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Such a command's code says what became of its records, and a failure invites a resend. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import muster.io.os.BackgroundJobs;
 
 /**
  * Passes whole lines to a stream on a thread of its own, so that no writer ever waits for it. While
@@ -77,7 +78,7 @@ final class QueuedOutput extends OutputStream {
         }
         long dropped = finishLine();
         if (dropped > 0) {
-          reportDropped.accept(dropped);
+          BackgroundJobs.attempt("count dropped lines", () -> reportDropped.accept(dropped));
         }
       }
     } catch (InterruptedException _) {

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import muster.io.disk.FolderLock;
-import muster.io.disk.NodeOwner;
 
 /**
  * Keeps a second hub out of a folder, and says which process has it.
@@ -76,10 +75,7 @@ public final class HubLock implements Closeable {
   /** A hub whose disk is full must still start, to answer reads. */
   private static void writePid(Path folder) {
     try {
-      Files.writeString(
-          NodeOwner.createFile(folder.resolve(PID)),
-          ProcessHandle.current().pid() + "\n",
-          US_ASCII);
+      Files.writeString(folder.resolve(PID), ProcessHandle.current().pid() + "\n", US_ASCII);
     } catch (IOException e) {
       System.getLogger("muster.hub")
           .log(System.Logger.Level.WARNING, "Cannot write the pid file: " + e.getMessage());

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import muster.client.read.ReadOptions;
 import muster.hub.index.QueryIndex;
 import muster.hub.read.Caller;
+import muster.io.os.BackgroundJobs;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 
@@ -33,7 +34,11 @@ final class Rechecker implements AutoCloseable {
   void take(Effect.Confirm job, Consumer<Event> node) {
     Caller reader = new Caller();
     CompletableFuture<Void> done =
-        CompletableFuture.runAsync(() -> reader.serve(() -> work(job, node)), workers);
+        CompletableFuture.runAsync(
+            () ->
+                BackgroundJobs.attempt(
+                    "confirm an answer", () -> reader.serve(() -> work(job, node))),
+            workers);
     var _ =
         done.orTimeout(ReadOptions.MAX_FRESH.toSeconds(), TimeUnit.SECONDS)
             .whenComplete((_, _) -> reader.hangUp());

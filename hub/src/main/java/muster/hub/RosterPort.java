@@ -4,12 +4,13 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import muster.hub.net.Network;
+import muster.io.os.BackgroundJobs;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.view.HubView;
@@ -54,7 +55,9 @@ final class RosterPort implements AutoCloseable {
       listening = network.listen(address);
     }
     if (fixed == null) {
-      var _ = timer.scheduleWithFixedDelay(() -> follow(views.get()), 1, 1, TimeUnit.SECONDS);
+      Duration gap = Duration.ofSeconds(1);
+      BackgroundJobs.repeat(
+          timer, "move to the port in the roster", gap, gap, () -> follow(views.get()));
     }
   }
 

@@ -76,6 +76,18 @@ class ArchitectureTest {
   }
 
   @Test
+  void everyRepeatedJobOutlivesItsExceptions() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("muster.io.os", "muster.lab..")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "it repeats a job", access -> access.getName().matches("schedule(At|With)Fixed.*")))
+        .check(SOURCE);
+  }
+
+  @Test
   void everyPackageIsNullMarked() {
     assertThat(SOURCE).allMatch(type -> type.getPackage().isAnnotatedWith(NullMarked.class));
   }

@@ -178,7 +178,8 @@ public record ClusterFolder(Path path) {
     }
     if (Files.isDirectory(path)) {
       try (Stream<Path> entries = Files.list(path)) {
-        if (entries.allMatch(entry -> entry.endsWith("lost+found"))) {
+        if (entries.allMatch(
+            entry -> entry.endsWith("lost+found") || entry.endsWith(NodeFolder.KEY_DRAFT))) {
           return;
         }
       }

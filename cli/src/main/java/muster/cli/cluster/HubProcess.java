@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import muster.cli.Exit;
 import muster.cli.Jvm;
 import muster.cli.ServiceStreams;
+import muster.cli.Sudo;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -39,7 +40,7 @@ public final class HubProcess {
     JsonLog.install(folder.enrolled().name());
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> die(bug));
     Hub hub = Hub.start(folder, options, parts);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(hub), "stop"));
+    Sudo.onExit(() -> stop(hub));
     started.accept(hub);
     die(hub.awaitFailure());
   }

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import muster.cli.NewFile;
 import muster.cli.read.ChoiceList;
 import muster.cli.read.KeptClient;
+import muster.io.os.BackgroundJobs;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,8 @@ final class CarriedLists implements Closeable {
       log.accept(
           "warning: With no --hub, phones get no new list of " + String.join(" or ", kinds) + ".");
     }
-    var _ = reader.scheduleWithFixedDelay(this::read, 0, UNASKED_GAP.toSeconds(), TimeUnit.SECONDS);
+    BackgroundJobs.repeat(
+        reader, "read the lists for phones", Duration.ZERO, UNASKED_GAP, this::read);
   }
 
   /** Asks the hub first, unless another phone has just had that done. */

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.KeyManagerFactory;
 import muster.hub.api.ApiCertificate;
 import muster.hub.api.ApiListener;
+import muster.io.disk.NodeOwner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,8 @@ record GatewayCertificate(SslContext context, @Nullable String host) {
           "-ext",
           "san=dns:localhost,ip:127.0.0.1," + name);
     }
-    keytool(store, "-exportcert", "-rfc", "-file", folder.resolve("certificate.pem").toString());
+    Path published = NodeOwner.createFile(folder.resolve("certificate.pem"));
+    keytool(NodeOwner.give(store), "-exportcert", "-rfc", "-file", published.toString());
     try {
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());

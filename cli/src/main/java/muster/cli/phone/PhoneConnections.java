@@ -1,6 +1,7 @@
 package muster.cli.phone;
 
 import java.io.Closeable;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import muster.cli.http.LocalConnection;
+import muster.io.os.BackgroundJobs;
 
 /** Each phone's open connections. No phone takes all the places, and a revoked one keeps none. */
 final class PhoneConnections implements Closeable {
@@ -22,7 +23,8 @@ final class PhoneConnections implements Closeable {
 
   PhoneConnections(Devices devices) {
     this.devices = devices;
-    var _ = sweeper.scheduleWithFixedDelay(this::closeRevoked, 1, 1, TimeUnit.SECONDS);
+    Duration gap = Duration.ofSeconds(1);
+    BackgroundJobs.repeat(sweeper, "hang up on revoked phones", gap, gap, this::closeRevoked);
   }
 
   /** Notes a request. If the phone has too many connections, the one longest unused is closed. */

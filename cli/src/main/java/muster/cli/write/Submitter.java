@@ -24,7 +24,6 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.client.unit.WriteState;
-import muster.io.disk.NodeOwner;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.HubInfo;
@@ -233,7 +232,7 @@ public final class Submitter implements Closeable {
           progress.accept("Waiting for another program that has " + folder + " open");
           told = true;
         }
-        Files.write(NodeOwner.createFile(folder.path().resolve(KNOCK)), new byte[0]);
+        Files.write(folder.path().resolve(KNOCK), new byte[0]);
         sleep(POLL);
       }
     }

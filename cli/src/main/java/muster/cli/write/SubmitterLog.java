@@ -1,14 +1,15 @@
 package muster.cli.write;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import muster.client.decision.OwnLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.unit.UnitFolder;
+import muster.io.os.BackgroundJobs;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,8 @@ public final class SubmitterLog implements OwnLog, AutoCloseable {
 
   public SubmitterLog(Submitter submitter) {
     this.submitter = submitter;
-    long millis = Submitter.TURN.toMillis();
-    var _ = door.scheduleWithFixedDelay(this::answerKnock, millis, millis, TimeUnit.MILLISECONDS);
+    Duration gap = Submitter.TURN;
+    BackgroundJobs.repeat(door, "let another command in", gap, gap, this::answerKnock);
   }
 
   @Override

@@ -14,6 +14,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.ServiceStreams;
+import muster.cli.Sudo;
 import muster.cli.http.UnitServer;
 import muster.cli.phone.Gateway;
 import muster.cli.phone.GatewayOptions;
@@ -98,7 +99,7 @@ public final class UnitCommand implements Callable<Integer> {
                 new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
       UnitAccess access = new UnitAccess(server.url(), token, via, UnitAccess.VERSION);
       onceThereIsRoom(handle, () -> stored(accessFile, access));
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handle, accessFile)));
+      Sudo.onExit(() -> stop(server, handle, accessFile));
       String name = handle.unit().name();
       Map<String, String> result = new TreeMap<>(Map.of("unit", name, "url", server.url()));
       String text =

@@ -324,8 +324,8 @@ final class CircuitLink implements Connector.Link {
     try {
       try {
         job.run();
-      } catch (IOException e) {
-        failure = e;
+      } catch (IOException | RuntimeException e) {
+        failure = e instanceof IOException ? e : new IOException(e);
         stopSending();
         received.put(new Arrival.End());
       }

@@ -95,6 +95,8 @@ final class LinkRunner {
         // The hub may have said why before it closed, and the reader is about to read that.
         reader.join();
       }
+    } catch (RuntimeException e) {
+      closed("lost its link (" + e + ")");
     } catch (IOException | InterruptedException e) {
       if (link == null && !Thread.interrupted()) {
         String address = dial.hub().address();
@@ -115,6 +117,8 @@ final class LinkRunner {
       closed("sent a malformed message (" + e.getMessage() + ")");
     } catch (IOException e) {
       closed("closed the connection" + (e.getMessage() == null ? "" : " (" + e.getMessage() + ")"));
+    } catch (RuntimeException e) {
+      closed("lost its link (" + e + ")");
     }
   }
 

@@ -25,6 +25,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiAccess;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
+import muster.io.os.BackgroundJobs;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
@@ -104,9 +106,12 @@ public final class ApiServer implements AutoCloseable {
       bound = bind(listener, last);
       PrivateJson.replace(accessFile, access());
       if (served != null) {
-        var _ =
-            renewals.scheduleWithFixedDelay(
-                () -> renew(served), 0, RENEWAL_SECONDS, TimeUnit.SECONDS);
+        BackgroundJobs.repeat(
+            renewals,
+            "renew the certificate",
+            Duration.ZERO,
+            Duration.ofSeconds(RENEWAL_SECONDS),
+            () -> renew(served));
       }
     } catch (IOException | RuntimeException e) {
       close();

@@ -1,12 +1,13 @@
 package muster.hub.net;
 
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import muster.io.os.BackgroundJobs;
 
 /**
  * The connections of the node's loop. It flushes each once for a batch of events, and ages them.
@@ -26,7 +27,8 @@ final class SocketLoop {
   SocketLoop(EventLoop loop, Executor tasks) {
 
     this.tasks = tasks;
-    loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    Duration gap = Duration.ofMillis(SWEEP_MILLIS);
+    BackgroundJobs.repeat(loop, "close silent connections", gap, gap, this::sweep);
   }
 
   void keep(TlsConnection connection) {

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import muster.io.disk.Disk;
-import muster.io.disk.NodeOwner;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
 import muster.protocol.sample.ColumnStore;
@@ -112,9 +111,8 @@ public final class ColumnFiles implements ColumnStore {
       if (volume.freeBytes() < RESERVED_BYTES + keptRoomBytes.getAsLong()) {
         throw new IOException("the disk is nearly full");
       }
-      Path file = NodeOwner.createFolders(folderOf(stripe.unit())).resolve(name);
+      Path file = Files.createDirectories(folderOf(stripe.unit())).resolve(name);
       Path whole = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), custody.toBytes());
-      NodeOwner.give(whole);
       Files.move(whole, file, StandardCopyOption.ATOMIC_MOVE);
       certificates.put(file, custody.certificate());
       known.values().remove(name);

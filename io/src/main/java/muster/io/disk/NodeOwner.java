@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What root makes in a node's folder goes to the user who owns the node's key. That user could not
- * otherwise write to it, so one command under {@code sudo} would stop the node.
+ * otherwise write to it. The {@code muster} command takes that user's identity for all its files,
+ * so this serves where that cannot: in an app that embeds a unit, and for what a child process
+ * makes.
  */
 public final class NodeOwner {
   /** The file that makes a folder a node's. */
   public static final String KEY_FILE = "key";
 
-  private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
+  public static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
   private NodeOwner() {}
 

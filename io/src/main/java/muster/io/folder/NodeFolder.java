@@ -33,6 +33,9 @@ import muster.proof.roster.Roster;
  * @param rosterRun the roster log from its first record, as it was when the node was enrolled
  */
 public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun) {
+  /** A key has this name until it is whole. */
+  public static final String KEY_DRAFT = "key.draft";
+
   private static final String KEY = NodeOwner.KEY_FILE;
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rw-------");
@@ -133,9 +136,10 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
     Disk disk = FolderDisk.at(folder);
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     byte[] text = (KEY_PREFIX + HexFormat.of().formatHex(key.seed()) + "\n").getBytes(US_ASCII);
+    disk.delete(KEY_DRAFT);
     try (FileChannel file =
         FileChannel.open(
-            folder.resolve(KEY),
+            folder.resolve(KEY_DRAFT),
             Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
             PosixFilePermissions.asFileAttribute(PRIVATE))) {
       ByteBuffer rest = ByteBuffer.wrap(text);
@@ -143,6 +147,11 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
         file.write(rest);
       }
       file.force(true);
+    }
+    try {
+      Files.move(folder.resolve(KEY_DRAFT), folder.resolve(KEY));
+    } finally {
+      disk.delete(KEY_DRAFT);
     }
     disk.syncFolder();
     keepPrivate(folder.resolve(KEY));

@@ -7,7 +7,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import muster.io.disk.NodeOwner;
 import muster.io.disk.TemporaryScratch;
 
 /** A folder that holds one RocksDB store and nothing else. */
@@ -21,8 +20,7 @@ public record RocksHome(Path folder) implements StoreHome {
   @Override
   public OrderedStore open() {
     try {
-      // RocksDB writes to no other file of an earlier run.
-      NodeOwner.createFile(NodeOwner.createFolders(folder).resolve("LOCK"));
+      Files.createDirectories(folder);
       return RocksStore.open(folder, true);
     } catch (IOException e) {
       throw new StoreException("cannot make " + folder + ": " + e.getMessage(), false, e);

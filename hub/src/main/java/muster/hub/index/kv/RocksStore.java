@@ -4,6 +4,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,8 +23,9 @@ import org.rocksdb.WriteOptions;
  * flushed. It must not be closed while another thread uses it.
  */
 final class RocksStore implements OrderedStore {
-  /** These are RocksDB's own words, which no locale changes. Its Java API has no code for them. */
-  private static final Pattern MISSING = Pattern.compile("No such file or directory");
+  /** RocksDB's Java API has no code for these. The last part is the system's, in any language. */
+  private static final Pattern UNOPENED =
+      Pattern.compile("[Ww]hile (?:open|stat)[^:]*(?:read|size)[^:]*: (.*): [^:]*$");
 
   private static final Pattern UNREAD = Pattern.compile("While p?read[^:]*: (.*): [^:]*$");
 
@@ -115,11 +117,16 @@ final class RocksStore implements OrderedStore {
     };
   }
 
-  /** Whether a file is gone, or has a sector that is still unreadable at a second try. */
+  /** Whether a file is gone or another user's, or has a sector that fails a second read too. */
   private static boolean isLost(String message) {
+    Matcher unopened = UNOPENED.matcher(message);
+    if (unopened.find()) {
+      Path file = Path.of(unopened.group(1));
+      return Files.notExists(file) || (Files.exists(file) && !Files.isReadable(file));
+    }
     Matcher unread = UNREAD.matcher(message);
     if (!unread.find()) {
-      return MISSING.matcher(message).find();
+      return false;
     }
     try (InputStream in = new FileInputStream(unread.group(1))) {
       in.transferTo(OutputStream.nullOutputStream());

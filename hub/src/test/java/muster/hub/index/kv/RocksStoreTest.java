@@ -39,4 +39,15 @@ class RocksStoreTest {
     Files.createDirectory(table);
     assertThat(RocksStore.failure(error).corrupt()).isTrue();
   }
+
+  @Test
+  void aLostFileIsCorruptionInAnyLanguage() throws Exception {
+    Path manifest = Files.createFile(folder.resolve("MANIFEST-000005"));
+    String message = "While opening a file for sequentially reading: " + manifest + ": Erreur";
+    var error = new RocksDBException(message, new Status(Status.Code.IOError, null, message));
+    assertThat(RocksStore.failure(error).corrupt()).isFalse();
+
+    Files.delete(manifest);
+    assertThat(RocksStore.failure(error).corrupt()).isTrue();
+  }
 }

@@ -1,0 +1,96 @@
+// Commands on machines as people have them: under sudo, with no locale, and with a full disk.
+import assert from 'node:assert/strict';
+import { execFileSync, spawn, spawnSync } from 'node:child_process';
+import { once } from 'node:events';
+import { existsSync, lstatSync, mkdirSync, mkdtempSync, readdirSync, rmSync, symlinkSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { after, test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
+import { fileURLToPath } from 'node:url';
+import { HANG_GUARD } from '../../checker/test/hang.mjs';
+import { freePorts } from '../../checker/test/ports.mjs';
+
+const MUSTER = fileURLToPath(new URL('../../.build/current/bin/muster', import.meta.url));
+const OWNER = 1234;
+const AS_ROOT = { skip: process.getuid() !== 0 && 'Only root can act for another user' };
+
+const work = mkdtempSync(`${tmpdir()}/muster-machines-`);
+after(() => rmSync(work, { recursive: true }));
+
+const muster = (code, line, options = {}) => {
+  const run = spawnSync(MUSTER, line.split(' '), { cwd: work, encoding: 'utf8', ...options, ...HANG_GUARD });
+  assert.equal(run.status, code, run.stderr);
+  return run.stdout + run.stderr;
+};
+
+const init = async (name) => {
+  const port = await freePorts(16_800);
+  muster(0, `init ${name} --hubs=1 --units=1 --crashes=0 --liars=0 --base-port=${port}`);
+};
+
+const giveAway = (name) => execFileSync('chown', ['-R', `${OWNER}:${OWNER}`, `${work}/${name}`]);
+
+/** Starts a service, waits for the file that says it is ready, and gives a function that stops it. */
+const serve = async (t, line, ready) => {
+  const service = spawn(MUSTER, line.split(' '), { cwd: work, stdio: 'ignore' });
+  const ended = once(service, 'exit');
+  const stop = () => (service.kill(), ended);
+  t.after(stop);
+  while (!existsSync(`${work}/${ready}`)) {
+    assert.equal(service.exitCode, null, line);
+    await setTimeout(50);
+  }
+  return stop;
+};
+
+test("all that root's commands make in a node's folder is its owner's", AS_ROOT, async (t) => {
+  await init('c');
+  giveAway('c');
+  const unit = 'c/units/u0';
+  writeFileSync(`${work}/secret`, '{"kind": "stock", "key": "water", "op": "add", "value": 9}', { mode: 0o600 });
+
+  const stopHub = await serve(t, 'hub c/hubs/h0', 'c/hubs/h0/api.json');
+  muster(0, `append ${unit} secret --wait 5m`);
+  muster(0, `decide ${unit} --hub c/hubs/h0 --ref T1 --take stock:water=1 --fresh 60s --wait 5m`);
+  muster(0, 'token add c/authority --name desk --kind road');
+  muster(0, 'token add c/hubs/h0 --name desk --kind road');
+  const phones = `--listen 127.0.0.1:${await freePorts(16_850)} --forms ${unit}/forms`;
+  await (await serve(t, `unit ${unit} ${phones}`, `${unit}/api.json`))();
+  muster(0, `backup ${unit} -o copy`);
+  await stopHub();
+
+  const made = ['c', 'copy'].flatMap((top) => readdirSync(`${work}/${top}`, { recursive: true }).map((path) => `${top}/${path}`));
+  for (const part of ['MANIFEST', 'taking', 'certificate.pem']) assert.ok(made.some((path) => path.includes(part)), part);
+  assert.deepEqual(made.filter((path) => lstatSync(`${work}/${path}`).uid !== OWNER), []);
+});
+
+test("a link in a node's folder wins its owner no file in root's", AS_ROOT, async () => {
+  await init('linked');
+  giveAway('linked');
+  mkdirSync(`${work}/roots`);
+  rmSync(`${work}/linked/units/u0/data`, { recursive: true, force: true });
+  symlinkSync(`${work}/roots`, `${work}/linked/units/u0/data`);
+  execFileSync('chmod', ['755', work]);
+
+  const input = '{"kind": "road", "key": "R1", "op": "set", "value": "open"}';
+  assert.match(muster(1, 'append linked/units/u0 --wait 0s', { input }), /denied|permission/i);
+  assert.deepEqual(readdirSync(`${work}/roots`), []);
+});
+
+test('accents work in the names of files with no locale, or one that is not installed', async () => {
+  await init('accents');
+  writeFileSync(`${work}/pont-été.jpg`, 'a photo');
+  const input = '{"kind": "road", "key": "R1", "op": "set", "value": "closed", "attach": ["pont-été.jpg"]}';
+
+  for (const LANG of ['', 'C', 'xx_XX.UTF-8']) {
+    const env = { ...process.env, LC_ALL: '', LC_CTYPE: '', LANG };
+    assert.match(muster(3, 'append accents/units/u0 --wait 0s', { input, env }), /queued/);
+  }
+});
+
+test('keygen runs again after it could not write its key', () => {
+  const limited = spawnSync('bash', ['-c', `ulimit -f 0; exec "$0" keygen node -o request`, MUSTER], { cwd: work, encoding: 'utf8' });
+  assert.match(limited.stderr, /too large/);
+
+  assert.match(muster(0, 'keygen node -o request'), /Made a key/);
+});
