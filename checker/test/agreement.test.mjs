@@ -123,7 +123,7 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const cluster = `${folder}/cluster`;
   const trust = `${cluster}/trust.json`;
   const shape = ['--hubs', '3', '--units', '2', '--crashes', '0', '--liars', '1'];
-  await muster('init', cluster, ...shape, '--base-port', `${await freePorts(15_900)}`);
+  await muster('init', cluster, ...shape, '--base-port', `${await freePorts()}`);
   const [complete, historical, challenged] = await muster('up', cluster)
     .then(() => proofsOfRealHubs(cluster))
     .finally(() => muster('down', cluster));

@@ -37,7 +37,7 @@ const launcher = (home, env = {}) => (code, args, input) => {
 };
 
 const init = async (muster, name) => {
-  const port = await freePorts(16_600);
+  const port = await freePorts();
   muster(0, ['init', name, '--hubs=1', '--units=1', '--crashes=0', '--liars=0', `--base-port=${port}`]);
 };
 

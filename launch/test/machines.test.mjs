@@ -24,7 +24,7 @@ const muster = (code, line, options = {}) => {
 };
 
 const init = async (name) => {
-  const port = await freePorts(16_800);
+  const port = await freePorts();
   muster(0, `init ${name} --hubs=1 --units=1 --crashes=0 --liars=0 --base-port=${port}`);
 };
 
@@ -54,7 +54,7 @@ test("all that root's commands make in a node's folder is its owner's", AS_ROOT,
   muster(0, `decide ${unit} --hub c/hubs/h0 --ref T1 --take stock:water=1 --fresh 60s --wait 5m`);
   muster(0, 'token add c/authority --name desk --kind road');
   muster(0, 'token add c/hubs/h0 --name desk --kind road');
-  const phones = `--listen 127.0.0.1:${await freePorts(16_850)} --forms ${unit}/forms`;
+  const phones = `--listen 127.0.0.1:${await freePorts()} --forms ${unit}/forms`;
   await (await serve(t, `unit ${unit} ${phones}`, `${unit}/api.json`))();
   muster(0, `backup ${unit} -o copy`);
   await stopHub();

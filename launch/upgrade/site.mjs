@@ -34,7 +34,7 @@ export class Site {
   static async create(test, options, release = OLD) {
     const site = new Site();
     test.after(() => site.#remove());
-    const port = await freePorts(Number(process.env.BASE_PORT ?? 17100), 8);
+    const port = await freePorts(8);
     site.run(release, `init c ${options} --base-port=${port}`);
     return Object.assign(site, { port });
   }

@@ -21,12 +21,11 @@ export const numbered = (length, make) => Array.from({ length }, (_, index) => m
 export const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 export const textOf = (page, selector) => page.locator(selector).textContent();
 
-/** Test files run side by side, so each gives a `lowestPort` of its own. */
-export async function startCluster(lowestPort = 16_900) {
+export async function startCluster() {
   const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
   const path = `${folder}/cluster`;
   const shape = ['--hubs', '3', '--units', '5', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
-  await muster('init', path, ...shape, '--base-port', `${await freePorts(lowestPort)}`);
+  await muster('init', path, ...shape, '--base-port', `${await freePorts()}`);
   const browser = await chromium.launch({
     executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
     args: ['--disable-gpu', '--disable-quic'],

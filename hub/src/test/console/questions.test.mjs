@@ -12,7 +12,7 @@ const keysOn = (page) => page.locator('#results > li > strong').allTextContents(
 const tableOn = (page) => page.locator('#counts tr').evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
 
 before(async () => {
-  cluster = await startCluster(17_300);
+  cluster = await startCluster();
   await cluster.save('u0',
     set('road', 'R1', { state: 'closed', tons: 5, lat: 27.5, lon: 85 }, { time: '2024-01-01T00:00:00Z' }),
     set('road', 'R12', { state: 'closed', tons: 20, lat: 28.5, lon: 84 }),

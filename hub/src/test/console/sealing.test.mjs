@@ -17,7 +17,7 @@ async function sign(command, ...options) {
 }
 
 before(async () => {
-  cluster = await startCluster(17_700);
+  cluster = await startCluster();
   await sign(['roster', 'kind'], 'casualty', '--seal', 'u1', '--clear', 'triage');
   await sign(['roster', 'kind'], 'missing', '--erasable');
   const person = (kind, key) => set(kind, key, { name: `Asha ${key}`, triage: 'minor' }, { attach: [PICTURE] });

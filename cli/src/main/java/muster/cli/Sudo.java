@@ -70,13 +70,13 @@ public final class Sudo {
             return note(Files.isSymbolicLink(folder) && !Files.getOwner(folder).equals(owner));
           }
 
-          /** Only a link that leads nowhere is seen as a link. */
+          // Only a link that leads nowhere is seen as a link.
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes target) {
             return note(target.isSymbolicLink());
           }
 
-          /** A node that is running deletes files meanwhile. */
+          // A node that is running deletes files meanwhile.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException problem) {
             return note(Files.isSymbolicLink(file));
