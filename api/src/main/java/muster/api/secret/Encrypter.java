@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import muster.proof.codec.Bytes;
@@ -74,6 +75,39 @@ public final class Encrypter {
     if (!record.requestId().isEmpty()) {
       retryDigest = repeatsPlain ? Retries.digest(record) : keyedDigest(record);
     }
+    return lock(record, rule, stored, files, retryDigest);
+  }
+
+  /** The sealed form of an erasable record that has its key. Its files stay as they are. */
+  public FieldRecord seal(FieldRecord erasable, ProtectKind rule) {
+    RecordProtection protection = Objects.requireNonNull(erasable.details().protection());
+    Plaintext plain =
+        Plaintext.open(
+            BodyCipher.header(erasable.kind(), erasable.key(), erasable.timeMillis()),
+            protection,
+            Bytes.of(erasable.blob()),
+            BodyCipher.erasable(Objects.requireNonNull(erasable.recordKey())));
+    FieldRecord opened =
+        FieldRecord.of(
+            erasable.kind(),
+            erasable.key(),
+            erasable.op(),
+            erasable.timeMillis(),
+            erasable.requestId(),
+            erasable.listedIds(),
+            plain.value().toArray(),
+            Objects.requireNonNull(plain.blob()).toArray(),
+            erasable.details().withProtection(null));
+    return lock(
+        opened, rule, erasable.details().attachments(), plain.files(), protection.retryDigest());
+  }
+
+  private FieldRecord lock(
+      FieldRecord record,
+      ProtectKind rule,
+      List<Attachment> stored,
+      List<HiddenFile> files,
+      @Nullable Long retryDigest) {
     RecordKey key = RecordKey.random(RANDOM);
     Agreed agreed =
         rule.key() == null ? null : agreements.computeIfAbsent(rule.key(), Agreed::with);

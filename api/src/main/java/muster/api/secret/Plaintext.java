@@ -11,6 +11,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordProtection;
 import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,16 @@ public record Plaintext(Bytes value, Hash blobHash, List<HiddenFile> files, @Nul
    * @throws MalformedException if its writer did not encrypt it as {@link Encrypter} does
    */
   static Plaintext open(LockedRecord record, BodyCipher cipher) {
-    Bytes blob = record.blob();
     byte[] header = BodyCipher.header(record.kind(), record.key(), record.timeMillis());
+    return open(header, record.protection(), record.blob(), cipher);
+  }
+
+  static Plaintext open(
+      byte[] header, RecordProtection protection, @Nullable Bytes blob, BodyCipher cipher) {
     Decoder in =
         new Decoder(
             cipher.decrypt(
-                BodyCipher.Piece.VALUE, header, record.protection().ciphertext().toArray()));
+                BodyCipher.Piece.VALUE, header, protection.ciphertext().toArray()));
     Bytes value = Bytes.read(in, FieldRecord.MAX_BYTES);
     Hash blobHash = Objects.requireNonNullElse(in.optional(Hash::read), Hash.ZERO);
     List<HiddenFile> files = in.list(Attachment.MAX_IN_A_RECORD, HiddenFile::read);

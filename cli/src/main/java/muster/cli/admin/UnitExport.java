@@ -11,6 +11,7 @@ import muster.cli.admin.AttachmentTally.Result;
 import muster.cli.admin.ExportedAttachments.Listed;
 import muster.client.attach.AttachmentFolder;
 import muster.client.attach.Attachments;
+import muster.client.outbox.GivenOut;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitBusyException;
@@ -124,6 +125,7 @@ final class UnitExport {
           from = outbox.keptFrom(stretch.after().size());
         }
         file.finish();
+        GivenOut.raise(unit.disk(), outbox, end.unit(), end.size());
         return records;
       }
     }

@@ -19,7 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.io.disk.Attempts;
 import muster.client.input.InputTooLargeException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
@@ -86,6 +88,9 @@ public final class Attachments {
       } else {
         remember(each);
       }
+    }
+    if (log != null) {
+      forgetReplaced(log);
     }
     folder.deleteUnclaimed();
   }
@@ -253,6 +258,34 @@ public final class Attachments {
         forget(each);
       }
     }
+  }
+
+  /** Deletes the plain files of records that encrypted copies have replaced. */
+  public synchronized void forgetReplaced(UnitLog log) throws IOException {
+    Set<Long> encrypted =
+        unsaved.stream()
+            .filter(each -> each.unit() == unit && each.erasable() != null)
+            .map(Attached::position)
+            .collect(Collectors.toSet());
+    try (Attempts attempts = new Attempts()) {
+      for (Attached each : unsaved) {
+        if (each.erasable() == null
+            && each.isOf(unit, log.saved(), log.queued().size())
+            && each.unit() == unit
+            && encrypted.contains(each.position())
+            && lacks(log, each)) {
+          attempts.run(() -> forgetWithFile(each));
+        }
+      }
+    }
+  }
+
+  private void forgetWithFile(Attached attached) throws IOException {
+    unsaved.remove(attached);
+    if (byHash.remove(attached.file().hash(), List.of(attached))) {
+      Files.deleteIfExists(folder.pathOf(attached.file()));
+    }
+    forget(attached);
   }
 
   /** Notes that so many records are queued, and may reach hubs. */

@@ -1,4 +1,5 @@
 package muster.client.outbox;
+import java.util.Objects;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -72,6 +73,11 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
+  /** Gives the record that is to take the place of another. */
+  public interface Replacer {
+    FieldRecord replace(FieldRecord record, RecordId id);
+  }
+
   private Outbox(Disk disk, long unit, long keptBytes, Segments segments, long saved)
       throws IOException {
     this.missed = MissedRecords.read(disk);
@@ -95,6 +101,7 @@ public final class Outbox implements UnitLog, Closeable {
    */
   public static Outbox open(Disk disk, long unit, long keptBytes) throws IOException {
     new SlotWiper(disk).finish();
+    UnsentRewrite.finish(disk);
     OutboxRecovery found = OutboxRecovery.of(disk, unit);
     found.rewriteUnsure(disk);
     Segments segments = new Segments(disk);
@@ -211,7 +218,9 @@ public final class Outbox implements UnitLog, Closeable {
     appending.lock();
     try {
       Checkpoint start = checkpoint();
-      if (after != null && !after.equals(Entry.of(unit, start.place.log()))) {
+      if (after != null
+          && !after.equals(Entry.of(unit, start.place.log()))
+          && (after.size() != start.place.log().size() || place(after) != Lineage.ON_LOG)) {
         throw new LogMovedException();
       }
       trim(keptBytes);
@@ -225,7 +234,65 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  /** Compares an entry, by its root, with the queued log. */
+  /**
+   * Replaces each record from a position on with its copy, all or none, and queues those. No hub
+   * may have the originals, or the log forks.
+   */
+  public void replaceFrom(long from, Replacer copier) throws IOException {
+    appending.lock();
+    syncing.lock();
+    try {
+      sync();
+      rewrite(from, (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst());
+      sync();
+    } finally {
+      syncing.unlock();
+      appending.unlock();
+    }
+  }
+
+  private synchronized void rewrite(long from, Replacer copier) throws IOException {
+    requireSoleWriter();
+    if (closing) {
+      throw new IOException(CLOSED);
+    }
+    Objects.checkFromToIndex(saved, from, queued.size());
+    // Its offsets are those of the old files.
+    new SlotWiper(disk).finish();
+    UnsentRewrite rewrite = new UnsentRewrite(disk, unit, from, copier);
+    Place end;
+    try {
+      UnsentRewrite.finish(disk);
+      end = rewrite.draft(Objects.requireNonNull(segments.startOf(from)), queued);
+    } catch (IOException | RuntimeException e) {
+      UnsentRewrite.finish(disk);
+      throw e;
+    }
+    try {
+      rewrite.markReady(saved);
+      segments.close();
+      UnsentRewrite.finish(disk);
+      segments.measure();
+      segments.cutBack(end);
+    } catch (IOException e) {
+      failure = e;
+      throw e;
+    }
+    reader.forget();
+    wipe = null;
+    appended = end.log();
+    queued = end.log();
+    written = Watermarks.NONE;
+    dirty = true;
+  }
+
+  /** Whether that is a record which {@link #replaceFrom} has put in place of an entry's last. */
+  public static boolean replacesLastOf(Entry entry, FieldRecord record) {
+    return new RecordId(entry.unit(), entry.size() - 1, entry.root())
+        .equals(record.details().origin());
+  }
+
+  /** Compares an entry, by its root, with the queued log and with what that has replaced. */
   public Lineage place(Entry entry) throws IOException {
     if (entry.unit() != unit) {
       return Lineage.OFF_LOG;
@@ -238,7 +305,16 @@ public final class Outbox implements UnitLog, Closeable {
       requireUsable();
       return Lineage.NOT_KEPT;
     }
-    return own.root().equals(entry.root()) ? Lineage.ON_LOG : Lineage.OFF_LOG;
+    if (own.root().equals(entry.root())) {
+      return Lineage.ON_LOG;
+    }
+    if (entry.size() == 0) {
+      return Lineage.OFF_LOG;
+    }
+    Stretch last = stretch(entry.size() - 1, entry.size(), 1);
+    return last != null && last.records().stream().anyMatch(one -> replacesLastOf(entry, one))
+        ? Lineage.ON_LOG
+        : Lineage.OFF_LOG;
   }
 
   /** Queues all complete appends. If it fails, the outbox refuses all use until it is reopened. */

@@ -13,6 +13,7 @@ public final class OutboxFiles {
     List<String> ofLog = Segment.starts(from).stream().map(Segment::name).toList();
     for (String name : from.list()) {
       if (!ofLog.contains(name)
+          && !UnsentRewrite.owns(name)
           && !name.equals(UsedIds.FILE_NAME)
           && !name.equals(MissedRecords.FILE_NAME)) {
         to.replace(name, from.readAll(name));

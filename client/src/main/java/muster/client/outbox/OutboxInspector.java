@@ -23,6 +23,10 @@ public final class OutboxInspector {
   public static Sizes peek(Disk disk, long unit) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
+        Sizes rewritten = UnsentRewrite.underWay(disk);
+        if (rewritten != null) {
+          return rewritten;
+        }
         OutboxRecovery found = OutboxRecovery.of(disk, unit);
         Peaks log = found.end() == null ? Peaks.EMPTY : found.end().log();
         return new Sizes(log.size(), found.saved(), log.root());

@@ -103,6 +103,11 @@ final class OutboxReader {
     return best != null ? best : segment.first(unit);
   }
 
+  /** For after the files have been replaced. */
+  void forget() {
+    recent.clear();
+  }
+
   private void remember(Place place) {
     if (recent.size() == MAX_PLACES) {
       recent.removeFirst();

@@ -36,6 +36,11 @@ final class Segments implements Closeable {
 
   Segments(Disk disk) throws IOException {
     this.disk = disk;
+    measure();
+  }
+
+  /** Notes the size of each file, and deletes those that are empty. */
+  void measure() throws IOException {
     for (long start : Segment.starts(disk)) {
       long bytes;
       try (Segment segment = Segment.open(disk, start)) {

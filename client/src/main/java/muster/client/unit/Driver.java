@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
+import muster.protocol.wire.UnitMessage;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -47,6 +49,8 @@ final class Driver implements UploadRunner.RecordSide {
   private final UploadRunner uploads;
   private final KnownDenials denials;
   private final OwnLogRequests ownLog;
+  private final LateProtection lateProtection;
+  private final Lock writing;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Map<Long, LinkRunner> connections = new ConcurrentHashMap<>();
@@ -59,10 +63,16 @@ final class Driver implements UploadRunner.RecordSide {
   private volatile List<Roster> otherBranches = List.of();
   private volatile boolean stopped;
   private volatile boolean wipeIsPaused;
+  private boolean isProtecting;
   private long wakeAtMillis = Long.MIN_VALUE;
   private long askDenialsAtMillis = Long.MIN_VALUE;
 
-  Driver(UnitFolder folder, UnitOptions options, Outbox outbox, Attachments attachments) {
+  /** Each append holds {@code writing}, which is taken before this driver's own lock. */
+  Driver(
+      UnitFolder folder, UnitOptions options, Outbox outbox, Attachments attachments, Lock writing)
+      throws IOException {
+    this.writing = writing;
+    this.lateProtection = new LateProtection(folder, outbox, attachments);
     this.folder = folder;
     this.options = options;
     this.outbox = outbox;
@@ -252,6 +262,7 @@ final class Driver implements UploadRunner.RecordSide {
           connections.put(
               dial.link(),
               new LinkRunner(dial, options.connector(), addresses, folder.key(), this::handle));
+      case UnitEffect.Send(long link, UnitMessage.Append append) -> sendUnlessExposed(link, append);
       case UnitEffect.Send send -> send(send.link(), send.message());
       case UnitEffect.HangUp hangUp -> {
         LinkRunner connection = connections.remove(hangUp.link());
@@ -273,6 +284,40 @@ final class Driver implements UploadRunner.RecordSide {
         wakeAtMillis = millis;
       }
     }
+  }
+
+  private void sendUnlessExposed(long link, UnitMessage.Append append) {
+    if (lateProtection.lets(
+        link, append.run(), node.progress().accepted(), node.roster(), node.otherBranches())) {
+      send(link, append);
+    } else if (!isProtecting) {
+      isProtecting = true;
+      Thread.ofPlatform().daemon().name("unit-protect").start(() -> runUntilStopped(this::protect));
+    }
+  }
+
+  /** Every link has been told of the old log, so each starts again. */
+  private void protect() {
+    writing.lock();
+    lock.lock();
+    try {
+      isProtecting = false;
+      if (!stopped && lateProtection.protect(progress.accepted(), roster, otherBranches)) {
+        for (long link : List.copyOf(connections.keySet())) {
+          handle(new UnitEvent.Closed(link, "was left while queued records were encrypted"));
+        }
+        wantWipe();
+      }
+      handle(TICK);
+    } finally {
+      lock.unlock();
+      writing.unlock();
+    }
+  }
+
+  /** Why records are not being saved, or nothing. */
+  String trouble() {
+    return ask(_ -> lateProtection.trouble().isEmpty() ? node.trouble() : lateProtection.trouble());
   }
 
   /** The app's fault is reported as the JVM reports any other, and is no reason to stop saving. */

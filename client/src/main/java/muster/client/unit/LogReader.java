@@ -60,15 +60,20 @@ final class LogReader {
   /** See {@link Unit#place}. */
   Lineage place(Entry entry, Deadline deadline) throws IOException {
     Lineage kept = outbox.place(entry);
-    if (kept != Lineage.NOT_KEPT) {
+    long last = entry.size() - 1;
+    // Where a file begins, the outbox knows the root, but perhaps not the record before it.
+    boolean mayBeReplaced = kept == Lineage.OFF_LOG && entry.unit() == unit && last >= 0;
+    if (kept != Lineage.NOT_KEPT && !mayBeReplaced) {
       return kept;
     }
-    long last = entry.size() - 1;
-    Entry shown = entryAt(entry.size(), deadline);
+    Stretch shown = firstOf(last, entry.size(), deadline);
     if (shown != null) {
-      return shown.equals(entry) ? Lineage.ON_LOG : Lineage.OFF_LOG;
+      return Entry.of(unit, shown.after()).equals(entry)
+              || Outbox.replacesLastOf(entry, shown.records().getLast())
+          ? Lineage.ON_LOG
+          : Lineage.OFF_LOG;
     }
-    if (outbox.hasMissed(last)) {
+    if (kept == Lineage.NOT_KEPT && outbox.hasMissed(last)) {
       throw new LogUnreadException(last);
     }
     return kept;

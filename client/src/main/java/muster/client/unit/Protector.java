@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import muster.proof.log.RecordProtection;
 import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
 import muster.client.attach.StagedFiles;
@@ -45,6 +47,45 @@ final class Protector {
     requireNoStricterBranch(record.kind(), roster);
     FieldRecord ready = encryptIfAsked(record, roster);
     return ready.isProtected() ? unlessErased(ready, roster.erasures(), carried) : ready;
+  }
+
+  /** Whether a queued record shows more than some branch of the roster now allows. */
+  static boolean isExposed(FieldRecord record, Roster roster, List<Roster> otherBranches) {
+    return showsMoreThan(roster, record)
+        || (!otherBranches.isEmpty()
+            && otherBranches.stream().anyMatch(branch -> showsMoreThan(branch, record)));
+  }
+
+  private static boolean showsMoreThan(Roster roster, FieldRecord record) {
+    RecordProtection has = record.details().protection();
+    if (has == null) {
+      return roster.protectionLackedBy(record) != null && !RecordVersions.isOfOldImport(record);
+    }
+    ProtectKind rule =
+        has.sealing() == null && record.recordKey() != null
+            ? roster.protection(record.kind())
+            : null;
+    return rule != null && rule.key() != null;
+  }
+
+  /** For the copy that takes the place of a queued record. */
+  FieldRecord protectCopy(FieldRecord copy, Roster roster) {
+    if (!isExposed(copy, roster, otherBranches)) {
+      return copy;
+    }
+    FieldRecord ready = protect(copy, roster, true);
+    return ready.isProtected() && showsMoreThan(roster, ready)
+        ? sealed(ready, Objects.requireNonNull(roster.protection(ready.kind())))
+        : ready;
+  }
+
+  private FieldRecord sealed(FieldRecord erasable, ProtectKind rule) {
+    encrypter = encrypter == null ? new Encrypter(key) : encrypter;
+    try {
+      return encrypter.seal(erasable, rule);
+    } catch (MalformedException tooLarge) {
+      return erasable;
+    }
   }
 
   private void requireNoStricterBranch(String kind, Roster roster) {

@@ -23,6 +23,7 @@ import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.GivenOut;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.OtherCopies;
@@ -82,13 +83,13 @@ public final class Unit implements Closeable {
       Outbox outbox,
       Attachments attachments,
       UnitOptions options,
-      boolean ownOutbox) {
+      boolean ownOutbox) throws IOException {
     this.folder = folder;
     this.ownOutbox = ownOutbox;
     this.lock = lock;
     this.outbox = outbox;
     this.attachments = attachments;
-    this.driver = new Driver(folder, options, outbox, attachments);
+    this.driver = new Driver(folder, options, outbox, attachments, writing);
     this.log = new LogReader(id(), outbox, driver.ownLog());
     this.outcomes = new Outcomes(this, log, driver.ownLog());
     attachments.whenDiskIsFull(this::makeRoom);
@@ -449,10 +450,10 @@ public final class Unit implements Closeable {
       int have = Math.max(copies.have(), progress.accepted() >= size ? 1 : 0);
       HubInfo hub = node.hub();
       String trouble =
-          node.trouble().isEmpty()
+          driver.trouble().isEmpty()
                   || (progress.unsaved() == 0 && hub != null && !attachments.trouble().isEmpty())
               ? attachments.trouble()
-              : node.trouble();
+              : driver.trouble();
       return new UnitStatus(
           name(),
           progress.queued(),
@@ -498,6 +499,7 @@ public final class Unit implements Closeable {
         // It is tried again when the unit is next open, and must not keep records from being
         // queued.
       }
+      GivenOut.raise(folder.disk(), outbox, id(), progress().accepted());
       outbox.close();
       attachments.markQueued(outbox.queued().size());
     }

@@ -1,0 +1,179 @@
+package muster.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.cluster.ByteSearch;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.input.RecordJson;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.WriteState;
+import muster.proof.log.Attachment;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Units that queue records before they have heard that the kind is protected. */
+class AwayUnitTest extends OnAFreshCluster {
+  private static final String NAME = "Asha-MARKED-Thapa";
+  private static final String REPORT =
+      "{'kind':'casualty','key':'C-1','op':'log','id':'r1','value':{'name':'" + NAME + "'}}";
+  private static final String WATER = "{'kind':'supply','key':'water','op':'add','value':%s}";
+  private static final Duration WAIT = Duration.ofSeconds(60);
+
+  @BeforeEach
+  void start() throws IOException {
+    site.start("h0", "h1", "h2").total("h0");
+  }
+
+  @Test
+  void whatItQueuedIsSealedBeforeItIsSentAndKeepsItsIds(@TempDir Path outside) throws IOException {
+    protect("--seal=u1");
+    RecordId typo;
+    Entry end;
+    try (Unit unit = away()) {
+      Attachment face =
+          unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
+      unit.append(record(WATER.formatted(1)));
+      unit.append(record(REPORT));
+      for (String id : List.of("r2", "r3")) {
+        unit.append(
+            record(REPORT.replace("r1", id)).with(Details.NONE.withAttachments(List.of(face))));
+      }
+      RecordId first = unit.append(record(WATER.formatted(7_000)));
+      unit.append(record(correcting(first, 20)));
+      typo = unit.append(record(WATER.formatted(9_000)));
+      end = unit.end();
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    try (Unit unit = away()) {
+      assertThat(unit.place(end).isLost()).isFalse();
+      unit.append(List.of(record(correcting(typo, 300)), record(REPORT)));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(321);
+    JsonNode entries = opened();
+    assertThat(entries).hasSize(3).allMatch(entry -> entry.toString().contains(NAME));
+    Path photo = outside.resolve("photo");
+    String hash = entries.findPath("sha256").asText();
+    muster("fetch", site.dir("h2"), hash, "-o", photo, "--reader", site.dir("u1")).exitedWith(0);
+    assertThat(photo).hasContent(NAME);
+    assertThat(site.view("h1").holdings().branches(end.unit())).hasSize(1);
+    assertNoFolderHasTheName();
+  }
+
+  @Test
+  void soIsWhatAProgramSubmitsBeforeAnyHubHasAnswered() throws IOException {
+    protect("--seal=u1");
+    try (Unit unit = away()) {
+      RecordId id = unit.submit(record(REPORT));
+      unit.useHubs(List.of(0, 1, 2));
+      assertThat(unit.awaitOutcome(List.of(id.position()), WAIT).state())
+          .isEqualTo(WriteState.SAVED);
+    }
+    assertThat(opened()).hasSize(1);
+    assertNoFolderHasTheName();
+  }
+
+  @Test
+  void anErasableRecordIsSealedIfItsKindHasBeenSince() throws IOException {
+    protect("--erasable");
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--seal=u1");
+    try (Unit unit = away()) {
+      unit.append(record(REPORT));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(query().out()).contains("sealed").doesNotContain(NAME);
+    assertThat(opened().toString()).contains(NAME);
+  }
+
+  @Test
+  void aBackupFromBeforeTheSealingCountsNothingTwice() throws IOException {
+    protect("--seal=u1");
+    try (Unit unit = away()) {
+      unit.append(List.of(record(REPORT), record(WATER.formatted(5))));
+    }
+    Path backup = site.copy("u0", "backup");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    site.add("u0", "60s", 10).exitedWith(0);
+    muster("flush", backup, "--wait=60s").exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(15);
+    assertThat(opened()).hasSize(1);
+    assertNoFolderHasTheName();
+  }
+
+  @Test
+  void whatAHubHasAcceptedIsNotWrittenAgain() throws IOException {
+    site.stop("h1", "h2");
+    site.append("u0", "0s", REPORT).exitedWith(3);
+    Entry end;
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      while (unit.progress().accepted() == 0) {
+        unit.flush(Duration.ofMillis(100));
+      }
+      end = unit.end();
+    }
+    site.stop("h0");
+    site.start("h1", "h2");
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    site.submit("h1").exitedWith(0);
+
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      assertThat(unit.settle(WAIT)).isNull();
+      assertThat(unit.end()).isEqualTo(end);
+    }
+  }
+
+  private Unit away() throws IOException {
+    return Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()));
+  }
+
+  private static String correcting(RecordId wrong, int amount) {
+    return WATER.formatted(amount + ",'name':'WB-" + amount + "','supersedes':['" + wrong + "']");
+  }
+
+  private static FieldRecord record(String json) {
+    return RecordJson.parse(json.replace('\'', '"'));
+  }
+
+  private void protect(String how) {
+    site.sign("kind", "casualty", how).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    Stream.of("h1", "h2").forEach(site::total);
+  }
+
+  private JsonNode opened() {
+    return query("--reader=" + site.dir("u1")).json().at("/results/0/value");
+  }
+
+  private Ran query(String... options) {
+    return muster(
+            Stream.concat(
+                    Stream.of("query", site.dir("h1"), "--kind=casualty", "--fresh=60s", "--json"),
+                    Stream.of(options))
+                .toArray())
+        .exitedWith(0);
+  }
+
+  private void assertNoFolderHasTheName() throws IOException {
+    site.stop("h0", "h1", "h2");
+    assertThat(ByteSearch.filesWith(NAME, root)).isEmpty();
+  }
+}

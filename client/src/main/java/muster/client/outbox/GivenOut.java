@@ -1,0 +1,48 @@
+package muster.client.outbox;
+
+import java.io.IOException;
+import muster.io.disk.Disk;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.Entry;
+import muster.proof.tree.Peaks;
+
+/**
+ * How much of the log a hub has accepted, or an export has taken. Replacing any of that would fork
+ * the log.
+ */
+public final class GivenOut {
+  private static final String FILE_NAME = "given-out";
+
+  private GivenOut() {}
+
+  /** That number of records, which is at least those that are saved. */
+  public static long size(Disk disk, Outbox outbox) throws IOException {
+    try {
+      Entry noted =
+          disk.list().contains(FILE_NAME)
+              ? Decoder.whole(disk.readAll(FILE_NAME), Entry::read)
+              : null;
+      return noted != null && noted.size() > outbox.saved() && !outbox.place(noted).isLost()
+          ? noted.size()
+          : outbox.saved();
+    } catch (MalformedException _) {
+      return outbox.saved();
+    }
+  }
+
+  /** It may fail unseen, as on a full disk, since a fork loses nothing. */
+  public static void raise(Disk disk, Outbox outbox, long unit, long size) {
+    try {
+      Peaks log = size > outbox.saved() && size > size(disk, outbox) ? outbox.peaksAt(size) : null;
+      if (log != null) {
+        Encoder out = new Encoder();
+        Entry.of(unit, log).write(out);
+        disk.replace(FILE_NAME, out.toByteArray());
+      }
+    } catch (IOException _) {
+      // A hub that has those records still shows them at its welcome.
+    }
+  }
+}

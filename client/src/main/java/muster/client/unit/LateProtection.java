@@ -1,0 +1,159 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import muster.client.input.RefusedException;
+import muster.client.attach.Attachments;
+import muster.client.attach.NotedRecords;
+import muster.client.outbox.GivenOut;
+import muster.client.outbox.Outbox;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.log.Run;
+import muster.proof.roster.Roster;
+
+/**
+ * Keeps records that were queued before the unit heard that their kind is protected from leaving as
+ * they are. It holds back the batch that has the first of them, and then replaces each record from
+ * there on with a copy at the same position, encrypted as the roster now asks. Not thread-safe.
+ */
+final class LateProtection {
+  private static final long NONE = -1;
+
+  private final UnitFolder folder;
+  private final Outbox outbox;
+  private final Attachments attachments;
+
+  /** The last link that was given a batch, and how much of the log has been signed on it. */
+  private long link = NONE;
+
+  private long signedOnLink;
+  private boolean linkIsHeld;
+  private long firstExposed = NONE;
+
+  /** Records before this have left the unit. */
+  private long givenOut;
+
+  /** Records before this are as protected as the roster of that entry can have them. */
+  private long protectedUpTo;
+
+  private Entry protectedUnder;
+  private String trouble = "";
+
+  LateProtection(UnitFolder folder, Outbox outbox, Attachments attachments) throws IOException {
+    this.folder = folder;
+    this.outbox = outbox;
+    this.attachments = attachments;
+    this.protectedUnder = folder.roster().entry();
+    this.givenOut = GivenOut.size(folder.disk(), outbox);
+  }
+
+  /** Whether a batch or a head may be sent. After one that may not, none may on that link. */
+  boolean lets(long onLink, Run run, long accepted, Roster roster, List<Roster> otherBranches) {
+    if (onLink != link) {
+      link = onLink;
+      signedOnLink = 0;
+      linkIsHeld = false;
+    }
+    if (linkIsHeld) {
+      return false;
+    }
+    givenOut = Math.max(givenOut, accepted);
+    long first = Math.max(run.start(), Math.max(givenOut, signedOnLink));
+    if (otherBranches.isEmpty() && protectedUpTo > first && roster.entry().equals(protectedUnder)) {
+      first = protectedUpTo;
+    }
+    firstExposed = NONE;
+    for (long position = first; position < run.end(); position++) {
+      FieldRecord record = run.records().get((int) (position - run.start()));
+      if (Protector.isExposed(record, roster, otherBranches)) {
+        firstExposed = position;
+        linkIsHeld = true;
+        return false;
+      }
+    }
+    signedOnLink = Math.max(signedOnLink, run.end());
+    trouble = first < run.end() ? "" : trouble;
+    return true;
+  }
+
+  /** Why records are held back, or nothing. */
+  String trouble() {
+    return trouble;
+  }
+
+  /**
+   * Protects what is held back, and says whether the log has changed. No append may be under way.
+   * After a failure, the next link is held in turn, which brings another try.
+   */
+  boolean protect(long accepted, Roster roster, List<Roster> otherBranches) {
+    if (firstExposed == NONE) {
+      return false;
+    }
+    try {
+      replaceFrom(Math.max(firstExposed, accepted), roster, otherBranches);
+    } catch (RefusedException | IOException | UncheckedIOException e) {
+      trouble =
+          "seq %d is of a kind that is now protected, and waits until it can be encrypted (%s)"
+              .formatted(firstExposed, e.getMessage());
+      return false;
+    }
+    protectedUpTo = outbox.queued().size();
+    protectedUnder = roster.entry();
+    firstExposed = NONE;
+    trouble = "";
+    return true;
+  }
+
+  private void replaceFrom(long from, Roster roster, List<Roster> otherBranches)
+      throws IOException {
+    long unit = folder.self().id();
+    Protector protector =
+        new Protector(folder.key(), unit, outbox, attachments.staged(), otherBranches);
+    List<NotedRecords> noted = new ArrayList<>();
+    Map<RecordId, RecordId> origins = new HashMap<>();
+    QuotaUse.forgetBeyond(from, folder);
+    try {
+      outbox.replaceFrom(
+          from,
+          (record, id) ->
+              noteFiles(protector.protectCopy(copyOf(record, id, origins), roster), id, noted));
+    } catch (IOException | RuntimeException e) {
+      if (outbox.failure() == null) {
+        for (NotedRecords each : noted) {
+          each.undo();
+        }
+        protector.undo();
+        outbox.makeRoom();
+      }
+      throw e;
+    }
+    attachments.forgetReplaced(outbox);
+  }
+
+  /** A record that is a copy already keeps its origin, so others must name it by that. */
+  private static FieldRecord copyOf(
+      FieldRecord record, RecordId id, Map<RecordId, RecordId> origins) {
+    RecordId origin = record.details().origin();
+    if (origin != null) {
+      origins.put(id, origin);
+    }
+    return record
+        .listing(record.supersedes().stream().map(old -> origins.getOrDefault(old, old)).toList())
+        .copyOf(id);
+  }
+
+  private FieldRecord noteFiles(FieldRecord copy, RecordId id, List<NotedRecords> noted) {
+    if (copy.details().attachments().isEmpty()) {
+      return copy;
+    }
+    Entry before = new Entry(id.unit(), id.position(), id.root());
+    noted.add(new NotedRecords(List.of(copy).iterator(), attachments, () -> before, true));
+    return noted.getLast().next();
+  }
+}
