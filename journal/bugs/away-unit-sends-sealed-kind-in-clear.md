@@ -1,20 +1,16 @@
 # A unit that was away sends a sealed kind in the clear
 
-Status: open
-
 **Found by** a review of the manual's limits.
 
-**How it shows.** A unit queues a record before it has heard that its kind is sealed. It hears so from the next hub, and sends the plain record all the same.
-So does a program that calls `submit` before any hub has answered.
+**How it showed.** A unit queued a record before it had heard that its kind was sealed. It heard so from the next hub, and sent the plain record all the same.
+So did a program that called `submit` before any hub had answered.
 
-**Cause.** A record is encrypted when it is appended, and its id is a hash of the log up to it.
+**Cause.** A record was encrypted only when it was appended.
 
-Three ways were argued, and none was built:
+**Fix.** Every batch passes `LateProtection` on its way out. It holds back one that shows more than the roster allows, and has the outbox replace the unsent records with encrypted copies.
+[Protecting late](../protecting-late.md) has the design.
 
-| Way | Why not |
-|---|---|
-| Encrypt the unsent records in place | Their ids change, and apps, later records and the notes of imports, phones and attachments all hold those. Nothing on the disk says which were never sent, and one that was would count twice |
-| Hold them back until `carry` has copied them | A log is sent in order, so every later report would wait for an operator |
-| Refuse to seal while units of 0.3 are seen | All the other units would then write in the clear too |
+**Tests.** `AwayUnitTest`, and `UnsentRewriteTest` for a power cut or an error at each call. The first takes the place of `SealedKindsTest.whatAUnitQueuedWhileItWasAwayIsSealedBeforeItIsSent`.
+`SealedKindsTest.aUnitThatWritesInTheClearRaisesAnAlertThatOutlastsARestart` relied on the leak, and now brings its plain record by `export` and `ingest`, with the same assertions.
 
-**Test.** `SealedKindsTest.whatAUnitQueuedWhileItWasAwayIsSealedBeforeItIsSent`, which is expected to fail.
+**Cost.** The backlog is written once more, during which the unit takes no append. The copies state hashes against which a guess can be tested, as those of `carry` do.

@@ -1,11 +1,13 @@
 # A lost hub's export has erased keys
 
-Status: open
+**Found by** the fixing of [the same leak in queries](restored-hub-shows-erased-name.md). A search for all code that writes a record with its key then found it in two audit routes too.
 
-**Found by** the fixing of [the same leak in queries](restored-hub-shows-erased-name.md).
+**How it showed.** A hub was restored from before an erasure. While it was lost, `/v1/export`, `/v1/audit/records` and `/v1/audit/sample` served the erased records as it held them, with their keys.
 
-**How it shows.** A hub is restored from before an erasure. While it is lost, its export has the keys of the erased records.
+**Cause.** The hub had not heard of the erasure, and only routes that open records asked whether it was lost.
 
-**Cause.** The hub has not heard of the erasure, and exports its keys since it may have the last copy.
+**Fix.** If any kind is protected, a lost hub refuses those routes. Leaving the keys out would have given a file that no hub can ingest. Since it may hold the last copy, an admin can still `export --last-copy`.
 
-**Test.** None in the repository.
+**Test.** `EraseTest.aLostHubGivesRawRecordsOnlyToAnAdminWhoSaysThatTheyAreTheLastCopy`.
+
+**Cost.** Such a hub is not exported or audited until it has recovered.

@@ -92,12 +92,15 @@ public final class Hub implements AutoCloseable {
     store = Store.open(parts.disk(), StoreLimits.DEFAULT);
     lastWrite = own(new LastWrite(folder.path(), store));
     if (options.restored() && !lastWrite.isPastTheStore()) {
-      for (String name : new Tokens(folder.path()).revokeAllButOwn()) {
+      for (String name : new Tokens(folder.path()).revokeRestored()) {
         LOG.log(
             System.Logger.Level.WARNING,
             "The token "
                 + name
-                + " is revoked, as it may have been since this copy of the folder was made. Add it again if it is wanted.");
+                + " is revoked, as it may have been since this copy of the folder was made. "
+                + (name.equals(Tokens.OWN)
+                    ? "api.json has a new one."
+                    : "Add it again if it is wanted."));
       }
     }
     HubSetup setup =

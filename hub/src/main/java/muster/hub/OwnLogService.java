@@ -59,9 +59,23 @@ final class OwnLogService implements AutoCloseable {
   private void answer(long session) {
     OfUnit asked = Objects.requireNonNull(askedBySession.remove(session));
     HubView view = views.get();
-    UnitInfo unit = view == null ? null : view.holdings().roster().unit(asked.unit());
-    if (view != null && unit != null && !unit.revoked()) {
+    if (view != null && !mayBeRevoked(asked.unit(), view)) {
       toSession.accept(session, asked.answerFrom(view.holdings()));
     }
+  }
+
+  /** A hub that is lost may have lost the revocation too, and one that is retired hears of none. */
+  private static boolean mayBeRevoked(long id, HubView view) {
+    UnitInfo unit = view.roster().unit(id);
+    if (unit == null
+        || unit.revoked()
+        || view.standing().lost()
+        || !view.roster().quorum().contains(view.hub())) {
+      return true;
+    }
+    return view.holdings().rosterForked()
+        && view.holdings().rosterBranches().stream()
+            .map(branch -> branch.unitWithKey(unit.key()))
+            .anyMatch(same -> same != null && same.revoked());
   }
 }

@@ -39,8 +39,7 @@ public record Plaintext(Bytes value, Hash blobHash, List<HiddenFile> files, @Nul
       byte[] header, RecordProtection protection, @Nullable Bytes blob, BodyCipher cipher) {
     Decoder in =
         new Decoder(
-            cipher.decrypt(
-                BodyCipher.Piece.VALUE, header, protection.ciphertext().toArray()));
+            cipher.decrypt(BodyCipher.Piece.VALUE, header, protection.ciphertext().toArray()));
     Bytes value = Bytes.read(in, FieldRecord.MAX_BYTES);
     Hash blobHash = Objects.requireNonNullElse(in.optional(Hash::read), Hash.ZERO);
     List<HiddenFile> files = in.list(Attachment.MAX_IN_A_RECORD, HiddenFile::read);

@@ -437,7 +437,13 @@ public final class HubClient implements HubReads {
 
   /** A transfer file of the hub's records, or those beyond a frontier. It needs the role audit. */
   public InputStream export(@Nullable Frontier since) throws IOException {
-    return connection.open("/v1/export", Map.of(), ReadRequests.encoded(since), Duration.ZERO);
+    return export(since, false);
+  }
+
+  /** The same. With {@code lastCopy} and the role admin, a hub that is lost gives its keys too. */
+  public InputStream export(@Nullable Frontier since, boolean lastCopy) throws IOException {
+    Map<String, Object> parameters = lastCopy ? Map.of("last_copy", "true") : Map.of();
+    return connection.open("/v1/export", parameters, ReadRequests.encoded(since), Duration.ZERO);
   }
 
   /** Gives the hub runs, within the limits in {@link Ingested}. It needs the role admin. */

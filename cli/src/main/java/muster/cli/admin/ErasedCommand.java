@@ -1,6 +1,7 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -93,7 +94,7 @@ public final class ErasedCommand implements Callable<Integer> {
       LockSupport.parkNanos(POLL.toNanos());
       tally = ask(keys);
     }
-    tally = tally.erased ? tally.despite(inTheClear(keys)) : tally;
+    tally = tally.erased && !keys.isEmpty() ? tally.despite(inTheClear(keys)) : tally;
     output.result(tally, text(tally));
     return tally.erased ? Exit.DONE : tally.notOrdered.isEmpty() ? Exit.NOT_YET : Exit.FAILED;
   }
@@ -102,6 +103,9 @@ public final class ErasedCommand implements Callable<Integer> {
     try {
       return Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys));
     } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
       output.progress("Could not look for plain records of those keys: " + e.getMessage());
       return List.of();
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import muster.client.read.Reading;
 import muster.client.read.RecordKeys;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Page;
+import muster.proof.merge.Spelling;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(
@@ -58,8 +60,8 @@ record ErasurePreview(
   }
 
   /**
-   * The other spellings of those keys that the hub has records of. It reads each kind's whole
-   * history, since a doubt names no look-alike that has been settled.
+   * The other spellings of those keys that the hub has records of. It reads the whole history of
+   * each spelling of their kinds, since a doubt names no look-alike that has been settled.
    */
   static List<KeysToErase.Named> lookAlikes(HubClient hub, List<KeysToErase.Named> keys)
       throws IOException {
@@ -73,20 +75,26 @@ record ErasurePreview(
             found.add(other);
           }
         };
+    Set<String> kinds = folded.stream().map(KeysToErase.Named::kind).collect(Collectors.toSet());
+    for (String kind : keys.isEmpty() ? List.<String>of() : hub.allKinds(ReadOptions.RECENT)) {
+      if (kinds.contains(Spelling.fold(kind))) {
+        forEach(hub, wholeHistoryOf(kind), note);
+      }
+    }
+    // A doubt also names those of a kind that the token may not read.
     for (KeysToErase.Named key : keys) {
       forEach(hub, Question.of(new Question.DoubtsOn(key.kind(), key.key())), note);
-    }
-    for (String kind : found.stream().map(KeysToErase.Named::kind).distinct().toList()) {
-      forEach(hub, wholeHistoryOf(kind), note);
     }
     keys.forEach(found::remove);
     return List.copyOf(found);
   }
 
-  /** Those of the keys that have a value or a file in the clear. */
+  /**
+   * Those of the keys that have a value or a file in the clear, under any kind that orders match.
+   */
   static List<String> inTheClear(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
     List<String> found = new ArrayList<>();
-    for (KeysToErase.Named key : keys) {
+    for (KeysToErase.Named key : underMatchingKinds(hub, keys)) {
       if (allResults(hub, Question.historyOf(key.kind(), key.key())).stream()
           .filter(record -> !record.has(ProtectedJson.PROTECTION))
           .anyMatch(record ->
@@ -96,6 +104,20 @@ record ErasurePreview(
       }
     }
     return found;
+  }
+
+  private static Set<KeysToErase.Named> underMatchingKinds(
+      HubClient hub, List<KeysToErase.Named> keys) throws IOException {
+    Set<KeysToErase.Named> all = new LinkedHashSet<>(keys);
+    Map<String, List<String>> spellings =
+        hub.allKinds(ReadOptions.RECENT).stream().collect(Collectors.groupingBy(Spelling::fold));
+    for (KeysToErase.Named key : keys) {
+      spellings.getOrDefault(Spelling.fold(key.kind()), List.of()).stream()
+          .map(kind -> new KeysToErase.Named(kind, key.key()))
+          .filter(other -> other.hashed().equals(key.hashed()))
+          .forEach(all::add);
+    }
+    return all;
   }
 
   /** The refs of protected decisions that judged those keys, or are sealed and so may have. */

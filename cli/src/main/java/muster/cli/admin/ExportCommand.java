@@ -52,6 +52,11 @@ public final class ExportCommand implements Callable<Integer> {
       description = "Leave out what this proof, or this earlier export, shows to be held.")
   private @Nullable Path since;
 
+  @Option(
+      names = "--last-copy",
+      description = "Export from a hub that is lost, though it may have keys that were erased.")
+  private boolean lastCopy;
+
   @Mixin private Output output;
 
   /** By the records of the last attempt, since a reply that breaks off is asked of another hub. */
@@ -92,7 +97,8 @@ public final class ExportCommand implements Callable<Integer> {
                 from = comparable(known, proved == null ? client.frontier() : proved);
               }
               try (NewFile target = new NewFile(file)) {
-                Exported copied = copy(client.export(from), target.out(), replaced, proved);
+                Exported copied =
+                    copy(client.export(from, lastCopy), target.out(), replaced, proved);
                 named.addAll(AttachmentExport.listEarlier(file, lacked));
                 target.commit();
                 return copied;

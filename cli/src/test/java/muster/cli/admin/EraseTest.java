@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
@@ -242,6 +243,70 @@ class EraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void soIsOneWhoseKindIsSpeltOtherwiseToo() throws IOException {
+    String line = "{'kind':'%s','key':'%s','op':'set','value':'Jane'}";
+    site.append(
+            "u0",
+            "60s",
+            line.formatted("Patient", "c-1"),
+            line.formatted("patient", "C-1"),
+            line.formatted("PATIENT", "C-2"))
+        .exitedWith(0);
+    Path hub = site.dir("h0");
+    muster("resolve", site.dir("u0"), "--hub", hub, "--kind=patient", "--key=C-1", "--value=1")
+        .exitedWith(0);
+    site.sign("kind", "patient", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.total("h0");
+
+    assertThat(order("--kind=patient", "--key=C-1").exitedWith(2).err()).contains("Patient:c-1");
+    order("--kind=patient", "--key=C-2", "--unseen").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(
+            muster("erased", hub, "--kind=patient", "--key=C-2", "--wait=60s").exitedWith(3).out())
+        .contains("PATIENT:C-2 were written in the clear");
+  }
+
+  @Test
+  void aLostHubGivesRawRecordsOnlyToAnAdminWhoSaysThatTheyAreTheLastCopy() throws Exception {
+    RecordId id = write("C-1", 1).id();
+    site.total("h0");
+    site.stop("h0", "h1", "h2");
+    startRestored();
+    Path auditor = root.resolve("auditor");
+    Path file = root.resolve("export");
+    muster("token", "add", site.dir("h0"), "--name=a", "--role=audit", "-o", auditor).exitedWith(0);
+
+    assertThat(muster("export", site.dir("h0"), "-o", file).err()).contains("--last-copy");
+    muster("export", auditor, "-o", file, "--last-copy");
+    assertThat(file).doesNotExist();
+    String entry = "?entry=%x-1-%s".formatted(id.unit(), id.root().hex());
+    for (String route : List.of("sample%s&position=0", "records%s&from=0&to=1")) {
+      assertThat(statusOf("/v1/audit/" + route.formatted(entry), ApiAccess.read(auditor).token()))
+          .isEqualTo(503);
+    }
+    muster("export", site.dir("h0"), "-o", file, "--last-copy").exitedWith(3);
+    assertThat(file).exists();
+  }
+
+  @Test
+  void aRestoredFolderHasANewOwnTokenAndRestoredDataKeepsIt() throws Exception {
+    String leaked = ApiAccess.read(site.dir("h0")).token();
+    site.stop("h0");
+    Path backup = site.copy("h0", "backup");
+    startRestored();
+    assertThat(statusOf("/v1/status", leaked)).isEqualTo(200);
+
+    muster("token", "revoke", site.dir("h0"), "--name=hub").exitedWith(0);
+    site.stop("h0");
+    Files.move(site.dir("h0"), site.dir("aside"));
+    Files.move(backup, site.dir("h0"));
+    startRestored();
+    assertThat(statusOf("/v1/status", leaked)).isEqualTo(401);
+    assertThat(statusOf("/v1/status", ApiAccess.read(site.dir("h0")).token())).isEqualTo(200);
+  }
+
+  @Test
   void aRestoredHubOpensNothingWhileItIsLostAndDropsItsOldTokens() throws Exception {
     site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'Jane Doe'}")
         .exitedWith(0);
@@ -249,17 +314,34 @@ class EraseTest extends OnAFreshCluster {
     site.total("h0");
     site.stop("h0", "h1", "h2");
 
-    HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
-    site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", restored);
+    startRestored();
 
-    ApiAccess api = ApiAccess.read(site.dir("h0"));
-    URLConnection query =
-        URI.create(api.url() + "/v1/query?kind=casualty").toURL().openConnection();
-    query.setRequestProperty("Authorization", "Bearer " + api.token());
+    URLConnection query = get("/v1/query?kind=casualty", ApiAccess.read(site.dir("h0")).token());
     try (InputStream reply = query.getInputStream()) {
       assertThat(reply).asString(StandardCharsets.UTF_8).contains("C-1").doesNotContain("Jane Doe");
     }
     assertThat(muster("token", "list", site.dir("h0")).out()).doesNotContain("desk");
+  }
+
+  private void startRestored() throws IOException {
+    HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
+    site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", restored);
+  }
+
+  private HttpURLConnection get(String path, String token) throws IOException {
+    URI uri = URI.create(ApiAccess.read(site.dir("h0")).url() + path);
+    HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection();
+    request.setRequestProperty("Authorization", "Bearer " + token);
+    return request;
+  }
+
+  private int statusOf(String path, String token) throws IOException {
+    HttpURLConnection request = get(path, token);
+    try {
+      return request.getResponseCode();
+    } finally {
+      request.disconnect();
+    }
   }
 
   private Ran order(Object... arguments) {

@@ -23,6 +23,7 @@ import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.client.unit.WriteOutcome;
 import muster.client.unit.WriteState;
+import muster.hub.HubOptions;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
@@ -84,6 +85,21 @@ class RestoredUnitTest extends OnAFreshCluster {
       unit.readLog(0, 1, WAIT, (record, _) -> read.add(record));
     }
     assertThat(read).singleElement().matches(one -> one.isProtected() && one.recordKey() == null);
+  }
+
+  @Test
+  void aHubThatMayHaveLostARevocationShowsNoRecord() throws IOException {
+    site.copy("u0", "restored");
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    settled("restored").close();
+    site.stop("h0", "h1");
+    HubOptions lost = new HubOptions(true, null, HubOptions.DEFAULT.api());
+    site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", lost);
+
+    try (Unit unit = Unit.open(site.dir("restored"), UnitOptions.defaults().withHubs(List.of(0)))) {
+      assertThatThrownBy(() -> unit.readLog(0, 1, Duration.ofSeconds(3), (_, _) -> {}))
+          .isInstanceOf(LogUnreadException.class);
+    }
   }
 
   @Test

@@ -211,7 +211,7 @@ public final class AttachmentFolder {
         : FolderDisk.at(folder).list();
   }
 
-  private int countUnclaimed(Attachment file) {
+  synchronized int countUnclaimed(Attachment file) {
     int count = 0;
     while (Files.exists(folder.resolve(unclaimed(file, count)))) {
       count++;

@@ -72,7 +72,7 @@ public final class StagedFiles {
   }
 
   public boolean canClaim(Attachment plain) {
-    return holds(plain) || !folder.anyCopy(plain).equals(folder.pathOf(plain)) || folder.hasSound(plain);
+    return holds(plain) || folder.countUnclaimed(plain) > 0 || folder.hasSound(plain);
   }
 
   /** For a record that was not written after all. */

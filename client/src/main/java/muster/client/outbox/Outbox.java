@@ -1,11 +1,11 @@
 package muster.client.outbox;
-import java.util.Objects;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import muster.client.outbox.Frame.Body;

@@ -12,8 +12,8 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
-import muster.proof.tree.Peaks;
 import muster.proof.log.RecordId;
+import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
-import muster.protocol.wire.UnitMessage;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,6 +29,7 @@ import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.OwnLogMessage;
+import muster.protocol.wire.UnitMessage;
 
 /**
  * Runs a {@link UnitNode}. Whichever thread has an event handles it under one lock and carries out

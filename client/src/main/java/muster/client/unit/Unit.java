@@ -22,8 +22,8 @@ import muster.client.attach.NotedRecords;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
-import muster.client.outbox.IdInUseException;
 import muster.client.outbox.GivenOut;
+import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.OtherCopies;
@@ -83,7 +83,8 @@ public final class Unit implements Closeable {
       Outbox outbox,
       Attachments attachments,
       UnitOptions options,
-      boolean ownOutbox) throws IOException {
+      boolean ownOutbox)
+      throws IOException {
     this.folder = folder;
     this.ownOutbox = ownOutbox;
     this.lock = lock;

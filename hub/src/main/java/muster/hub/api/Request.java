@@ -45,6 +45,10 @@ public final class Request {
     return grant.kinds();
   }
 
+  public Role role() {
+    return grant.role();
+  }
+
   String tokenName() {
     return grant.name();
   }

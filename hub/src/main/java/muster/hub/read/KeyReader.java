@@ -54,6 +54,21 @@ public final class KeyReader {
     this.orders = Erasures.onAny(held.rosterBranches());
   }
 
+  /** Whether a hub's raw records may have keys that an order which it has lost erases. */
+  public static boolean mayHoldErasedKeys(HubView view) {
+    return view.standing().lost()
+        && view.holdings().rosterBranches().stream()
+            .anyMatch(branch -> !branch.protections().isEmpty());
+  }
+
+  /** The refusal of a hub that is lost. */
+  public static ApiException givesNoKeys(String remedy) {
+    return new ApiException(
+        503,
+        "This hub has lost data, perhaps an order to erase, so it gives no keys until it has recovered. "
+            + remedy);
+  }
+
   boolean givesKeys() {
     return !mayLackOrders;
   }
@@ -62,9 +77,7 @@ public final class KeyReader {
   public List<RecordKeys.Said> keysOf(List<RecordId> ids, Predicate<String> allowedKind)
       throws ApiException {
     if (mayLackOrders) {
-      throw new ApiException(
-          503,
-          "This hub has lost data, perhaps an order to erase, so it gives no keys until it has recovered. Ask another hub.");
+      throw givesNoKeys("Ask another hub.");
     }
     List<RecordKeys.Said> keys = new ArrayList<>();
     for (RecordId id : ids) {

@@ -25,6 +25,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.UnitId;
 import muster.protocol.Moment;
 import muster.protocol.confirm.Gathered;
 import muster.protocol.confirm.Wanted;
@@ -195,6 +196,9 @@ public final class ReadService implements Reads, AutoCloseable {
   @Override
   public Branch branchWith(Entry entry) throws ApiException {
     HubView view = state().view();
+    if (entry.unit() != UnitId.ROSTER && KeyReader.mayHoldErasedKeys(view)) {
+      throw KeyReader.givesNoKeys("Ask another hub.");
+    }
     Branch branch = view.holdings().branchWith(entry);
     if (branch == null) {
       throw new ApiException(

@@ -17,6 +17,7 @@ import muster.hub.api.Reply;
 import muster.hub.api.Request;
 import muster.hub.api.Role;
 import muster.hub.api.Route;
+import muster.hub.read.KeyReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -35,6 +36,8 @@ public final class TransferRoutes {
   public interface NeededHubs {
     List<Integer> under(Roster roster);
   }
+
+  private static final String LAST_COPY = "last_copy";
 
   private final NeededHubs neededHubs;
   private final Supplier<@Nullable HubView> views;
@@ -56,12 +59,12 @@ public final class TransferRoutes {
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/roster/copies", Role.READ, Set.of("size", "root"), this::copies)
             .disclosing(Disclosure.NO_RECORDS),
-        Route.get("/v1/export", Role.AUDIT, Set.of(), _ -> export(null)),
+        Route.get("/v1/export", Role.AUDIT, Set.of(LAST_COPY), request -> export(request, null)),
         Route.post(
             "/v1/export",
             Role.AUDIT,
-            Set.of(),
-            request -> export(request.body("a frontier", Frontier::read))),
+            Set.of(LAST_COPY),
+            request -> export(request, request.body("a frontier", Frontier::read))),
         Route.post("/v1/ingest", Role.ADMIN, Set.of(), this::ingest)
             .disclosing(Disclosure.NO_RECORDS));
   }
@@ -90,8 +93,13 @@ public final class TransferRoutes {
                 copies.copies(), copies.needed(), false, needed.stream().map(names::hub).toList()));
   }
 
-  private Reply export(@Nullable Frontier since) throws ApiException {
+  private Reply export(Request request, @Nullable Frontier since) throws ApiException {
+    boolean isLastCopy = request.flag(LAST_COPY) && request.role() == Role.ADMIN;
     HubView view = mendedView();
+    if (KeyReader.mayHoldErasedKeys(view) && !isLastCopy) {
+      throw KeyReader.givesNoKeys(
+          "Export from another hub. If none has these records, use an admin token and --last-copy.");
+    }
     return new Reply.Streamed(
         out -> new Exporter(view.holdings(), out).addRecordsBeyond(since).finish());
   }
