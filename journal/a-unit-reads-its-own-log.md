@@ -33,7 +33,8 @@ The importer still asks for `--hub`. It needs the other branches, and the earlie
 Should `backup` mark its copy, so that a restored unit can say that it lost queued records? It was not built. Take two units with the same
 backup, of which only one then queued a record that reached no hub. Their restored folders are the same, with or without a mark, and so are the
 hubs. So a mark could only warn at every restore, of what the operator has just done. Nor can it make the unit settle first, since a unit with no
-link must still write. Only a memory outside the folder can tell, which is `expect`.
+link must still write. Only a memory outside the folder can tell, which is `expect`. A mark was later added for another purpose:
+[to keep out revoked phones](bugs/restored-gateway-admits-revoked-phone.md).
 
 ## Tests that changed
 

@@ -39,6 +39,4 @@ Of about 4,900 new stories after those fixes, 24 failed, each with a key left wi
 ## Left
 
 - A protected `set` is compared together with its files. An edit that lacks them writes it again, which can contest the key.
-- An edit that changed nothing is not in the log. After a restore, the next edit gets 409 until that one is sent again.
 - A unit with a new key knows only the forms that were carried, and refuses edits of the others.
-- A restored unit that has reached no hub does not know that it is behind, and lets in a phone that was revoked after the backup.

@@ -1,11 +1,16 @@
-# A restored unit whose log has forked goes on admitting a revoked phone
-
-Status: open
+# A restored unit whose log had forked went on admitting a revoked phone
 
 **Found by** a tester's script, `forked-restore-keeps-revoked-phone`.
 
-**How it shows.** The unit takes a form before it reaches a hub. A phone that was revoked since the backup is then admitted even after a `flush`, and its reports count.
+**How it showed.** The unit took a form before it reached a hub. A phone that was revoked since the backup was then admitted even after a `flush`, and its reports counted.
 
-**Cause.** By a reading of the code, `LogFollower` follows only the unit's own branch, and the revocation is on the other.
+**Cause.** `LogFollower` followed only the unit's own branch, and the revocation was on the other.
 
-**Test.** None in the repository.
+**Fix.** `ForkReader` asks the hub where each branch ends, checks the unit's own signature on it, finds the fork by halving, and reads from there. `ForkFollower` obeys its revocations.
+A gateway that knows of a branch and has never read it answers 503. It reads again once in each run, since a second, shorter branch does not raise `other-copies`.
+
+Asking at every request was rejected, since it would cost each phone a round trip on the unit's thin link, for good.
+
+**Test.** `PhonesTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`, and `SubmissionsTest.noPhoneIsAdmittedUntilAnotherBranchHasBeenReadOnce`.
+
+**Cost.** A unit with a forked log needs a hub of this release once before it serves phones. Its first request after each start waits while the other branches are read.

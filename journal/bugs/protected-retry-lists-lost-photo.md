@@ -11,7 +11,7 @@ ciphertext that nobody had.
 record. If one is lost, the append is refused, and the message gives the record to supersede. Writing that successor unasked was rejected:
 it would bring back a report that has since been corrected, or add again a delivery that has been counted.
 
-**Test.** `RestoredUnitTest.aRetryDoesNotStandInForAProtectedFileThatIsLost` and `anIdThatOnlyItsOtherCopyUsedIsTaken`.
+**Test.** `RestoredUnitTest.anIdThatOnlyItsOtherCopyUsedIsTaken`. The refusal is now needed only for records of 0.4.0, since
+[a retry makes the same ciphertext](offline-protected-retry-lists-lost-photo.md). That page names the tests.
 
-**Cost.** Such an append can wait a few seconds for a hub. With no hub in reach the retry is queued unchecked, and its photo then shows only
-in the history.
+**Cost.** Such an append can wait a few seconds for a hub.

@@ -1,11 +1,17 @@
-# A restored gateway that has reached no hub admits a revoked phone
-
-Status: open
+# A restored gateway that had reached no hub admitted a revoked phone
 
 **Found by** the fixing of [the case with a hub](restore-lets-revoked-phone-in.md).
 
-**How it shows.** A phone that was revoked after the backup is let in until the unit reaches a hub.
+**How it showed.** A phone that was revoked after the backup was let in until the unit reached a hub. What it sent meanwhile counted.
 
-**Cause.** The revocation is in the part of the log that only hubs have.
+**Cause.** The revocation is in the part of the log that only hubs have, and nothing told the unit that it had been restored.
 
-**Test.** None in the repository.
+**Fix.** `backup` puts the empty file `from-backup` in its copy. The unit deletes that once it has settled and asked for its other branches. Until then the gateway answers 503, and tries to settle by itself.
+A mark had been [turned down](../a-unit-reads-its-own-log.md) because a unit with no link must still write. Appends still do. A phone loses little: with no hub it never gets 201, so it keeps its form anyway.
+
+Telling any copy by its files' inodes or birth times was rejected. It would shut a gateway that was only moved to another disk, or whose file system renumbers at each mount.
+So a copy that was made with `cp` or `tar` is not noticed, and `docs/limits.md` says so.
+
+**Test.** `PhonesTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`.
+
+**Cost.** A restored gateway serves no phone, not even a blank form, until it reaches a complete hub or the operator deletes the mark.

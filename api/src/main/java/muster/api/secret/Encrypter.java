@@ -14,6 +14,7 @@ import javax.crypto.spec.SecretKeySpec;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.SigningKey;
 import muster.proof.field.ValueFields;
@@ -55,7 +56,7 @@ public final class Encrypter {
 
   /** The protected form of a plain record that has no attachments, with its key beside it. */
   public FieldRecord encrypt(FieldRecord record, ProtectKind rule) {
-    return encrypt(record, rule, List.of(), List.of(), false);
+    return encrypt(record, rule, List.of(), List.of(), null);
   }
 
   /**
@@ -63,17 +64,21 @@ public final class Encrypter {
    *
    * @param stored its attachments' ciphertexts, and then any files that were sent in the clear
    * @param files what those hide
-   * @param repeatsPlain whether it was once written in the clear, and must pass for a retry of that
+   * @param firstDigest of the record that first had its request id. A retry must state the same,
+   *     even if that record is plain or of release 0.4.0
    */
   public FieldRecord encrypt(
       FieldRecord record,
       ProtectKind rule,
       List<Attachment> stored,
       List<HiddenFile> files,
-      boolean repeatsPlain) {
+      @Nullable Long firstDigest) {
     Long retryDigest = null;
     if (!record.requestId().isEmpty()) {
-      retryDigest = repeatsPlain ? Retries.digest(record) : keyedDigest(record);
+      boolean repeatsOther =
+          firstDigest != null
+              && (firstDigest == Retries.digest(record) || firstDigest == shortDigest(record));
+      retryDigest = repeatsOther ? firstDigest : Long.valueOf(keyedDigest(record));
     }
     return lock(record, rule, stored, files, retryDigest);
   }
@@ -164,5 +169,23 @@ public final class Encrypter {
   /** The retry digest that a plain record states once it is encrypted. */
   public long keyedDigest(FieldRecord record) {
     return tag(new Encoder().text(record.requestId()).i64(Retries.digest(record)));
+  }
+
+  /** The one that release 0.4.0 gave it, which has only 16 bits of the content. */
+  public long shortDigest(FieldRecord record) {
+    long bits = keyedDigest(record) >>> (Long.SIZE - Short.SIZE);
+    return Hash.of(new Encoder().varint(bits).text(record.kind()).text(record.key())).w0();
+  }
+
+  /**
+   * The key for one of the files of a plain record that has a request id. Each retry gets the same,
+   * and so can bring a ciphertext that was lost. Working it out takes the writer's key, the
+   * record's content and the hash of the plain file.
+   */
+  public FileKey fileKey(FieldRecord record, int index) {
+    Encoder secret = new Encoder().text(record.requestId()).i64(Retries.digest(record));
+    secret.varint(index).hash(record.details().attachments().get(index).hash());
+    // Each half is the tag of a longer message than the last.
+    return new FileKey(tag(secret.u8(0)), tag(secret.u8(1)));
   }
 }

@@ -128,7 +128,7 @@ final class FormRules {
       throw CanonicalJson.notJson(e);
     }
     String shape = form.types().toString() + new TreeSet<>(form.repeats());
-    hash = Hash.of((shape + json.path("records")).getBytes(UTF_8)).hex();
+    hash = Hash.of((shape + json.path("records")).getBytes(UTF_8)).hex().substring(0, 6);
     requireOnly(json, List.of("records", "lists", "sealed"));
     require(
         json.path("records").isArray() && !json.path("records").isEmpty(),

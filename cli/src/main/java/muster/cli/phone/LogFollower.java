@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import muster.cli.phone.SubmissionNote.Original;
@@ -31,6 +32,7 @@ final class LogFollower {
   private final SubmissionNotes notes;
   private final DeviceNumbers numbers;
   private final Devices devices;
+  private final ForkFollower forks;
   private final InstantSource clock;
 
   /** A backup copies it before the folders beside it, so it is never ahead of the notes. */
@@ -56,6 +58,7 @@ final class LogFollower {
     this.numbers = numbers;
     this.devices = devices;
     this.clock = clock;
+    forks = new ForkFollower(log, notes, devices);
     watermark = notes.folder().resolveSibling("watermark.json");
     try {
       String stored = SubmissionNotes.read(watermark, String.class);
@@ -87,11 +90,13 @@ final class LogFollower {
     runIsAhead = false;
     seen = noted;
     try {
+      log.requireRestoreDone();
       if (seen != null
           && log.place(new Entry(seen.unit(), seen.position() + 1, seen.root())).isLost()) {
         seen = null;
       }
       log.follow(seen == null ? 0 : seen.position() + 1, this::take);
+      forks.catchUp();
       lastFailure = null;
     } catch (IOException e) {
       lastFailure = e;
@@ -144,12 +149,27 @@ final class LogFollower {
       Step known = note.lastStepOf(request.version());
       int number = known == null ? request.number() : known.number();
       List<NotedRecord> records = List.copyOf(fresh.values());
-      note = note.plus(new Step(request.version(), number, request.missingFiles(), null, records));
+      // A copy may be of only some of the version's records.
+      String rules = records.getFirst().origin() == null ? request.rules() : null;
+      note =
+          note.plus(
+              note.nextStep(request.version(), number, request.missingFiles(), rules, records));
     }
+    noteStrays(note, request);
     notes.write(note, request.version());
     run.clear();
     runId = null;
     runIsAhead = false;
+  }
+
+  private void noteStrays(SubmissionNote note, PhoneRequestId request) throws IOException {
+    Set<NotedRecord> inNote = Set.copyOf(note.writtenBy(0, note.newest()));
+    Step step = note.lastStepOf(request.version());
+    for (NotedRecord record : run) {
+      if (!inNote.contains(record)) {
+        notes.strays().add(note.key(), step == null ? request.number() : step.number(), record);
+      }
+    }
   }
 
   /** Takes out a step's own records, which the log tells best, and their repeats. */

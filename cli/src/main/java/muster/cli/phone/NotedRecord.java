@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param valueSha256 null if the value is hidden
  * @param files how many it has
  * @param filesSha256 null if they are hidden
+ * @param isRough whether it is known only from a note of release 0.4.0, which lacks some of these
  */
 record NotedRecord(
     FormRules.Target target,
@@ -31,7 +32,8 @@ record NotedRecord(
     List<String> supersedes,
     @Nullable String valueSha256,
     int files,
-    @Nullable List<String> filesSha256) {
+    @Nullable List<String> filesSha256,
+    boolean isRough) {
   static NotedRecord of(FieldRecord stored, RecordId id) {
     Details details = stored.details();
     return new NotedRecord(
@@ -44,7 +46,8 @@ record NotedRecord(
         stored.supersedes().stream().map(RecordId::text).toList(),
         stored.isProtected() && stored.op() != Op.ADD ? null : hashOf(stored.valueText()),
         details.attachments().size(),
-        stored.isProtected() ? null : hashesOf(details.attachments()));
+        stored.isProtected() ? null : hashesOf(details.attachments()),
+        false);
   }
 
   static String hashOf(String value) {
@@ -63,6 +66,16 @@ record NotedRecord(
   Entry end() {
     RecordId parsed = RecordId.parse(id);
     return new Entry(parsed.unit(), parsed.position() + 1, parsed.root());
+  }
+
+  /** False if even its own content may compare as different. A copy has another key's digest. */
+  boolean isComparable() {
+    return origin == null && !isRough;
+  }
+
+  /** Whether it only shows that its version came. */
+  boolean isMark() {
+    return target.kind().equals(SubmissionRecords.UNCHANGED);
   }
 
   boolean statesFact() {

@@ -87,7 +87,8 @@ final class OldNotes {
               records.isEmpty() ? version.replaced.stream().map(Written::id).toList() : List.of(),
               old.value.isEmpty() || old.value.equals("?") ? null : NotedRecord.hashOf(old.value),
               old.value.isEmpty() ? version.files.size() : 0,
-              null));
+              null,
+              true));
     }
     PhoneRequestId request = PhoneRequestId.parse(version.records.getFirst().requestId);
     return new Step(

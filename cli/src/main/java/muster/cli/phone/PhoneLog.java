@@ -17,6 +17,8 @@ import muster.proof.roster.Roster;
 
 /** What the gateway needs of its {@link Unit}, whose methods of the same names say more. */
 interface PhoneLog {
+  long id();
+
   Roster roster();
 
   void awaitHubs() throws IOException;
@@ -24,6 +26,14 @@ interface PhoneLog {
   Lineage place(Entry entry) throws IOException;
 
   void follow(long from, LogVisitor visitor) throws IOException;
+
+  /** Throws if the unit is restored from a backup, and no hub shows what came after that. */
+  void requireRestoreDone() throws IOException;
+
+  /** As {@link muster.client.outbox.OtherCopies#end}. */
+  long endOfOtherCopies() throws IOException;
+
+  boolean readOtherBranches(LogVisitor visitor) throws IOException;
 
   Likeness likeness(FieldRecord record) throws IOException;
 

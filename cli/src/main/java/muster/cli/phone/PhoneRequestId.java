@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the {@code instanceID} of the form
  * @param submission the {@link #keyOf} its first version
  * @param number how many edits led to this version
+ * @param rules the hash of the rules by which the form was read, which release 0.4.0 left out
  * @param missingFiles how many of the form's files had not come
  * @param index counts the version's records, from 1
  * @param isCarrier whether the record states no fact, and only has files or withdraws others
@@ -23,6 +24,7 @@ record PhoneRequestId(
     String version,
     String submission,
     int number,
+    @Nullable String rules,
     int missingFiles,
     int index,
     boolean isCarrier) {
@@ -30,7 +32,7 @@ record PhoneRequestId(
 
   private static final Pattern FORM =
       Pattern.compile(
-          "phone/([^/]+)/([^/]+)(?:/edit-(\\d{1,9})-of-([0-9a-f]{16}))?(?:/lacks-(\\d{1,9}))?/(\\d{1,9})("
+          "phone/([^/]+)/([^/]+)(?:/edit-(\\d{1,9})-of-([0-9a-f]{16}))?(?:/r([0-9a-f]{6}))?(?:/lacks-(\\d{1,9}))?/(\\d{1,9})("
               + CARRIER_ENDING
               + ")?");
 
@@ -50,14 +52,16 @@ record PhoneRequestId(
         parts.group(2),
         isEdit ? parts.group(4) : keyOf(parts.group(2)),
         isEdit ? Integer.parseInt(parts.group(3)) : 0,
-        parts.group(5) == null ? 0 : Integer.parseInt(parts.group(5)),
-        Integer.parseInt(parts.group(6)),
-        parts.group(7) != null);
+        parts.group(5),
+        parts.group(6) == null ? 0 : Integer.parseInt(parts.group(6)),
+        Integer.parseInt(parts.group(7)),
+        parts.group(8) != null);
   }
 
   String text() {
     return ("phone/" + phone + "/" + version)
         + (number == 0 ? "" : "/edit-" + number + "-of-" + submission)
+        + (rules == null ? "" : "/r" + rules)
         + (missingFiles == 0 ? "" : "/lacks-" + missingFiles)
         + ("/" + index + (isCarrier ? CARRIER_ENDING : ""));
   }

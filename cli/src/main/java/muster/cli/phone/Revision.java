@@ -135,6 +135,7 @@ final class Revision {
         }
       } else if (earlier == null
           && old.target().op() == Op.LOG
+          && !old.isMark()
           && !mayCarry.contains(old.target())) {
         dropped.add(old);
       }
@@ -196,16 +197,35 @@ final class Revision {
           && !(hasStaleFile && earlier == null);
     }
     Likeness bare = log.likeness(old.having(value, List.of()));
-    if (bare == Likeness.SAME || (!files.isEmpty() && holds(old, value, files))) {
+    if (isSame(bare) || (!files.isEmpty() && holds(old, value, files))) {
       return true;
     }
     // A hidden value is compared only together with its files, so a mismatch may prove nothing.
-    boolean hasAllFiles = earlier != null && earlier.missingFiles() == 0 && missingFiles == 0;
     boolean differs =
         bare == Likeness.DIFFERENT
-            && wasReadAlike()
-            && (old.files() == 0 || (hasAllFiles && old.files() == files.size()));
+            && (wasReadAlike() || old.isComparable())
+            && hasFilesOf(old, files);
     return earlier != null && !differs;
+  }
+
+  /** Whether a true retry would now have brought just the files that this record has. */
+  private boolean hasFilesOf(NotedRecord old, List<Attachment> files) {
+    if (old.files() == 0) {
+      return true;
+    }
+    if (earlier == null || missingFiles > 0) {
+      return false;
+    }
+    PhoneRequestId request = PhoneRequestId.parse(old.requestId());
+    return (request != null
+            && request.version().equals(sent.form().id())
+            && request.missingFiles() == 0)
+        || (earlier.missingFiles() == 0 && old.files() == files.size());
+  }
+
+  /** A short digest is enough for a retry, but would now and then swallow an edit. */
+  private boolean isSame(Likeness likeness) {
+    return likeness == Likeness.SAME || (likeness == Likeness.LIKELY_SAME && earlier != null);
   }
 
   /** Whether it came before and was read by the same rules, so that its facts must be the same. */
@@ -259,6 +279,6 @@ final class Revision {
   private boolean holds(NotedRecord old, String value, List<Attachment> files) throws IOException {
     return old.filesSha256() != null
         ? old.filesSha256().containsAll(NotedRecord.hashesOf(files))
-        : log.likeness(old.having(value, files)) == Likeness.SAME;
+        : isSame(log.likeness(old.having(value, files)));
   }
 }

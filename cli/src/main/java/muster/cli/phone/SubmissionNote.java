@@ -2,6 +2,7 @@ package muster.cli.phone;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -50,7 +51,8 @@ record SubmissionNote(String key, Original original, List<Step> steps) {
    * What came of one sending of a version.
    *
    * @param number how many edits led to that version
-   * @param rules a hash of the form and rules by which it was read, which the log does not show
+   * @param rules a hash of the form and rules that made all of the version's records, if that is
+   *     known
    */
   record Step(
       String version,
@@ -58,6 +60,18 @@ record SubmissionNote(String key, Original original, List<Step> steps) {
       int missingFiles,
       @Nullable String rules,
       List<NotedRecord> records) {}
+
+  /** For a sending that was read by those rules. */
+  Step nextStep(
+      String version,
+      int number,
+      int missingFiles,
+      @Nullable String rules,
+      List<NotedRecord> records) {
+    Step earlier = lastStepOf(version);
+    boolean isByThese = earlier == null ? number >= newest() : Objects.equals(rules, earlier.rules);
+    return new Step(version, number, missingFiles, isByThese ? rules : null, records);
+  }
 
   SubmissionNote plus(Step step) {
     return with(Stream.concat(steps.stream(), Stream.of(step)).toList());

@@ -42,6 +42,10 @@ record SubmissionNotes(PhoneLog log, Path folder) {
     return sound == 0 ? null : note.with(note.steps().subList(0, sound));
   }
 
+  StrayRecords strays() {
+    return new StrayRecords(folder.resolveSibling("strays"));
+  }
+
   /** Stores a note, to which that version then leads. */
   void write(SubmissionNote note, String version) throws IOException {
     String key = PhoneRequestId.keyOf(version);

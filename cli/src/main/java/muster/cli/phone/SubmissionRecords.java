@@ -21,10 +21,13 @@ import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.roster.Grants;
 import org.jspecify.annotations.Nullable;
 
 /** The one place where a phone's answers become records. */
 final class SubmissionRecords {
+  static final String UNCHANGED = "phone-unchanged";
+
   private static final String WITHDRAWAL = "phone-withdrawal";
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
@@ -53,7 +56,12 @@ final class SubmissionRecords {
   }
 
   static List<FieldRecord> of(
-      SentVersion sent, Revision revision, DeviceNumbers numbers, PhoneLog log) throws IOException {
+      SentVersion sent,
+      Revision revision,
+      List<StrayRecords.Stray> strays,
+      DeviceNumbers numbers,
+      PhoneLog log)
+      throws IOException {
     SubmissionRecords records = new SubmissionRecords(sent, numbers, log);
     for (Revision.Slot slot : revision.changed()) {
       records.state(slot);
@@ -62,6 +70,10 @@ final class SubmissionRecords {
         .withNewFiles()
         .forEach(fact -> records.carry(fact, fact.target().ofCarrier(), sent.filesOf(fact)));
     records.withdraw(revision);
+    strays.forEach(records::replace);
+    if (records.drafts.isEmpty() && sent.earlier() == null) {
+      records.mark();
+    }
     return records.finish(revision.missingFiles());
   }
 
@@ -90,6 +102,10 @@ final class SubmissionRecords {
 
   /** Adds a record with a fact's time that changes no value. */
   private Draft carry(Fact fact, Target target, List<Attachment> files) {
+    return carry(original.recordMillis(fact, target.op()), target, files);
+  }
+
+  private Draft carry(long timeMillis, Target target, List<Attachment> files) {
     String name =
         sent.form().id()
             + "/"
@@ -98,7 +114,7 @@ final class SubmissionRecords {
     drafts.add(
         new Draft(
             target,
-            original.recordMillis(fact, target.op()),
+            timeMillis,
             target.nothing(),
             Details.NONE.withName(name).withAttachments(files),
             true,
@@ -130,7 +146,7 @@ final class SubmissionRecords {
       }
     }
     if (!others.isEmpty()) {
-      bearerFor(others, revision).supersedes.addAll(others);
+      bearerFor(revision).supersedes.addAll(others);
     }
     if (!denied.isEmpty()) {
       // A wider grant would make them count. Until then, whatever lists them is denied in part.
@@ -143,7 +159,7 @@ final class SubmissionRecords {
    * The record that is to list withdrawn ones. One with no device would pass for someone's settling
    * of its key, so it should not be of a withdrawn report's kind.
    */
-  private Draft bearerFor(List<RecordId> withdrawn, Revision revision) {
+  private Draft bearerFor(Revision revision) {
     Set<String> reportKinds =
         revision.dropped().stream()
             .map(NotedRecord::target)
@@ -159,9 +175,34 @@ final class SubmissionRecords {
         Collections.min(
             sent.form().facts(), Comparator.comparing(each -> reportKinds.contains(each.kind())));
     // A grant may keep the unit to the form's own keys.
-    boolean hasGrant = log.roster().grants(withdrawn.getFirst().unit()) != null;
+    boolean hasGrant = log.roster().grants(log.id()) != null;
     Target apart = new Target(WITHDRAWAL, sent.form().phone(), Op.LOG);
     return carry(fact, hasGrant ? fact.target().ofCarrier() : apart, List.of());
+  }
+
+  /** A stray of an earlier version goes with the record beside which it stands. */
+  private void replace(StrayRecords.Stray stray) {
+    List<NotedRecord> written = sent.note().writtenBy(0, sent.number());
+    if (stray.number() >= sent.number()
+        || written.stream()
+            .anyMatch(
+                old -> old.id().equals(stray.id()) || old.supersedes().contains(stray.id()))) {
+      return;
+    }
+    List<RecordId> beside =
+        written.stream().filter(stray::standsBeside).map(old -> RecordId.parse(old.id())).toList();
+    drafts.stream()
+        .filter(draft -> !Collections.disjoint(draft.supersedes, beside))
+        .forEach(draft -> draft.supersedes.add(RecordId.parse(stray.id())));
+  }
+
+  /** The next edit names only this version, so a restored unit must find it in the log. */
+  private void mark() {
+    Target target = new Target(UNCHANGED, sent.form().phone(), Op.LOG);
+    Grants grants = log.roster().grants(log.id());
+    if (grants == null || grants.present().allows(Op.LOG, target.kind(), target.key(), false)) {
+      carry(original.timeMillis(), target, List.of());
+    }
   }
 
   private Device deviceOf(Fact fact, @Nullable NotedRecord old) throws IOException {
@@ -218,6 +259,7 @@ final class SubmissionRecords {
               sent.form().id(),
               sent.note().key(),
               sent.number(),
+              sent.form().rules(),
               missingFiles,
               writtenBefore + records.size() + 1,
               draft.isCarrier);

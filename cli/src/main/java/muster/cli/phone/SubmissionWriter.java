@@ -75,7 +75,8 @@ final class SubmissionWriter {
       follower.catchUp();
       SentVersion sent = place(form, described);
       Revision revision = new Revision(sent, log, stillLost(sent, contents, lost));
-      List<FieldRecord> records = SubmissionRecords.of(sent, revision, numbers, log);
+      List<FieldRecord> records =
+          SubmissionRecords.of(sent, revision, notes.strays().of(sent.note().key()), numbers, log);
       SubmissionNote note = sent.note();
       if (!records.isEmpty()) {
         log.append(records, contents, lastCheck);
@@ -138,16 +139,12 @@ final class SubmissionWriter {
     return left;
   }
 
-  /**
-   * Adds what the log does not show. Rules are noted only where they made the version's records.
-   */
+  /** Adds what the log does not show. */
   private void finishNote(SubmissionNote note, SentVersion sent, int missingFiles)
       throws IOException {
-    Step earlier = sent.earlier();
-    String rules = sent.form().rules();
-    boolean isByThese = earlier == null ? !sent.isPast() : rules.equals(earlier.rules());
     String id = sent.form().id();
-    Step step = new Step(id, sent.number(), missingFiles, isByThese ? rules : null, List.of());
+    Step step =
+        sent.note().nextStep(id, sent.number(), missingFiles, sent.form().rules(), List.of());
     if (!step.equals(note.lastStepOf(id))) {
       notes.write(note.plus(step), id);
     }
@@ -163,9 +160,10 @@ final class SubmissionWriter {
   private Queued queued(SubmissionNote note, SentVersion sent, Revision revision) {
     Set<NotedRecord> before = Set.copyOf(sent.note().writtenBy(0, sent.number()));
     List<NotedRecord> standing = note.standing(sent.number());
+    List<NotedRecord> own = note.writtenBy(sent.number(), sent.number());
     return new Queued(
         standing.stream()
-            .filter(record -> !isPrecaution(record))
+            .filter(record -> record.isMark() ? own.contains(record) : !isPrecaution(record))
             .map(NotedRecord::position)
             .toList(),
         standing.stream()

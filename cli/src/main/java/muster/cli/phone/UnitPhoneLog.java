@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.Lineage;
+import muster.client.outbox.OtherCopies;
 import muster.client.unit.GrantCheck;
 import muster.client.unit.Likeness;
 import muster.client.unit.LogVisitor;
@@ -25,6 +26,11 @@ import muster.proof.roster.Roster;
 /** An open unit, as the gateway uses it. */
 record UnitPhoneLog(Unit unit) implements PhoneLog {
   private static final Duration READ_WAIT = Duration.ofSeconds(10);
+
+  @Override
+  public long id() {
+    return unit.id();
+  }
 
   @Override
   public Roster roster() {
@@ -44,6 +50,28 @@ record UnitPhoneLog(Unit unit) implements PhoneLog {
   @Override
   public void follow(long from, LogVisitor visitor) throws IOException {
     unit.follow(from, READ_WAIT, visitor);
+  }
+
+  @Override
+  public void requireRestoreDone() throws IOException {
+    if (unit.isRestored()) {
+      unit.awaitHubs();
+      var _ = unit.settle(unit.status().hub() == null ? Duration.ZERO : READ_WAIT);
+    }
+    if (unit.isRestored()) {
+      throw new IOException(
+          "It was restored from a backup, and no hub has shown yet which phones were revoked since.");
+    }
+  }
+
+  @Override
+  public long endOfOtherCopies() throws IOException {
+    return OtherCopies.end(unit.folder().disk());
+  }
+
+  @Override
+  public boolean readOtherBranches(LogVisitor visitor) throws IOException {
+    return unit.readOtherBranches(READ_WAIT, visitor);
   }
 
   @Override

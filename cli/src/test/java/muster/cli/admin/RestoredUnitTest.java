@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import muster.api.secret.Encrypter;
 import muster.client.attach.AttachmentFolder;
 import muster.client.input.RecordJson;
 import muster.client.input.RefusedException;
@@ -24,12 +26,16 @@ import muster.client.unit.UnitStatus;
 import muster.client.unit.WriteOutcome;
 import muster.client.unit.WriteState;
 import muster.hub.HubOptions;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Retries;
+import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored unit answers from its saved log, and calls nothing saved without evidence. */
 class RestoredUnitTest extends OnAFreshCluster {
@@ -121,34 +127,49 @@ class RestoredUnitTest extends OnAFreshCluster {
     }
   }
 
-  @Test
-  void aRetryDoesNotStandInForAProtectedFileThatIsLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRetryBringsBackAProtectedFileThatIsLost(boolean hasLink) throws IOException {
     protectCasualties();
     site.copy("u0", "restored");
     saveWithoutItsPhoto();
-
     try (Unit unit = settled("restored")) {
       assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.FILES_LOST);
+    }
+
+    try (Unit unit = hasLink ? settled("restored") : offline("restored")) {
+      report(unit);
+    }
+    muster("flush", site.dir("restored"), "--wait=60s").exitedWith(0);
+
+    String listed =
+        muster("query", site.dir("h0"), "--kind=casualty", "--fresh=60s", "--json")
+            .json()
+            .at("/results/0/attachments/0/sha256")
+            .asText();
+    muster("fetch", site.dir("h0"), listed, "-o", root.resolve("photo")).exitedWith(0);
+    assertThat(root.resolve("photo")).hasBinaryContent(photo().readAllBytes());
+  }
+
+  @Test
+  void aRetryOfWhatRelease040EncryptedCountsOnceButCannotStandInForALostFile() throws IOException {
+    protectCasualties();
+    try (Unit unit = settled("u0")) {
+      FieldRecord bare = parse(CASUALTY.replace("form-1", "form-0"));
+      writeAs040(unit, bare, List.of());
+      unit.append(bare);
+      List<Long> digests = new ArrayList<>();
+      unit.readLog(0, 2, WAIT, (record, _) -> digests.add(Retries.digest(record)));
+      assertThat(digests.getLast()).isEqualTo(digests.getFirst());
+
+      Attachment photo = AttachmentFolder.describe("", photo());
+      Attachment lost = new Attachment(Hash.ZERO, photo.size(), Attachment.UNKNOWN_TYPE);
+      writeAs040(
+          unit, parse(CASUALTY).with(Details.NONE.withAttachments(List.of(photo))), List.of(lost));
       assertThatThrownBy(() -> report(unit))
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("was lost");
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/offline-protected-retry-lists-lost-photo.md",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatWasQueuedWithNoLink() throws IOException {
-    protectCasualties();
-    site.copy("u0", "restored");
-    saveWithoutItsPhoto();
-    settled("restored").close();
-    try (Unit unit = offline("restored")) {
-      report(unit);
-    }
-
-    muster("flush", site.dir("restored"), "--wait=60s").exitedWith(1);
   }
 
   @Test
@@ -187,6 +208,16 @@ class RestoredUnitTest extends OnAFreshCluster {
     site.sign("kind", "casualty", "--erasable").exitedWith(0);
     site.submit("h0").exitedWith(0);
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+  }
+
+  private static void writeAs040(Unit unit, FieldRecord plain, List<Attachment> stored)
+      throws IOException {
+    Encrypter encrypter = new Encrypter(unit.folder().key());
+    ProtectKind rule = Objects.requireNonNull(unit.roster().protection(plain.kind()));
+    FieldRecord record =
+        encrypter.encrypt(plain, rule, stored, List.of(), encrypter.shortDigest(plain));
+    unit.appendCarried(unit.end(), List.of(record).iterator());
+    assertThat(unit.settle(WAIT)).isNull();
   }
 
   private void saveWithoutItsPhoto() throws IOException {

@@ -46,6 +46,7 @@ final class ModelUnit implements PhoneLog {
   record Backup(int size, Set<FileOf> unsent) {}
 
   final List<Logged> log = new ArrayList<>();
+  final List<Logged> otherBranch = new ArrayList<>();
   Link link = Link.UP;
   boolean crashesAfterAppend;
 
@@ -59,6 +60,30 @@ final class ModelUnit implements PhoneLog {
   ModelUnit(long id, Roster roster) {
     this.id = id;
     this.roster = roster;
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public void requireRestoreDone() {}
+
+  @Override
+  public long endOfOtherCopies() {
+    return otherBranch.isEmpty() ? 0 : otherBranch.getLast().after.size();
+  }
+
+  @Override
+  public boolean readOtherBranches(LogVisitor visitor) throws IOException {
+    if (link == Link.DOWN) {
+      return false;
+    }
+    for (Logged each : otherBranch) {
+      visitor.record(each.stored, each.id);
+    }
+    return true;
   }
 
   @Override
@@ -123,7 +148,7 @@ final class ModelUnit implements PhoneLog {
             .map(hash -> new Attachment(hash, 1, Attachment.UNKNOWN_TYPE))
             .toList();
     FieldRecord stored =
-        rule == null ? record : encrypter.encrypt(record, rule, ciphertexts, List.of(), false);
+        rule == null ? record : encrypter.encrypt(record, rule, ciphertexts, List.of(), null);
     Peaks after = peaks().append(stored.leafHash());
     log.add(new Logged(record, stored, new RecordId(id, log.size(), after.root()), after));
   }

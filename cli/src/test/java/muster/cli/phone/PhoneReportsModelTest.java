@@ -1,6 +1,7 @@
 package muster.cli.phone;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ class PhoneReportsModelTest {
   @Test
   void whatIsToldSavedCountsOnceAndNoPhonesLatestReportIsBuried() throws IOException {
     for (int seed = FROM; seed < FROM + STORIES; seed++) {
-      play(seed, true);
+      assertThatCode(play(seed, true)::reuseIds).as("seed %d", seed).doesNotThrowAnyException();
       PathUtils.deleteDirectory(temp.resolve("story"));
     }
   }

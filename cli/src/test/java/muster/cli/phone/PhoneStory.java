@@ -70,6 +70,7 @@ final class PhoneStory {
     final List<Version> versions;
     final List<Taken> taken = new ArrayList<>();
     final Set<Version> ended = new HashSet<>();
+    final Set<String> toldSaved = new HashSet<>();
 
     Sending(int phone, ModelGateway gateway, List<Version> versions) {
       this.phone = phone;
@@ -168,6 +169,20 @@ final class PhoneStory {
     check();
     if (isProtected) {
       checkNotesHideAll();
+    }
+  }
+
+  /** Another form under a used id is refused, even by a unit that has only its log to go by. */
+  void reuseIds() throws IOException {
+    for (ModelGateway gateway : gateways) {
+      gateway.restore(false);
+    }
+    for (Sending each : sendings) {
+      Patrol used = each.current();
+      Patrol other = new Patrol(used.id(), used.editOf(), used.edit("", "state=9").answers());
+      assertThat(each.gateway.send(nameOf(each.phone), other.xml(), other.files()))
+          .as("%s", other)
+          .isEqualTo(409);
     }
   }
 
@@ -275,6 +290,7 @@ final class PhoneStory {
       assertThat(written).isEmpty();
       assertThat(sent.editOf()).as("only an edit can come too early").isNotEmpty();
       assertThat(unit.log).noneMatch(each -> each.plain().requestId().contains(sent.editOf()));
+      assertThat(of.toldSaved).as("an edit of what was saved").doesNotContain(sent.editOf());
     } else if (of.versions.indexOf(form.version) == of.taken.size()) {
       // A version that wrote nothing is lost only with the one before it.
       int rested = of.taken.isEmpty() ? 0 : of.taken.getLast().logSize;
@@ -282,6 +298,7 @@ final class PhoneStory {
     }
     written.forEach(record -> checkIsNews(record.plain(), before, of));
     if (status == 201) {
+      of.toldSaved.add(sent.id());
       checkSaved(of, sent);
       if (random.nextInt(4) > 0) {
         unsent.remove(form);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.zxing.BinaryBitmap;
@@ -19,6 +20,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -46,8 +48,12 @@ import muster.cli.cluster.FreePorts;
 import muster.cli.read.ChoiceList;
 import muster.cli.read.RunningCluster;
 import muster.client.read.HubClient;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -369,6 +375,42 @@ class PhonesTest {
   }
 
   @Test
+  void aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount() throws Exception {
+    start(0);
+    Path unit = cluster.folder.unit(0);
+    Path copy = temp.resolve("copy");
+    Phone phone = phone(0, "a");
+    Phone stolen = phone(0, "b");
+    phone.send(fill(phone, "road", "unlisted=R1", "state=open").xml()).is(201, "Saved");
+    muster("backup", unit, "-o", copy).exitedWith(0);
+    String xml = fill(phone, "delivery", "depot=d", "item=rice", "amount=100").xml();
+    phone.send(xml).is(201, "Saved");
+    muster("device", "revoke", unit, "--name", "b", "--wait", "60s").exitedWith(0);
+    kill(0);
+    PathUtils.deleteDirectory(unit);
+    Files.move(copy, unit);
+
+    try (Unit away = Unit.open(unit, UnitOptions.defaults().withHubs(List.of()))) {
+      var forms = new CurrentForms(temp.resolve("forms"), _ -> {});
+      var submissions =
+          new Submissions(new UnitPhoneLog(away), forms, unit, InstantSource.system());
+      assertThatIOException()
+          .isThrownBy(() -> submissions.admit(new Devices.Login("b", "")))
+          .withMessageContaining("restored from a backup");
+      away.append(
+          FieldRecord.of("note", "n", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[0]));
+    }
+    start(0);
+    muster("flush", unit, "--wait", "60s").exitedWith(0);
+
+    stolen.post(Phone.body(xml, Map.of())).is(401, "revoked");
+    Phone again = phone(0, "a");
+    again.send(xml).is(201, "Saved");
+    again.send(edit(xml).replace(">100<", ">10<")).is(201, "Saved");
+    assertThat(value("supply", "d/rice").asInt()).isEqualTo(10);
+  }
+
+  @Test
   void aLatePhotoOfAReportIsNoChoiceAndStopsNoGo() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path rules = temp.resolve("forms/road.json");
@@ -452,7 +494,8 @@ class PhonesTest {
     phone.send(unchanged, files).is(201, "Saved");
     phone.send(unchanged, files).is(201, "Saved");
     assertThat(value(kind, "1").asText()).isEqualTo("delayed");
-    assertThat(written(0)).isEqualTo(2);
+    assertThat(value(SubmissionRecords.UNCHANGED, "a")).hasSize(1);
+    assertThat(written(0)).isEqualTo(3);
 
     phone.send(edit(unchanged).replace(">minor<", ">immediate<"), files).is(201, "Saved");
     assertThat(query(kind, "1").at("/results/0/candidates").findValuesAsText("value"))

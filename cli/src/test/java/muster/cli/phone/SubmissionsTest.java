@@ -2,6 +2,7 @@ package muster.cli.phone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,11 +145,48 @@ class SubmissionsTest {
     assertThat(ByteSearch.filesWith("0ff1ce", gateway.folder)).isEmpty();
   }
 
+  @Test
+  void anEditAlsoReplacesTheRecordOfWhichTheLastReleaseNotedOnlyARepeat() throws IOException {
+    Patrol form = Patrol.of("1", "road=R", "state=open", finished(0));
+    writeAsLastRelease(form, "id", "");
+    writeAsLastRelease(form, "id", "");
+    List<RecordId> both = gateway.unit.log.stream().map(ModelUnit.Logged::id).toList();
+    gateway.restart();
+
+    send(form.edit("2", "road=S"));
+
+    assertThat(gateway.unit.log.getLast().plain().supersedes()).hasSameElementsAs(both);
+    assertThat(heard("R")).isEmpty();
+  }
+
+  @Test
+  void noPhoneIsAdmittedUntilAnotherBranchHasBeenReadOnce() throws IOException {
+    gateway.add("b");
+    ModelUnit copy = new ModelUnit(gateway.unit.id(), gateway.unit.roster());
+    copy.append(new Devices(gateway.folder).revocationOf("a", 0));
+    gateway.unit.otherBranch.addAll(copy.log);
+    String xml = Patrol.of("1", "road=R", "state=open").xml();
+
+    gateway.unit.link = ModelUnit.Link.DOWN;
+    assertThatIOException().isThrownBy(() -> gateway.send("a", xml, Map.of()));
+    gateway.unit.link = ModelUnit.Link.UP;
+    assertThat(gateway.send("a", xml, Map.of())).isEqualTo(401);
+    assertThat(gateway.unit.log).isEmpty();
+
+    gateway.unit.link = ModelUnit.Link.DOWN;
+    gateway.restart();
+    assertThat(gateway.send("b", xml, Map.of())).isEqualTo(503);
+    assertThat(gateway.unit.log).hasSize(1);
+  }
+
   private String writeAsLastRelease(Patrol form, String index, String replaced) throws IOException {
     long millis = NOW.toEpochMilli();
     String requestId = "phone/a/" + form.id() + "/1";
     byte[] value = ("{\"state\":\"" + form.get("state") + "\"}").getBytes(UTF_8);
-    List<RecordId> earlier = gateway.unit.log.stream().map(ModelUnit.Logged::id).toList();
+    List<RecordId> earlier =
+        replaced.isEmpty()
+            ? List.of()
+            : gateway.unit.log.stream().map(ModelUnit.Logged::id).toList();
     gateway.unit.append(
         FieldRecord.of("road", "R", Op.SET, millis, requestId, earlier, value, new byte[0])
             .with(Details.NONE.withName(form.id()).withDevice(new Device(1, millis, null))));

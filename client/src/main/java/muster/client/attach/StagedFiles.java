@@ -44,23 +44,27 @@ public final class StagedFiles {
 
   /** Returns the plain file's description. */
   Attachment add(InputStream in, @Nullable String type) throws IOException {
-    Staged staged = encrypt(in, type);
+    Staged staged = encrypt(in, type, FileKey.random());
     put(unclaimed, staged);
     return staged.hidden.plain();
   }
 
   /**
-   * A ciphertext that no other record has, since erasing a record deletes its files.
+   * A ciphertext that no other record has, but for its retries, since erasing a record deletes its
+   * files.
    *
+   * @param key null if any will do
    * @throws RefusedException if that file has not been added
    */
-  public Staged claim(Attachment plain) throws IOException {
+  public Staged claim(Attachment plain, @Nullable FileKey key) throws IOException {
     Staged staged = take(plain);
     if (staged == null) {
       try (InputStream in = openAny(plain)) {
-        staged = encrypt(in, null);
+        staged = encrypt(in, null, key == null ? FileKey.random() : key);
       }
       folder.discard(plain);
+    } else if (key != null && !key.equals(staged.hidden.key())) {
+      staged = encryptAgain(staged, key);
     }
     if (!staged.hidden.plain().hash().equals(plain.hash())
         || staged.stored.size() != plain.size()) {
@@ -119,8 +123,18 @@ public final class StagedFiles {
     }
   }
 
-  private Staged encrypt(InputStream in, @Nullable String type) throws IOException {
-    FileKey key = FileKey.random();
+  private Staged encryptAgain(Staged waiting, FileKey key) throws IOException {
+    try (InputStream in = open(waiting)) {
+      Staged staged = encrypt(in, null, key);
+      folder.discard(waiting.stored);
+      return staged;
+    } catch (IOException e) {
+      put(unclaimed, waiting);
+      throw e;
+    }
+  }
+
+  private Staged encrypt(InputStream in, @Nullable String type, FileKey key) throws IOException {
     RunningHash hash = new RunningHash();
     Attachment stored = folder.add(key.applyTo(hash.watching(in)), null);
     return new Staged(

@@ -4,7 +4,9 @@ package muster.client.unit;
 public enum Likeness {
   SAME,
 
-  /** It is not a retry. That is also said of one that another key or release encrypted. */
+  /** Release 0.4.0 encrypted the first, and its digest also fits one other record in 65,536. */
+  LIKELY_SAME,
+  /** It is not a retry. That is also said of one that another key encrypted. */
   DIFFERENT,
 
   /** The unit knows of no record with that id. */

@@ -1,6 +1,7 @@
 package muster.client.unit;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
@@ -49,12 +50,18 @@ final class LogReader {
       if (stretch == null) {
         throw new LogUnreadException(next);
       }
-      Peaks log = stretch.before();
-      for (FieldRecord record : stretch.records()) {
-        log = log.append(record.leafHash());
-        visitor.record(record, new RecordId(unit, next++, log.root()));
-      }
+      next = visit(stretch.before(), stretch.records(), visitor);
     }
+  }
+
+  /** Gives the records that follow that log, and returns the position after them. */
+  long visit(Peaks before, List<FieldRecord> records, LogVisitor visitor) throws IOException {
+    Peaks log = before;
+    for (FieldRecord record : records) {
+      log = log.append(record.leafHash());
+      visitor.record(record, new RecordId(unit, log.size() - 1, log.root()));
+    }
+    return log.size();
   }
 
   /** See {@link Unit#place}. */

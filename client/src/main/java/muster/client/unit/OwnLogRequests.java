@@ -2,7 +2,9 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import muster.proof.log.Entry;
@@ -75,22 +77,35 @@ final class OwnLogRequests implements LogReader.Hubs {
    * The end of a branch at the hub in use that stops short of its head, or null if none is shown.
    */
   @Nullable Peaks endShortOfHead(Signer signer, Deadline deadline) throws IOException {
+    return Objects.requireNonNullElse(ends(signer, deadline), List.<End>of()).stream()
+        .filter(End::isShortOfHead)
+        .map(End::log)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Where a hub's copy of a branch ends. The unit has signed a head that covers it. */
+  record End(Peaks log, boolean isShortOfHead) {}
+
+  /** Of each branch at the hub in use, or null if no hub tells. */
+  @Nullable List<End> ends(Signer signer, Deadline deadline) throws IOException {
     OwnLogMessage.TellEnds answer =
         askOnce(
             driver.link(),
             new OwnLogMessage.AskEnds(unit),
             deadline,
             () -> told instanceof OwnLogMessage.TellEnds last ? last : null);
-    for (Run run : answer == null ? List.<Run>of() : answer.ends()) {
+    if (answer == null) {
+      return null;
+    }
+    List<End> ends = new ArrayList<>();
+    for (Run run : answer.ends()) {
       Peaks end = run.before();
-      if (end != null
-          && end.size() < run.head().size()
-          && run.seal().seals(end)
-          && signer.signed(run.head())) {
-        return end;
+      if (end != null && run.seal().seals(end) && signer.signed(run.head())) {
+        ends.add(new End(end, end.size() < run.head().size()));
       }
     }
-    return null;
+    return ends;
   }
 
   /** Whether a hub has judged so many records in this run, and by the unit's newest roster. */

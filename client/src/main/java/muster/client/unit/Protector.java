@@ -168,7 +168,9 @@ final class Protector {
       if (isCopy(record) && !staged.canClaim(file)) {
         sent.add(file);
       } else {
-        files.add(staged.claim(file));
+        boolean mayBeRetried = !record.requestId().isEmpty();
+        int index = files.size() + sent.size();
+        files.add(staged.claim(file, mayBeRetried ? encrypter.fileKey(record, index) : null));
         claimed.add(files.getLast());
       }
     }
@@ -177,15 +179,16 @@ final class Protector {
         rule,
         Stream.concat(files.stream().map(StagedFiles.Staged::stored), sent.stream()).toList(),
         files.stream().map(StagedFiles.Staged::hidden).toList(),
-        repeatsPlain(record));
+        firstDigest(record));
   }
 
-  private boolean repeatsPlain(FieldRecord record) throws IOException {
-    Long first = record.requestId().isEmpty() ? null : outbox.digestOf(record.requestId());
+  private @Nullable Long firstDigest(FieldRecord record) throws IOException {
     RecordId origin = record.details().origin();
-    // Hubs may have its original on another branch of this log.
-    return (origin != null && origin.unit() == unit)
-        || (first != null && first == Retries.digest(record));
+    if (origin != null && origin.unit() == unit) {
+      // Hubs may have its original on another branch of this log.
+      return Retries.digest(record);
+    }
+    return record.requestId().isEmpty() ? null : outbox.digestOf(record.requestId());
   }
 
   private static boolean isCopy(FieldRecord record) {

@@ -11,6 +11,7 @@ import muster.client.outbox.OutboxInspector;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.FieldRecord;
 import muster.protocol.grant.LogPositions;
+import muster.protocol.share.Attached;
 
 /** Looks up the earlier uses of the request ids of one append. Not thread-safe. */
 final class RetryCheck {
@@ -41,8 +42,18 @@ final class RetryCheck {
         hasAskedForIds = true;
         log.learnMissedIds(Deadline.after(IDS_WAIT));
       }
-      if (!record.details().attachments().isEmpty()
-          && unit.roster().protection(record.kind()) != null) {
+      return record;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Takes each record again, as it will be written. */
+  FieldRecord admitStored(FieldRecord record) {
+    try {
+      if (record.isProtected()
+          && !record.requestId().isEmpty()
+          && !record.details().attachments().isEmpty()) {
         requireFirstFiles(record);
       }
       return record;
@@ -52,8 +63,8 @@ final class RetryCheck {
   }
 
   /**
-   * The first record is the one that counts, and lists its own ciphertexts. A retry encrypts its
-   * files under new keys, so it cannot stand in for one of those that is lost.
+   * The first record is the one that counts. If release 0.4.0 or another key encrypted it, a retry
+   * has other ciphertexts, and cannot stand in for one that is lost.
    */
   private void requireFirstFiles(FieldRecord retry) throws IOException {
     LogPositions.Range unread = outbox.missedIds();
@@ -65,6 +76,9 @@ final class RetryCheck {
       return;
     }
     long position = first.position();
+    if (listsSameFiles(position, retry)) {
+      return;
+    }
     boolean asksHub = isLinked() && unit.attachments().unsaved(position, position + 1) == 0;
     FileState state =
         outcomes
@@ -89,6 +103,17 @@ final class RetryCheck {
                       .formatted(id.text()));
             }
           });
+    }
+  }
+
+  private boolean listsSameFiles(long position, FieldRecord retry) throws IOException {
+    try {
+      return outcomes.filesAt(position, Deadline.after(IDS_WAIT)).stream()
+          .map(Attached::file)
+          .toList()
+          .equals(retry.details().attachments());
+    } catch (LogUnreadException _) {
+      return false;
     }
   }
 

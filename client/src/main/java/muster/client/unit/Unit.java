@@ -3,6 +3,7 @@ package muster.client.unit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -69,6 +70,7 @@ public final class Unit implements Closeable {
   private final Attachments attachments;
   private final Driver driver;
   private final LogReader log;
+  private final ForkReader forks;
   private final Outcomes outcomes;
 
   /** False on the second outbox of a carry, whose log is not the one that the notes are of. */
@@ -92,6 +94,9 @@ public final class Unit implements Closeable {
     this.attachments = attachments;
     this.driver = new Driver(folder, options, outbox, attachments, writing);
     this.log = new LogReader(id(), outbox, driver.ownLog());
+    this.forks =
+        new ForkReader(
+            new Signer(roster().cluster(), id(), folder.key()), outbox, log, driver.ownLog());
     this.outcomes = new Outcomes(this, log, driver.ownLog());
     attachments.whenDiskIsFull(this::makeRoom);
     attachments.setSecrecy(this::mayProtect);
@@ -241,6 +246,24 @@ public final class Unit implements Closeable {
     readLog(Math.min(outbox.keptFrom(ownFrom), to), to, timeout, visitor);
   }
 
+  /**
+   * Gives the records that the hub in use has on other branches of this unit's log. It is false if
+   * no hub says which there are.
+   *
+   * @param timeout for each answer of the hub
+   */
+  public boolean readOtherBranches(Duration timeout, LogVisitor visitor) throws IOException {
+    var _ = end();
+    return forks.read(timeout, visitor);
+  }
+
+  /**
+   * Whether its folder is a backup that has yet to {@link #settle}, so that it may lack any news.
+   */
+  public boolean isRestored() {
+    return Files.exists(folder.path().resolve(UnitBackup.MARK));
+  }
+
   /** Compares a plain record with the first that had its request id, even an encrypted one. */
   public Likeness likeness(FieldRecord record) throws IOException {
     log.learnMissedIds(Deadline.after(ASK_HUBS_WAIT));
@@ -248,10 +271,11 @@ public final class Unit implements Closeable {
     if (first == null) {
       return Likeness.UNKNOWN;
     }
-    return first == Retries.digest(record)
-            || first == new Encrypter(folder.key()).keyedDigest(record)
-        ? Likeness.SAME
-        : Likeness.DIFFERENT;
+    Encrypter encrypter = new Encrypter(folder.key());
+    if (first == Retries.digest(record) || first == encrypter.keyedDigest(record)) {
+      return Likeness.SAME;
+    }
+    return first == encrypter.shortDigest(record) ? Likeness.LIKELY_SAME : Likeness.DIFFERENT;
   }
 
   public RecordId append(FieldRecord record) throws IOException {
@@ -296,7 +320,11 @@ public final class Unit implements Closeable {
     learnQuotaUse();
     RetryCheck retries = new RetryCheck(this, outbox, log, outcomes);
     return queued(
-        write(mapped(records, retries::admit), false, all -> outbox.append(after, all, ids)));
+        write(
+            mapped(records, retries::admit),
+            false,
+            retries::admitStored,
+            all -> outbox.append(after, all, ids)));
   }
 
   /** Throws if the unit has heard that it is revoked. */
@@ -308,7 +336,8 @@ public final class Unit implements Closeable {
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
   public Span appendCarried(Entry after, Iterator<FieldRecord> rest) throws IOException {
-    return queued(write(rest, true, all -> outbox.appendCarried(after, all)));
+    return queued(
+        write(rest, true, UnaryOperator.identity(), all -> outbox.appendCarried(after, all)));
   }
 
   private Span queued(Span span) throws AppendInDoubtException {
@@ -333,6 +362,7 @@ public final class Unit implements Closeable {
     write(
         mapped(records.iterator(), RecordVersions::ofApp),
         false,
+        UnaryOperator.identity(),
         all -> outbox.append(all, ids::add));
     driver.requestSync(false);
     return ids;
@@ -373,6 +403,7 @@ public final class Unit implements Closeable {
       if (driver.await(node -> node.unsettled() == null, turn)) {
         if (ownOutbox) {
           forgetLostFiles(Long.MAX_VALUE);
+          finishRestoring();
         }
         askDenials();
         learnQuotaUse();
@@ -412,10 +443,7 @@ public final class Unit implements Closeable {
     driver.await(UnitNode::hasAskedHubs, timeout);
     return driver.await(node -> !node.isBehind(), ASK_HUBS_WAIT)
         ? null
-        : driver
-            .ownLog()
-            .endShortOfHead(
-                new Signer(roster().cluster(), id(), folder.key()), Deadline.after(timeout));
+        : driver.ownLog().endShortOfHead(forks.signer(), Deadline.after(timeout));
   }
 
   /** Waits until all that has been appended is saved, or the time is up. */
@@ -548,7 +576,11 @@ public final class Unit implements Closeable {
     Span of(Iterator<FieldRecord> records) throws IOException;
   }
 
-  private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
+  private Span write(
+      Iterator<FieldRecord> records,
+      boolean copies,
+      UnaryOperator<FieldRecord> lastCheck,
+      OutboxWrite write)
       throws IOException {
     Protector protector =
         new Protector(folder.key(), id(), outbox, attachments.staged(), driver.otherBranches());
@@ -557,7 +589,9 @@ public final class Unit implements Closeable {
         new NotedRecords(
             mapped(
                 fitting(records),
-                record -> grants.admit(protector.protect(record, roster(), copies), roster())),
+                record ->
+                    grants.admit(
+                        lastCheck.apply(protector.protect(record, roster(), copies)), roster())),
             attachments,
             this::entry,
             copies);
@@ -604,6 +638,17 @@ public final class Unit implements Closeable {
       resendUnproven();
     }
     driver.awaitRoster();
+  }
+
+  private void finishRestoring() throws IOException {
+    try {
+      if (isRestored() && forks.find(ASK_HUBS_WAIT) != null) {
+        outbox.sync();
+        Files.deleteIfExists(folder.path().resolve(UnitBackup.MARK));
+      }
+    } catch (LogUnreadException _) {
+      // The mark stays until the unit settles again.
+    }
   }
 
   /** Returns whether the unit is limited, and a hub has judged all that it has saved. */

@@ -28,6 +28,9 @@ public final class UnitBackup {
 
   private static final String DATA = "data";
 
+  /** An empty file, which a backup has until it has learned at a hub what came after it. */
+  static final String MARK = "from-backup";
+
   /**
    * A watermark says how much of the log the notes beside it cover, so it must not be the newer.
    */
@@ -54,6 +57,7 @@ public final class UnitBackup {
     // The JDK closes a temporary folder to other users, as a key needs.
     Path part = Files.createTempDirectory(parent, whole.getFileName() + ".part");
     try {
+      FolderDisk.at(part).open(MARK).close();
       copyBesideData(unit.path(), part);
       OutboxInspector.Sizes sizes =
           OutboxBackup.copy(unit.disk(), FolderDisk.at(part.resolve(DATA)), unit.self().id());
@@ -96,6 +100,7 @@ public final class UnitBackup {
         String name = entry.getFileName().toString();
         if (name.startsWith(".")
             || name.equals(DATA)
+            || name.equals(MARK)
             || name.equals(AttachmentFolder.NAME)
             || LEFT_OUT.contains(name)) {
           continue;
