@@ -18,6 +18,8 @@ before(async () => {
     set('road', 'R12', { state: 'closed', tons: 20, lat: 28.5, lon: 84 }),
     set('road', 'R2', { state: 'closed', tons: 1, lat: 27.6, lon: 85.1 }, { time: '2024-01-01T00:00:00Z' }),
     set('road', 'R3', { tons: 2 }),
+    ...['diesel', 'Diesel', 'petrol'].map((key) => ({ kind: 'fuel', key, op: 'add', value: 5 })),
+    ...['a', 'a', 'b'].map((key, n) => ({ kind: 'call', key, op: 'log', value: { n, urgent: true, from: 'x'.repeat(250) } })),
     `{"kind": "site", "key": "<b>k", "op": "set", "value": {"lat": 27.50, "lon": 85.0, "note": ${JSON.stringify(MARKUP)}}}`,
     '{"kind": "supply", "key": "d1/water", "op": "add", "value": 9007199254740993}',
     '{"kind": "supply", "key": "d2/water", "op": "add", "value": 2}');
@@ -90,6 +92,44 @@ describe('questions', { concurrency: 3 }, () => {
     await shows(page, '#map-note', '3 on the map');
     await page.click('#map');
     await shows(page, '.leaflet-popup', /B3.*flooded.*B2.*open.*B1.*closed/);
+  });
+
+  test('a popup stays open and current while rows change', async (t) => {
+    await cluster.save('u4', set('well', 'W1', { state: 'dry', lat: 27.5, lon: 85 }));
+    const page = await open(t, 'kind=well&show=map');
+    await shows(page, '#map-note', '1 on the map');
+    await page.click('#map');
+    await shows(page, '.leaflet-popup', 'dry');
+    await cluster.save('u4', set('well', 'W1', { state: 'full', lat: 27.5, lon: 85 }));
+    await shows(page, '.leaflet-popup', 'full');
+  });
+
+  test('a sum in doubt is marked on its row', async (t) => {
+    const page = await open(t, 'kind=fuel');
+    await shows(page, '#search-count', '3 found');
+    assert.deepEqual(await page.locator('#results > li:has-text("IN DOUBT") > strong').allTextContents(), ['Diesel', 'diesel']);
+  });
+
+  test('a filtered log says how many entries its keys have', async (t) => {
+    await shows(await open(t, 'kind=call&where=urgent%3Dtrue'), '#search-count', '2 found, with 3 entries');
+  });
+
+  test('a long name of a group leaves its figures in view', async (t) => {
+    const page = await open(t, 'kind=call&show=counts&by=from');
+    await shows(page, '#counts', 'xxxx');
+    assert.ok(await page.locator('#counts').evaluate((table) => table.scrollWidth <= table.clientWidth));
+  });
+
+  test('the header is not green while the search is provisional', async (t) => {
+    const page = await open(t, 'kind=road');
+    await shows(page, '#badge', 'Copy complete');
+    await page.route(/\/v1\/query\?.*fresh_ms/, async (route) => {
+      const json = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...json, status: 'provisional', reasons: ['No fresh proof.'] } });
+    });
+    await shows(page, '#badge', 'Search is provisional');
+    await page.unrouteAll({ behavior: 'ignoreErrors' });
+    await shows(page, '#badge', 'Copy complete');
   });
 
   test('a history gives the op and the name of each record', async (t) => {

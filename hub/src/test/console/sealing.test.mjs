@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { fileURLToPath } from 'node:url';
 import { after, before, test } from 'node:test';
-import { muster, set, shows, startCluster, textOf } from './cluster.mjs';
+import { muster, numbered, set, shows, startCluster, textOf } from './cluster.mjs';
 
 const PICTURE = fileURLToPath(new URL('../../../../docs/console.png', import.meta.url));
 
@@ -29,7 +29,7 @@ after(() => cluster.stop());
 test('a sealed report shows only its clear fields, and says so', async (t) => {
   const page = await open(t, 'casualty');
   await shows(page, '#results', 'Sealed');
-  assert.match(await textOf(page, '#results'), /minor/);
+  assert.match(await textOf(page, '#results'), /minor.*sealed attachments: 1/);
   assert.doesNotMatch(await textOf(page, '#results'), /Asha|Download/);
 });
 
@@ -85,18 +85,18 @@ test('a picture that arrives late is shown by itself', async (t) => {
   await page.locator('#results figure', { hasNotText: 'not arrived' }).waitFor();
 });
 
-const OPEN = { todo: 'journal/bugs/console-open-faults.md' };
-
-test('an erased report of a sealed kind is called erased', OPEN, async (t) => {
+test('an erased report of a sealed kind is called erased', async (t) => {
   await sign(['erase'], '--kind', 'found', '--key', 'F-1');
   const page = await open(t, 'found');
   await shows(page, '#search-count', '1 found');
   assert.match(await textOf(page, '#results'), /Erased/);
 });
 
-test('two identical reports of an erasable kind are not listed as contested', OPEN, async (t) => {
-  for (const unit of ['u0', 'u2']) await cluster.save(unit, set('missing', 'M-3', { name: 'Bina' }));
+test('two identical reports of an erasable kind are not listed as contested', async (t) => {
+  for (const unit of ['u0', 'u2']) {
+    await cluster.save(unit, ...numbered(12, (index) => set('missing', `M-3${index}`, { name: 'Bina' })), set('missing', 'M-4', { name: unit }));
+  }
   const page = await cluster.open(t, { token: cluster.token, kind: 'missing', show: 'contested' });
   await shows(page, '#search-count', 'found');
-  assert.doesNotMatch(await textOf(page, '#results'), /M-3/);
+  assert.deepEqual(await page.locator('#results > li > strong').allTextContents(), ['M-4']);
 });

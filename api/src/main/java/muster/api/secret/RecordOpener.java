@@ -2,6 +2,7 @@ package muster.api.secret;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -63,14 +64,32 @@ public record RecordOpener(@Nullable KeySource keys, Rings rings) {
             .mapToObj(i -> open(fitting.get(i), states.get(i), ring))
             .toList()
             .iterator();
+    Iterator<Opening> shut =
+        whyShut(records.stream().filter(record -> !ring.fits(record.protection())).toList())
+            .iterator();
     List<Opening> openings = new ArrayList<>();
     for (LockedRecord record : records) {
       openings.add(
           !ring.fits(record.protection())
-              ? Opening.Unopened.SEALED
+              ? shut.next()
               : keys == null ? Opening.Unopened.ENCRYPTED : opened.next());
     }
     return openings;
+  }
+
+  /** Tells the erased from the merely sealed, of records that this reader has no key for. */
+  private List<Opening> whyShut(List<LockedRecord> sealed) {
+    if (keys != null && !sealed.isEmpty()) {
+      try {
+        return keys.of(sealed.stream().map(LockedRecord::wanted).toList()).stream()
+            .<Opening>map(state ->
+                state instanceof KeyState.Held ? Opening.Unopened.SEALED : Opening.Unopened.ERASED)
+            .toList();
+      } catch (IOException _) {
+        // Their clear fields need no key, and "sealed" is still true of each.
+      }
+    }
+    return Collections.nCopies(sealed.size(), Opening.Unopened.SEALED);
   }
 
   private static Opening open(LockedRecord record, KeyState state, Keyring ring) {

@@ -125,7 +125,9 @@ final class Router {
       if (!route.matches(path)) {
         continue;
       }
-      if (!route.method().equals(method)) {
+      // Monitors ask for a health check with HEAD, and the codec leaves its body out.
+      if (!route.method().equals(method)
+          && !(method.equals("HEAD") && route.role() == Role.ANYONE)) {
         otherMethod = true;
       } else if (role.includes(route.role())) {
         return route;

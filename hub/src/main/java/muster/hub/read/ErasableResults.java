@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * them. What is signed, cached or indexed has only their ciphertexts.
  */
 final class ErasableResults {
-  private static final String MARK =
-      "\"%s\":\"%s\"".formatted(ProtectedJson.UNOPENED, Opening.Unopened.ENCRYPTED.text());
+  private static final String ENCRYPTED = markOf(Opening.Unopened.ENCRYPTED);
+  private static final String SEALED = markOf(Opening.Unopened.SEALED);
 
   /** Of results that are parsed at once, which can take thirty times their size. */
   private static final int MAX_PARSED_BYTES = 2 << 20;
@@ -33,8 +33,15 @@ final class ErasableResults {
   List<JsonNode> opened(List<JsonNode> written, @Nullable Question asked, HubView view)
       throws ApiException {
     KeyReader keys = KeyReader.ofHub(view);
-    if (!keys.givesKeys()
-        || view.roster().protectionChanges().stream().allMatch(rule -> rule.key() != null)) {
+    List<String> marks = new ArrayList<>();
+    if (view.roster().protectionChanges().stream().anyMatch(rule -> rule.key() == null)) {
+      marks.add(ENCRYPTED);
+    }
+    // A hub cannot open a sealed record, but can tell that it has been erased.
+    if (!view.roster().erasures().isEmpty()) {
+      marks.add(SEALED);
+    }
+    if (!keys.givesKeys() || marks.isEmpty()) {
       return written;
     }
     RecordOpener opener = keys.opener(null);
@@ -43,11 +50,16 @@ final class ErasableResults {
       results.add(
           result instanceof POJONode node
                   && node.getPojo() instanceof WrittenJson json
-                  && new String(json.utf8(), StandardCharsets.ISO_8859_1).contains(MARK)
+                  && marks.stream()
+                      .anyMatch(new String(json.utf8(), StandardCharsets.ISO_8859_1)::contains)
               ? opened(result, Math.min(json.utf8().length, MAX_PARSED_BYTES), asked, opener)
               : result);
     }
     return results;
+  }
+
+  private static String markOf(Opening.Unopened state) {
+    return "\"%s\":\"%s\"".formatted(ProtectedJson.UNOPENED, state.text());
   }
 
   private JsonNode opened(

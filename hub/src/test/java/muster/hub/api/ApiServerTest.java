@@ -88,6 +88,13 @@ class ApiServerTest {
   }
 
   @Test
+  void healthAnswersHeadAsItDoesGet() throws IOException {
+    String head = send("HEAD /health", "", "");
+
+    assertThat(head).startsWith(send("GET /health", "", "").substring(0, 12)).endsWith("\r\n\r\n");
+  }
+
+  @Test
   void aDiskThatGivesNoReadsIsAReasonToAskElsewhereAndNoInternalError() throws IOException {
     DamagedException outage = new DamagedException("most reads of the disk fail");
     for (RuntimeException failure :

@@ -16,6 +16,13 @@ export function hubFailed(problem) {
   hub = { ...hub, problem };
 }
 
+/** A search asks for a fresh proof, so it learns of trouble before the status does. */
+let provisionalSearch = null;
+
+export function searchAnswered(answer) {
+  provisionalSearch = answer?.complete === false ? answer : null;
+}
+
 const exception = () => (hub.status.declared_loss ? ", but for a declared loss" : "");
 
 export function hubLabel() {
@@ -30,6 +37,7 @@ export function hubLabel() {
   const ageMillis = status && status.age_ms + millisSince(asked);
   if (status?.status === "complete" && millisSince(asked) <= STATUS_LIFE_MILLIS && ageMillis <= status.budget.max_age_ms) {
     const meaning = `It holds every record that was saved anywhere up to ${ago(ageMillis)}${exception()}.`;
+    if (provisionalSearch) return { tone: "wait", headline: "Search is provisional", meaning, reasons: provisionalSearch.reasons };
     return { tone: "good", headline: "Copy complete", meaning, reasons: [] };
   }
   return { tone: "wait", headline: "Checking…", meaning: "Do not dispatch until the hub has answered.", reasons: [] };

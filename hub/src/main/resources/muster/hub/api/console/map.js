@@ -16,6 +16,7 @@ let leaflet = null;
 let map = null;
 let failedLoads = 0;
 let drawn = null;
+let opened = null;
 
 /** A browser remembers a module that it failed to load, so each try has an address of its own. */
 export async function loadMap() {
@@ -67,6 +68,7 @@ function makeMap() {
 
 const isInDoubt = ({ warning = "" }) => /IN DOUBT|this one may be too/.test(warning);
 const isTroubled = ({ properties }) => Boolean(properties.contested) || isInDoubt(properties);
+const placeOf = ({ properties, geometry }) => JSON.stringify([properties.op, properties.key, geometry]);
 const covers = (shape, spot) => (shape.getLayers ? shape.getLayers().some((part) => covers(part, spot)) : shape._containsPoint(spot));
 
 /** A contested key or a log has a feature for each report. */
@@ -90,10 +92,19 @@ function popup(feature, all) {
 /** Leaflet gives a click to the topmost shape alone, so this asks each shape by Leaflet's own test. */
 function openAllAt({ latlng, layer: topmost, originalEvent }) {
   const spot = map.mouseEventToLayerPoint(originalEvent);
-  const under = drawn.layer.getLayers().filter((shape) => shape === topmost || covers(shape, spot)).map((shape) => shape.feature).reverse();
+  const under = drawn.layer.getLayers().filter((shape) => shape === topmost || covers(shape, spot)).map((shape) => shape.feature);
+  const places = new Set(under.map(placeOf));
+  opened = { places, popup: leaflet.popup(latlng, { maxHeight: 240, minWidth: 200, maxWidth: 240 }) };
+  fillPopup();
+  opened.popup.openOn(map);
+}
+
+/** An open popup follows its rows, and closes once none of them is at that place. */
+function fillPopup() {
+  const under = drawn.layer.getLayers().map((shape) => shape.feature).filter((feature) => opened.places.has(placeOf(feature))).reverse();
   const distinct = Map.groupBy(under, (feature) => (feature.properties.contested ? feature.properties.key : feature));
-  const content = element("div", "", ...[...distinct.values()].map(([feature]) => popup(feature, drawn.features)));
-  map.openPopup(content, latlng, { maxHeight: 240, minWidth: 200, maxWidth: 240 });
+  opened.popup.setContent(element("div", "", ...[...distinct.values()].map(([feature]) => popup(feature, drawn.features))));
+  if (!under.length) map.closePopup();
 }
 
 export function clearMap() {
@@ -122,9 +133,9 @@ export function showMap(features) {
     style: (feature) => (isTroubled(feature) ? TROUBLED : PLAIN),
   }).on("click", openAllAt);
   if (placed.length && !drawn?.fitted) map.fitBounds(layer.getBounds(), { maxZoom: FIRST_MAX_ZOOM, padding: [20, 20], animate: false });
-  map.closePopup();
   drawn?.layer.remove();
   drawn = { features, layer: layer.addTo(map), fitted: drawn?.fitted || placed.length > 0 };
+  if (opened?.popup.isOpen()) fillPopup();
   const [troubled, unplaced] = [rowsIn(placed.filter(isTroubled)), rowsIn(features.filter((feature) => !feature.geometry))];
   setText(byId("map-note"), [
     `${count(rowsIn(placed))} on the map.`,

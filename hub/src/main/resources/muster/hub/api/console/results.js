@@ -51,6 +51,7 @@ export function report(item, lead = "from ") {
   const value = item.omitted ? element("i", "quiet", "Too large to show with the others. It is in the history.") : valueView(item.value);
   const clear = JSON.stringify(item.value) === "{}" ? [] : [value];
   const shown = item.unopened ? [...clear, element("p", "wait", UNOPENED[item.unopened] ?? "Encrypted.")] : [value];
+  if (item.unopened === "sealed" && item.attachments?.length) source.append(` · sealed attachments: ${count(item.attachments.length)}`);
   const files = item.unopened ? [] : item.attachments ?? [];
   return element("div", marks.length ? "report void" : "report", ...shown, source, ...files.map(attachmentView));
 }
@@ -82,19 +83,22 @@ function body(results, list) {
     return [element("p", "bad", element("b", "", "CONTESTED"), words), ...differences(first.candidates), ...list(first.candidates)];
   }
   if (first.parts?.length > 1) return [report(first, `sum over ${count(first.parts.length)} units; last from `)];
-  return [report(first)];
+  // A report that confirms another need not repeat its photo.
+  const withFiles = (first.candidates ?? []).filter((other) => other.record_id !== first.record_id && other.attachments?.length);
+  return [report(first), ...withFiles.map((other) => report(other, "also from "))];
 }
 
 /** Not a tab stop: there can be thousands, and the key can be typed. */
 export const keyLink = ({ kind, key }) =>
   Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
 
-function draw(results, before) {
-  const content = JSON.stringify(results);
+function draw(results, inDoubt, before) {
+  const content = JSON.stringify([results, inDoubt]);
   if (before?.content === content) return before;
   const opened = before?.row.querySelectorAll("details.rest[open]:not(.report *)").length;
   const kept = before?.kept ?? new Map();
-  const row = element("li", "", element("strong", "", keyLink(results[0])), element("div", "", ...body(results, (items) => reports(items, kept, opened))));
+  const mark = inDoubt ? [element("p", "bad", element("b", "", "IN DOUBT"), ": read the warnings above.")] : [];
+  const row = element("li", "", element("strong", "", keyLink(results[0])), element("div", "", ...mark, ...body(results, (items) => reports(items, kept, opened))));
   return { content, row, kept };
 }
 
@@ -114,10 +118,10 @@ function holdPlace(list) {
 }
 
 /** Returns the number of rows. */
-export function showResults(results) {
+export function showResults(results, keysInDoubt = new Set()) {
   const returnToPlace = holdPlace(byId("results"));
   const series = Map.groupBy(results, (result) => `${result.op} ${result.key}`);
-  const next = new Map([...series].map(([name, parts]) => [name, draw(parts, drawn.get(name))]));
+  const next = new Map([...series].map(([name, parts]) => [name, draw(parts, keysInDoubt.has(parts[0].key), drawn.get(name))]));
   for (const [name, old] of drawn) if (next.get(name) !== old) old.row.remove();
   let place = byId("results").firstChild;
   for (const { row } of next.values()) {

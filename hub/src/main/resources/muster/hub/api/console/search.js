@@ -4,7 +4,7 @@ import { keepPainting, millisSince, now, repaint, sleep } from "./clock.js";
 import { cautionsOn, showCounts, totalOf } from "./counts.js";
 import { explainNothing } from "./hints.js";
 import { getText, parseExactly } from "./hub.js";
-import { answerLabel } from "./label.js";
+import { answerLabel, searchAnswered } from "./label.js";
 import { clearMap, loadMap, showMap } from "./map.js";
 import { fillForm, readForm } from "./question.js";
 import { showResults } from "./results.js";
@@ -44,12 +44,21 @@ async function readWholeKeys({ kind, prefix, key: wholeKey }, pages) {
   const proof = pages[0].evidence?.proof_hash;
   const exact = proof ? await Promise.all([...keys].map((key) => query({ kind, key, proof, limit: 1 }))) : [];
   const doubts = [...pages, ...exact].flatMap((reading) => reading.doubts ?? []);
-  return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], allChecked, wholeRows: exact.flatMap((reading) => reading.results) };
+  const keysInDoubt = new Set(doubts.filter((doubt) => doubt.kind === kind).map((doubt) => doubt.key));
+  return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], keysInDoubt, allChecked, wholeRows: exact.flatMap((reading) => reading.results) };
 }
 
-async function readPages({ keys, narrowing }) {
+/** A hub lists encrypted reports as contested. Only with all of a key's reports open can it tell that they agree. */
+async function readOpenedContests({ kind, prefix }, pages) {
+  const proof = pages[0].evidence?.proof_hash;
+  if (!proof || !pages.some((page) => page.results.some((row) => row.candidates.some((report) => report.protection === "erasable")))) return [];
+  const opened = await readPages({ keys: { kind, prefix }, narrowing: [["where", "@contested=true"]] }, { proof });
+  return opened.flatMap((page) => page.results);
+}
+
+async function readPages({ keys, narrowing }, at = { fresh_ms: FRESH_MILLIS }) {
   const page = (which) => query({ ...keys, limit: PAGE_ROWS, ...which }, narrowing);
-  const pages = [await page({ fresh_ms: FRESH_MILLIS })];
+  const pages = [await page(at)];
   while (pages.at(-1).cursor && pages.length < MAX_PAGES && pages.flatMap((one) => one.results).length < PAGE_ROWS) {
     pages.push(await page({ cursor: pages.at(-1).cursor }));
   }
@@ -69,8 +78,10 @@ async function newerDenied({ kind, key, time }, proof) {
 async function listIn(pages, keys) {
   const partial = Boolean(pages.at(-1).cursor);
   const { wholeRows, ...checks } = await readWholeKeys(keys, pages);
-  const whole = (row) => wholeRows.find(({ key, op }) => key === row.key && op === row.op) ?? { ...row, onlyTwo: true };
-  const results = pages.flatMap((one) => one.results).map((row) => (keys.contested ? whole(row) : row));
+  const contests = keys.contested ? await readOpenedContests(keys, pages) : [];
+  const wholeByKey = new Map([...contests, ...wholeRows].filter(({ op }) => op === "set").map((row) => [row.key, row]));
+  const listed = pages.flatMap((one) => one.results);
+  const results = keys.contested ? listed.map((row) => wholeByKey.get(row.key) ?? { ...row, onlyTwo: true }).filter((row) => row.contested) : listed;
   const { known, hint } = results.length || partial ? { known: true } : await explainNothing(keys.kind, keys.prefix ?? keys.key);
   // Among keys that exist, an empty list of contested ones is good news.
   const unknown = !known || (!results.length && !partial && !keys.contested);
@@ -115,11 +126,12 @@ function cautions(pages) {
   ].filter(Boolean);
 }
 
-function show({ pages, results, groups, places, doubts, allChecked, hint }, isFirst) {
-  const keys = showResults(results);
+function show({ pages, results, groups, places, doubts, keysInDoubt, allChecked, hint }, isFirst) {
+  const keys = showResults(results, keysInDoubt);
   if (isFirst) byId("results").scrollTop = 0;
   const advice = allChecked ? "" : " Open a key before you dispatch on it, to check for look-alike keys and hidden reports.";
-  const listed = keys ? `${count(keys)} found.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.";
+  const entries = results.reduce((sum, row) => sum + (row.op === "log" && !row.state ? row.value.length : 1), 0);
+  const listed = keys ? `${count(keys)} found${entries > keys ? `, with ${count(entries)} entries` : ""}.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.";
   setText(byId("search-count"), groups ? totalOf(pages[0].summary) : listed);
   showCounts(groups ?? []);
   if (places !== undefined) showMap(places?.features);
@@ -135,6 +147,7 @@ async function follow(search) {
       if (shown !== search) return;
       const isFirst = !search.answer;
       Object.assign(search, outcome);
+      searchAnswered(search.answer);
       if (outcome.answer) show(outcome.answer, isFirst);
       else if ([400, 403].includes(outcome.problem.status)) return refuse(outcome.problem);
       repaint();
@@ -166,6 +179,7 @@ keepPainting(() => {
 
 export function clearSearch() {
   shown = null;
+  searchAnswered(null);
   requests.abort();
   requests = new AbortController();
   showResults([]);
