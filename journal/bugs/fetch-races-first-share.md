@@ -1,9 +1,14 @@
-# A fetch that races a photo's first share gives its ciphertext
+# A fetch gave a protected photo's ciphertext
 
-Status: open
+**Found by** a reading of `HubClient.fetch`. A tester's script, `hiccup-makes-fetch-give-ciphertext`, then showed it with links that stall for five seconds.
 
-**Found by** a reading of `HubClient.fetch`. It has not been reproduced, and no test shows it.
+**How it showed.** `fetch` exited with 0, "with the right hash", and the file was the ciphertext. Release 0.4.0 does the same.
 
-**Cause.** The client learns from an attachment's status whether it is encrypted. If no hub had a share then, the status names no record. If the shares arrive before the fetch, the ciphertext is given as the file.
+**Cause.** The client learns from an attachment's status whether it is encrypted. A status that found no share names no record, and that passed for a plain file.
 
-**What is left to do.** When the status found no share, ask it again once the fetch has begun.
+**Fix.** After such a status, the client asks the hub to open the file. Only a plain file then has the hash that was asked for. Any other gives an error that says to try again.
+Asking for the status twice was rejected, since links can stall twice.
+
+**Test.** `HubClientTest.aFileThatItsStatusDidNotFindIsNeverGivenAsCiphertext`.
+
+**Cost.** None.

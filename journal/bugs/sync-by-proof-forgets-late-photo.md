@@ -1,15 +1,22 @@
-# A sync by proof forgets a late photo
-
-Status: open
+# A sync by proof forgot a late photo
 
 **Found by.** A tester, as a lead.
 
-**How it showed.** An export leaves out a photo that is still on its way, and exits with 3. The other site ingests the record, so its next proof
-covers it. The next `export --since PROOF` exits with 0 without the photo. The photo stays saved where it was.
+**How it showed.** An export left out a photo that was still on its way, and exited with 3. The other site ingested the record, so its next proof
+covered it. The next `export --since PROOF` exited with 0 without the photo.
 
-**Cause.** A proof lists records, and says nothing of attachments.
+**Cause.** A proof lists records, and was taken as evidence for their attachments too.
 
-**Fix.** None yet. Sending every attachment each time would undo `--since`. Looking at other exports in the same folder fails with a fresh
-stick. The other site has to say what it lacks, which needs a new format. The manual says to keep the old proof after an exit with 3.
+**Fix.** With a bare proof, the export has every attachment. `prove --attachments` writes a list beside the proof of those that are not saved at that site, and the export then has
+only those and the new ones. The list is bound to the proof's frontier and has a checksum, so one that is left behind, stale or damaged costs only room.
 
-**Test.** `ExportFaultsTest.aSyncByProofBringsThePhotoThatTheLastOneLeftOut`, expected to fail.
+| Rejected | Why |
+|---|---|
+| The exporter remembers what it left out | It cannot see a photo that was lost on the stick, or at the ingest, or by another hub's export |
+| Look at other exports in the same folder | A fresh stick has none |
+| Put the list in the proof file | Every checker would have to learn a format that it has no use for |
+
+**Test.** In `ExportFaultsTest`, `aSyncByProofBringsThePhotoThatTheLastOneLeftOut` and `aSyncLeavesOutOnlyThePhotosThatTheSiteSaysItHas`.
+
+**Cost.** One of the two sites reads all of its records at each sync. A script written for 0.4.0 carries all attachments each time, until it gives `--attachments`.
+So does a site with too few hubs to save any.

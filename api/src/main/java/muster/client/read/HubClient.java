@@ -315,11 +315,14 @@ public final class HubClient implements HubReads {
    * @throws IOException also if the bytes have another hash, so use none until it has returned
    */
   public long fetch(Hash hash, OutputStream out) throws IOException {
-    JsonNode record = attachmentStatus(hash, null).record();
+    AttachmentStatus status = attachmentStatus(hash, null);
+    JsonNode record = status.record();
     HiddenFile hidden =
         record == null || record.isNull() ? null : ProtectedJson.fileIn(record, hash, opener);
     if (hidden == null) {
-      return fetchAsStored(hash, out);
+      // A status that found no share says nothing of encryption. Only a plain file has the same
+      // hash once the hub has opened it.
+      return fetchChecked(hash, status.shares() == 0 ? Map.of("open", true) : Map.of(), out);
     }
     hidden.decrypt(ciphertext -> fetchAsStored(hash, ciphertext), out);
     return hidden.plain().size();
@@ -327,15 +330,23 @@ public final class HubClient implements HubReads {
 
   /** The same, but a protected record's file stays encrypted. */
   public long fetchAsStored(Hash hash, OutputStream out) throws IOException {
+    return fetchChecked(hash, Map.of(), out);
+  }
+
+  private long fetchChecked(Hash hash, Map<String, @Nullable Object> parameters, OutputStream out)
+      throws IOException {
     RunningHash seen = new RunningHash();
     long size;
     try (InputStream in =
         connection.openAlike(hub ->
-            hub.open("/v1/attachments/" + hash.hex(), Map.of(), null, Duration.ofMinutes(2)))) {
+            hub.open("/v1/attachments/" + hash.hex(), parameters, null, Duration.ofMinutes(2)))) {
       size = seen.copy(in, out, Attachment.MAX_BYTES);
     }
     if (!seen.finish().equals(hash)) {
-      throw new IOException("The hub sent bytes that do not have that hash. Ask another hub.");
+      throw new IOException(
+          !parameters.isEmpty()
+              ? "The hub has only just found that attachment. Try again."
+              : "The hub sent bytes that do not have that hash. Ask another hub.");
     }
     return size;
   }

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import muster.api.ApiJson;
 import muster.io.address.AddressBook;
+import muster.proof.crypto.Hash;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import org.junit.jupiter.api.AfterEach;
@@ -152,6 +155,28 @@ class HubClientTest {
     assertThat(asked)
         .extracting(query -> query.contains("causes=true"))
         .containsExactly(true, false);
+  }
+
+  @Test
+  void aFileThatItsStatusDidNotFindIsNeverGivenAsCiphertext() throws IOException {
+    HubClient client =
+        clientOf(exchange -> {
+          String asked = exchange.getRequestURI().toString();
+          String file = asked.contains("open=true") ? "photo" : "ciphertext";
+          exchange.sendResponseHeaders(200, 0);
+          try (var reply = exchange.getResponseBody()) {
+            reply.write(
+                asked.contains("/status/")
+                    ? ApiJson.MAPPER.writeValueAsBytes(new AttachmentStatus(false, 0, 2, 1, null))
+                    : file.getBytes(UTF_8));
+          }
+        });
+    OutputStream out = OutputStream.nullOutputStream();
+
+    assertThatIOException()
+        .isThrownBy(() -> client.fetch(Hash.of("ciphertext".getBytes(UTF_8)), out))
+        .withMessageContaining("Try again");
+    assertThat(client.fetch(Hash.of("photo".getBytes(UTF_8)), out)).isEqualTo(5);
   }
 
   private HubClient clientOf(HttpHandler replies) throws IOException {

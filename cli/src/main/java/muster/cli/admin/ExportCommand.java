@@ -85,7 +85,8 @@ public final class ExportCommand implements Callable<Integer> {
     TransferFiles.requireReplaceable(file);
     Frontier known = since == null ? null : TransferFiles.frontierOf(since);
     boolean chained = since != null && TransferFiles.isOne(since);
-    List<Attached> lacked = since != null && chained ? AttachmentExport.lackedBy(since) : List.of();
+    List<Attached> lacked =
+        since == null ? List.of() : chained ? AttachmentExport.lackedBy(since) : wantedBy(since);
     Exported done =
         Hubs.useUntilWhole(
             hub,
@@ -122,6 +123,20 @@ public final class ExportCommand implements Callable<Integer> {
                 keepText(beside),
                 "LEFT OUT, of which no hub in reach has a share. To try again, repeat this command, or export --since this file."));
     return done.complete() && tally.isWhole() ? Exit.DONE : Exit.NOT_YET;
+  }
+
+  private List<Attached> wantedBy(Path proof) throws IOException {
+    List<Attached> listed = WantedAttachments.read(proof);
+    if (listed != null) {
+      return listed;
+    }
+    List<Attached> all =
+        Hubs.useUntilWhole(hub, client -> WantedAttachments.allAt(client, Frontier.of(List.of())));
+    if (!all.isEmpty()) {
+      output.progress(
+          "The proof does not say which attachments its site has, so all are exported. To send fewer, make it with `muster prove --attachments`.");
+    }
+    return all;
   }
 
   private static String whoCanRead(List<Roster> branches) {
@@ -164,18 +179,21 @@ public final class ExportCommand implements Callable<Integer> {
 
   private int exportUnit(ExportedAttachments beside) throws IOException {
     boolean resumes = Files.exists(file);
-    if (since != null
-        || (resumes && !(UnitExport.lacksListed(beside) && UnitExport.isCurrent(file, hub)))) {
+    boolean mayWrite = since == null && (!resumes || UnitExport.isCurrent(file, hub));
+    UnitExport.Remains old =
+        resumes && mayWrite ? UnitExport.Remains.of(file) : UnitExport.Remains.NONE;
+    if (!mayWrite || !(old.isDamaged() || UnitExport.lacksListed(beside))) {
       throw CommandFailure.badInput(
           "A unit's export takes no --since, and replaces no file.",
           "Give only -o, with a new name.");
     }
+
     long records;
-    if (resumes) {
-      records = UnitExport.write(hub, OutputStream.nullOutputStream(), beside);
+    if (!old.isDamaged()) {
+      records = UnitExport.write(hub, OutputStream.nullOutputStream(), beside, Long.MAX_VALUE);
     } else {
       try (NewFile target = new NewFile(file)) {
-        records = UnitExport.write(hub, target.out(), beside);
+        records = UnitExport.write(hub, target.out(), beside, old.from());
         target.commit();
       }
     }
@@ -208,7 +226,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   /** A hub's logs only grow, unless it loses its disk. */
-  private static boolean reaches(Frontier offered, Frontier proved) {
+  static boolean reaches(Frontier offered, Frontier proved) {
     for (Entry entry : proved.entries()) {
       List<Entry> branches = offered.entriesOf(entry.unit());
       if (branches.size() < Math.min(proved.entriesOf(entry.unit()).size(), Holdings.MAX_BRANCHES)

@@ -18,7 +18,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
-import muster.proof.log.Run;
 import muster.protocol.share.Attached;
 
 /** The folder beside an export. It has attachments as plain files, named by hash, and two lists. */
@@ -102,9 +101,7 @@ public final class ExportedAttachments {
     NamedAttachments named = new NamedAttachments();
     named.addAll(read(Listed.EARLIER));
     try (TransferReader reader = TransferFiles.open(export)) {
-      for (Run run = reader.next(); run != null; run = reader.next()) {
-        named.see(run);
-      }
+      named.seeAll(reader);
     }
     return named;
   }

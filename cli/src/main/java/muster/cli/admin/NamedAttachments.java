@@ -1,13 +1,14 @@
 package muster.cli.admin;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import muster.io.transfer.TransferReader;
 import muster.proof.crypto.Hash;
-import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.roster.Erasures;
@@ -22,16 +23,19 @@ final class NamedAttachments {
     List<Attached> found = new ArrayList<>();
     long position = run.start();
     for (FieldRecord record : run.records()) {
-      for (Attachment file : record.details().attachments()) {
-        found.add(Attached.of(run.unit(), position, record, file));
-      }
-      position++;
+      found.addAll(Attached.allOf(run.unit(), position++, record));
     }
     return found;
   }
 
   void see(Run run) {
     addAll(in(run));
+  }
+
+  void seeAll(TransferReader export) throws IOException {
+    for (Run run = export.next(); run != null; run = export.next()) {
+      see(run);
+    }
   }
 
   void addAll(Collection<Attached> more) {

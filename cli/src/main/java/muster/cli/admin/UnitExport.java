@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import muster.cli.CommandFailure;
 import muster.cli.NewFile;
 import muster.cli.admin.AttachmentTally.Result;
 import muster.cli.admin.ExportedAttachments.Listed;
@@ -20,10 +21,13 @@ import muster.client.unit.UnitOptions;
 import muster.io.disk.FolderLock;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
+import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
+import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.share.Attached;
@@ -59,20 +63,50 @@ final class UnitExport {
             .equals(Frontier.of(List.of(unit.roster().entry(), end)).root());
   }
 
-  /** Whether the export lists any file that it has no sound copy of. */
+  /** Whether the export's list is damaged, or has any file of which it has no sound copy. */
   static boolean lacksListed(ExportedAttachments beside) throws IOException {
-    return !beside.read(Listed.EARLIER).stream().allMatch(beside::hasSound);
+    try {
+      return !beside.read(Listed.EARLIER).stream().allMatch(beside::hasSound);
+    } catch (MalformedException _) {
+      return true;
+    }
+  }
+
+  /**
+   * What is left of an export of a unit.
+   *
+   * @param from the position of its first record, or {@link Long#MAX_VALUE} if none can be read
+   */
+  record Remains(boolean isDamaged, long from) {
+    static final Remains NONE = new Remains(true, Long.MAX_VALUE);
+
+    static Remains of(Path file) throws IOException {
+      long from = Long.MAX_VALUE;
+      try (TransferReader reader = TransferFiles.open(file)) {
+        for (Run run = reader.next(); run != null; run = reader.next()) {
+          from = run.unit() == UnitId.ROSTER ? from : Math.min(from, run.start());
+        }
+        return new Remains(false, from);
+      } catch (MalformedException _) {
+        return new Remains(true, from);
+      }
+    }
   }
 
   /** A unit keeps only those that are not saved. */
   static AttachmentTally copyAttachments(Path folder, Path file) throws IOException {
     ExportedAttachments beside = new ExportedAttachments(file);
     AttachmentFolder unit = new AttachmentFolder(folder);
-    Set<Attached> unsent = Set.copyOf(unit.unsaved());
+    AttachmentFolder.Unsaved noted = unit.unsaved();
+    Set<Attached> unsent = Set.copyOf(noted.files());
     AttachmentTally tally = new AttachmentTally();
+    noted.damaged().forEach(note -> tally.fail(new IOException(note.advice())));
     tally.tryEach(
         beside.named().kept(TransferFiles.branches(file)),
         attached -> {
+          if (beside.hasSound(attached)) {
+            return Result.DONE;
+          }
           Path source = unit.pathOf(attached.file());
           if (!unsent.contains(attached) && Files.notExists(source)) {
             return Result.ABSENT;
@@ -91,8 +125,11 @@ final class UnitExport {
   /**
    * Writes the file, lists the unsent files beside it, and returns how many records of the unit it
    * has.
+   *
+   * @param neededFrom the first record of the file that this one replaces
    */
-  static long write(Path folder, OutputStream out, ExportedAttachments beside) throws IOException {
+  static long write(Path folder, OutputStream out, ExportedAttachments beside, long neededFrom)
+      throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Roster roster = unit.roster();
     Signer signer = new Signer(roster.cluster(), unit.self().id(), unit.key());
@@ -101,9 +138,14 @@ final class UnitExport {
         throw new UnitBusyException(folder);
       }
       try (Outbox outbox = Outbox.open(unit.disk(), signer.unit(), Long.MAX_VALUE)) {
+        if (outbox.keptFrom(0) > neededFrom) {
+          throw CommandFailure.badInput(
+              "That export has records that the unit no longer keeps, so it was left as it is.",
+              "Keep it, and give -o a new name.");
+        }
         // This drops the notes of an append that a crash cut short.
         Attachments _ = new Attachments(folder, signer.unit(), outbox);
-        beside.write(Listed.EARLIER, new AttachmentFolder(folder).unsaved());
+        beside.write(Listed.EARLIER, new AttachmentFolder(folder).unsaved().files());
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));

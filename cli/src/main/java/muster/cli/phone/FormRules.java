@@ -339,7 +339,8 @@ final class FormRules {
         QUESTION
             .matcher(rule.name)
             .results()
-            .anyMatch(found -> labelPart(found.group(1), turn).isEmpty());
+            .map(found -> labelPart(found.group(1), turn))
+            .anyMatch(part -> part.isEmpty() || Table.NO_NAME.matcher(part).matches());
     return blank ? "" : label(rule.name, turn);
   }
 

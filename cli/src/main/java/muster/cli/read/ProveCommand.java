@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import muster.api.print.AnswerLabel;
 import muster.cli.Output;
+import muster.cli.admin.WantedAttachments;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import picocli.CommandLine.Command;
@@ -27,6 +28,12 @@ public final class ProveCommand implements Callable<Integer> {
       description = "Where to write the proof.")
   private Path file;
 
+  @Option(
+      names = "--attachments",
+      description =
+          "Also list in FILE.wanted the attachments that are not saved here, for `export --since`. Needs an audit token.")
+  private boolean listsAttachments;
+
   @Mixin private CurrencyOptions currency;
   @Mixin private Output output;
 
@@ -36,6 +43,10 @@ public final class ProveCommand implements Callable<Integer> {
     Reading reading = Hubs.use(hub, client -> ProofFiles.startingFrom(file, client).prove(options));
     ProofFiles.writeIfAny(
         file, reading.evidence() == null ? List.of() : List.of(reading.evidence()), output);
+    if (listsAttachments && reading.evidence() != null) {
+      Path list = Hubs.useUntilWhole(hub, client -> WantedAttachments.write(client, file));
+      output.progress("Wrote " + list + ". Keep that beside the proof.");
+    }
     if (output.json()) {
       ObjectNode json = AnswerLabel.json(reading);
       json.putArray("results");

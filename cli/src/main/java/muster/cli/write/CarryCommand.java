@@ -61,7 +61,7 @@ public final class CarryCommand implements Callable<Integer> {
       if (newFolder == null) {
         Rewriter.Rewritten done =
             Rewriter.rewrite(old, submitter.options(), patience, output::progress);
-        if (!new AttachmentFolder(oldFolder).unsaved().isEmpty()) {
+        if (!new AttachmentFolder(oldFolder).notes().isEmpty()) {
           return submitter
               .awaitWithAttachments(done.from(), done.to(), 0, delivery.patience())
               .print(output);

@@ -183,7 +183,7 @@ public final class Submitter implements Closeable {
     while (true) {
       long left =
           new AttachmentFolder(folder.path())
-              .unsaved().stream()
+              .notes().stream()
                   .filter(each -> each.isOf(folder.self().id(), attachedFrom, to))
                   .count();
       if (left == 0

@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import muster.proof.crypto.Hash;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export is whole or says what it lacks, and one bad item keeps no other out. */
 class ExportFaultsTest extends OnAFreshCluster {
@@ -245,7 +245,6 @@ class ExportFaultsTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/sync-by-proof-forgets-late-photo.md")
   void aSyncByProofBringsThePhotoThatTheLastOneLeftOut() throws IOException {
     String late = saveWithoutItsPhoto("late");
     export(shelf.resolve("first")).exitedWith(3);
@@ -256,6 +255,61 @@ class ExportFaultsTest extends OnAFreshCluster {
     export(shelf.resolve("second"), "--since", proof).exitedWith(0);
 
     assertThat(shelf.resolve("second.attachments/" + late)).exists();
+  }
+
+  @Test
+  void aSyncLeavesOutOnlyThePhotosThatTheSiteSaysItHas() throws Exception {
+    String held = save("u0", "held");
+    String late = saveWithoutItsPhoto("late");
+    Path proof = root.resolve("site.proof");
+    eventually(() -> muster("fetch", site.dir("h0"), held).exitCode(), exit -> exit == 0);
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof, "--attachments").exitedWith(0);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    export(shelf.resolve("few"), "--since", proof).exitedWith(0);
+    assertThat(shelf.resolve("few.attachments/" + late)).exists();
+    assertThat(shelf.resolve("few.attachments/" + held)).doesNotExist();
+
+    String unlisted = save("u0", "after the list");
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof).exitedWith(0);
+    export(shelf.resolve("all"), "--since", proof).exitedWith(0);
+    assertThat(shelf.resolve("all.attachments/" + unlisted)).exists();
+    muster("ingest", site.dir("h1"), shelf.resolve("all")).exitedWith(0);
+  }
+
+  @Test
+  void aUnitsExportThatIsCutShortIsWrittenAgain() throws IOException {
+    site.stop("h0", "h1", "h2");
+    String photo = append("u0", "0s", 3, "bridge");
+    Path stick = shelf.resolve("stick");
+    muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
+
+    Files.delete(shelf.resolve("stick.attachments/" + photo));
+    for (int lostBytes : List.of(1, 100)) {
+      byte[] whole = Files.readAllBytes(stick);
+      Files.write(stick, Arrays.copyOf(whole, whole.length - lostBytes));
+      muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
+      verify(stick).exitedWith(0);
+    }
+  }
+
+  @Test
+  void aDamagedNoteCostsNeitherABackupNorAnExportTheirPhoto() throws IOException {
+    site.stop("h0", "h1", "h2");
+    String photo = append("u0", "0s", 3, "bridge");
+    try (var notes = Files.newDirectoryStream(site.dir("u0").resolve("attachments"), "*.note")) {
+      Files.write(notes.iterator().next(), new byte[60]);
+    }
+    Path killed = Files.createDirectories(root.resolve("copy.part12345678901234/data"));
+
+    muster("backup", site.dir("u0"), "-o", root.resolve("copy")).exitedWith(0);
+    muster("export", site.dir("u0"), "-o", shelf.resolve("stick")).exitedWith(0);
+
+    assertThat(killed.getParent()).doesNotExist();
+    assertThat(shelf.resolve("stick.attachments/" + photo)).hasContent("bridge");
+    site.start("h0", "h1", "h2");
+    muster("flush", root.resolve("copy"), "--wait=60s").exitedWith(0);
+    muster("fetch", site.dir("h0"), photo, "-o", root.resolve("fetched")).exitedWith(0);
   }
 
   private String saveWithoutItsPhoto(String key) throws IOException {

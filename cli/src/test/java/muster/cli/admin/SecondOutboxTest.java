@@ -35,7 +35,7 @@ class SecondOutboxTest extends OnAFreshCluster {
       assertThat(unit.settle(Duration.ofSeconds(60))).isNull();
     }
 
-    assertThat(new AttachmentFolder(folder.path()).unsaved()).hasSize(1);
+    assertThat(new AttachmentFolder(folder.path()).unsaved().files()).hasSize(1);
     muster("flush", folder.path(), "--wait=60s").exitedWith(0);
     assertThat(second.path()).doesNotExist();
   }

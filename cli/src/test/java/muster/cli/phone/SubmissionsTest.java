@@ -179,6 +179,18 @@ class SubmissionsTest {
     assertThat(gateway.unit.log).hasSize(1);
   }
 
+  @Test
+  void deliveriesWithAPlaceholderForAWaybillAllCount() throws IOException {
+    for (String waybill : List.of("n/a", "n/a", "-", "-", "0", "0")) {
+      send(Patrol.of("id" + gateway.unit.log.size(), "depot=d", "amount=1", "waybill=" + waybill));
+    }
+
+    Query sums = new Query.Values(Keys.all("supply"), Page.FIRST);
+    Result sum =
+        PhoneStory.merge(sums, gateway.unit.roster(), List.of(gateway.unit.log)).getFirst();
+    assertThat(((Result.Sum) sum).total()).isEqualTo(6);
+  }
+
   private String writeAsLastRelease(Patrol form, String index, String replaced) throws IOException {
     long millis = NOW.toEpochMilli();
     String requestId = "phone/a/" + form.id() + "/1";

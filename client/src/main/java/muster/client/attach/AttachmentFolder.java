@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import muster.io.disk.FolderDisk;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
 import muster.protocol.share.Attached;
@@ -34,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class AttachmentFolder {
   public static final String NAME = "attachments";
 
-  private static final String NOTE = ".note";
   private static final String QUEUED = ".queued";
   private static final String NEW = ".new";
   private static final Duration UNCLAIMED_LIFE = Duration.ofDays(1);
@@ -101,18 +102,27 @@ public final class AttachmentFolder {
     }
   }
 
-  /** The attachments that records name, and that are not known to be saved. */
-  public List<Attached> unsaved() throws IOException {
-    List<Attached> all = new ArrayList<>();
-    for (String name : names().stream().filter(name -> name.endsWith(NOTE)).toList()) {
+  /** Of the attachments that records name, and that are not known to be saved. */
+  public List<NoteName> notes() throws IOException {
+    return names().stream().map(NoteName::parse).filter(Objects::nonNull).toList();
+  }
+
+  /** What the notes say, and which of them cannot be read. */
+  public record Unsaved(List<Attached> files, List<NoteName> damaged) {}
+
+  public Unsaved unsaved() throws IOException {
+    Unsaved all = new Unsaved(new ArrayList<>(), new ArrayList<>());
+    for (NoteName name : notes()) {
       try {
-        all.add(
-            Decoder.whole(Files.readAllBytes(folder.resolve(name)), AttachmentFolder::readNote));
+        Attached noted =
+            Decoder.whole(
+                Files.readAllBytes(folder.resolve(name.text())), AttachmentFolder::readNote);
+        MalformedException.require(NoteName.of(noted).equals(name), "it is of another file");
+        all.files.add(noted);
       } catch (NoSuchFileException _) {
         // It has just been saved.
-      } catch (MalformedException e) {
-        throw new IOException(
-            folder.resolve(name) + " is damaged. Delete it, and attach its file again.", e);
+      } catch (IOException | MalformedException _) {
+        all.damaged.add(name);
       }
     }
     return all;
@@ -124,9 +134,9 @@ public final class AttachmentFolder {
   }
 
   /** Whether the copy of an unsaved attachment is there, can be read, and has its hash. */
-  public boolean hasSound(Attachment file) {
-    try (InputStream in = Files.newInputStream(pathOf(file))) {
-      return describe("", in).hash().equals(file.hash());
+  public boolean hasSound(Hash file) {
+    try (InputStream in = Files.newInputStream(folder.resolve(file.hex()))) {
+      return describe("", in).hash().equals(file);
     } catch (IOException _) {
       return false;
     }
@@ -155,7 +165,7 @@ public final class AttachmentFolder {
   void note(Attached attached) throws IOException {
     Encoder out = new Encoder();
     attached.write(out);
-    FolderDisk.at(folder).replace(noteOf(attached), out.toByteArray());
+    FolderDisk.at(folder).replace(NoteName.of(attached).text(), out.toByteArray());
   }
 
   private static Attached readNote(Decoder in) {
@@ -168,25 +178,24 @@ public final class AttachmentFolder {
 
   /** From now on hubs may have the record, whatever becomes of the outbox. */
   void markQueued(Attached attached) throws IOException {
-    FolderDisk.at(folder).open(noteOf(attached) + QUEUED).close();
+    FolderDisk.at(folder).open(NoteName.of(attached).text() + QUEUED).close();
   }
 
   boolean wasQueued(Attached attached) {
-    return !Files.notExists(folder.resolve(noteOf(attached) + QUEUED));
+    return !Files.notExists(folder.resolve(NoteName.of(attached).text() + QUEUED));
   }
 
   void deleteNote(Attached attached) throws IOException {
-    Files.deleteIfExists(folder.resolve(noteOf(attached)));
-    Files.deleteIfExists(folder.resolve(noteOf(attached) + QUEUED));
+    Files.deleteIfExists(folder.resolve(NoteName.of(attached).text()));
+    Files.deleteIfExists(folder.resolve(NoteName.of(attached).text() + QUEUED));
   }
 
   /** Deletes the files that no record has named for a day. */
   synchronized void deleteUnclaimed() throws IOException {
-    Set<String> named =
-        unsaved().stream().map(each -> each.file().hash().hex()).collect(Collectors.toSet());
+    Set<String> named = notes().stream().map(note -> note.file().hex()).collect(Collectors.toSet());
     long oldMillis = System.currentTimeMillis() - UNCLAIMED_LIFE.toMillis();
     for (String name : names()) {
-      if (!name.endsWith(NOTE)
+      if (!name.endsWith(NoteName.ENDING)
           && !name.endsWith(QUEUED)
           && !named.contains(name)
           && folder.resolve(name).toFile().lastModified() < oldMillis) {
@@ -221,14 +230,5 @@ public final class AttachmentFolder {
 
   private static String unclaimed(Attachment file, int copy) {
     return file.hash() + "." + copy + NEW;
-  }
-
-  private static String noteOf(Attached attached) {
-    return attached.file().hash()
-        + "."
-        + Long.toHexString(attached.unit())
-        + "-"
-        + attached.position()
-        + NOTE;
   }
 }

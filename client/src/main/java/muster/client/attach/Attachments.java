@@ -54,6 +54,9 @@ public final class Attachments {
 
   private final Set<Attached> unmarked = new HashSet<>();
 
+  /** Their files are kept, and count as unsaved, until their records tell what they said. */
+  private final Set<NoteName> damaged = ConcurrentHashMap.newKeySet();
+
   /** Those with no note and no mark, for which a hub is asked for receipts. */
   private final Set<Attached> asked = ConcurrentHashMap.newKeySet();
 
@@ -82,17 +85,52 @@ public final class Attachments {
     this.unit = unit;
     this.staged = new StagedFiles(folder);
     this.marks = new SavedMarks(unitFolder);
-    for (Attached each : folder.unsaved()) {
+    AttachmentFolder.Unsaved found = folder.unsaved();
+    for (Attached each : found.files()) {
       if (log != null && each.unit() == unit && !folder.wasQueued(each) && lacks(log, each)) {
-        folder.deleteNote(each);
+        if (!mend(NoteName.of(each), filesAt(log, each.position()))) {
+          folder.deleteNote(each);
+        }
       } else {
         remember(each);
       }
+    }
+    damaged.addAll(found.damaged());
+    if (log != null) {
+      mendNotes(position -> filesAt(log, position));
     }
     if (log != null) {
       forgetReplaced(log);
     }
     folder.deleteUnclaimed();
+  }
+
+  /** Gives the files of the unit's record at a position, or none if that cannot be read. */
+  public interface ListedFiles {
+    List<Attached> at(long position) throws IOException;
+  }
+
+  /** Writes damaged notes again, from their records. */
+  public void mendNotes(ListedFiles listed) throws IOException {
+    for (NoteName note : damaged) {
+      boolean _ = note.unit() == unit && mend(note, listed.at(note.position()));
+    }
+  }
+
+  private synchronized boolean mend(NoteName note, List<Attached> listed) {
+    Attached meant =
+        listed.stream().filter(each -> NoteName.of(each).equals(note)).findFirst().orElse(null);
+    if (meant == null) {
+      return false;
+    }
+    remember(meant);
+    whenNoted.run();
+    try {
+      folder.note(meant);
+    } catch (IOException _) {
+      // It is mended again at the next opening, unless the file is saved by then.
+    }
+    return true;
   }
 
   /** Keeps a copy for a record of any kind, with the type that the file's name suggests. */
@@ -157,7 +195,9 @@ public final class Attachments {
     Map<Attached, FileState> states = new HashMap<>();
     for (Attached each : files) {
       // Its copy also goes when it is saved.
-      if (unsaved.contains(each) && !folder.hasSound(each.file()) && unsaved.contains(each)) {
+      if (unsaved.contains(each)
+          && !folder.hasSound(each.file().hash())
+          && unsaved.contains(each)) {
         states.put(each, FileState.LOST);
       }
     }
@@ -212,12 +252,14 @@ public final class Attachments {
   }
 
   public long unsaved() {
-    return unsaved.size();
+    return (long) unsaved.size() + damaged.size();
   }
 
   /** How many attachments of those records are not saved. */
   public long unsaved(long from, long to) {
-    return unsaved.stream().filter(each -> each.isOf(unit, from, to)).count();
+    return Stream.concat(unsaved.stream().map(NoteName::of), damaged.stream())
+        .filter(note -> note.isOf(unit, from, to))
+        .count();
   }
 
   /** False once the unit has closed. */
@@ -227,13 +269,17 @@ public final class Attachments {
 
   /** What last went wrong since an attachment was saved, or nothing. */
   public String trouble() {
-    return trouble;
+    return damaged.stream().findAny().map(NoteName::advice).orElse(trouble);
   }
 
   /** Takes over the unsaved attachments in the folder of a unit that this one replaces. */
   public void adopt(Path otherUnitFolder, Entry cutOff) throws IOException {
     AttachmentFolder other = new AttachmentFolder(otherUnitFolder);
-    for (Attached each : other.unsaved()) {
+    AttachmentFolder.Unsaved found = other.unsaved();
+    if (!found.damaged().isEmpty()) {
+      throw new IOException(otherUnitFolder + "/" + found.damaged().getFirst().advice());
+    }
+    for (Attached each : found.files()) {
       // A later record is about to be copied, and its copy then names the file.
       boolean copied = each.unit() == cutOff.unit() && each.position() >= cutOff.size();
       // A backup may have the note of a file that was saved while it was made.
@@ -270,7 +316,7 @@ public final class Attachments {
     try (Attempts attempts = new Attempts()) {
       for (Attached each : unsaved) {
         if (each.erasable() == null
-            && each.isOf(unit, log.saved(), log.queued().size())
+            && NoteName.of(each).isOf(unit, log.saved(), log.queued().size())
             && each.unit() == unit
             && encrypted.contains(each.position())
             && lacks(log, each)) {
@@ -436,6 +482,7 @@ public final class Attachments {
       unmarked.add(attached);
       byHash.computeIfAbsent(attached.file().hash(), _ -> new ArrayList<>()).add(attached);
     }
+    damaged.remove(NoteName.of(attached));
   }
 
   private synchronized boolean await(BooleanSupplier condition, Duration timeout)
@@ -454,6 +501,12 @@ public final class Attachments {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while waiting for attachments.");
     }
+  }
+
+  private List<Attached> filesAt(UnitLog log, long position) {
+    UnitLog.Stretch kept =
+        position < log.queued().size() ? log.read(position, position + 1, 1) : null;
+    return kept == null ? List.of() : Attached.allOf(unit, position, kept.records().getFirst());
   }
 
   private static boolean lacks(UnitLog log, Attached attached) {

@@ -76,7 +76,7 @@ public final class StagedFiles {
   }
 
   public boolean canClaim(Attachment plain) {
-    return holds(plain) || folder.countUnclaimed(plain) > 0 || folder.hasSound(plain);
+    return holds(plain) || folder.countUnclaimed(plain) > 0 || folder.hasSound(plain.hash());
   }
 
   /** For a record that was not written after all. */

@@ -11,6 +11,7 @@ import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import muster.api.Times;
 import muster.client.table.Numerals;
+import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;
 
@@ -37,13 +38,6 @@ final class RowMapping {
           "MMM d, yyyy",
           "MMMM d, yyyy",
           "yyyy/M/d");
-
-  /**
-   * What people write for none, and what a spreadsheet leaves of a long number or a failed formula.
-   */
-  private static final Pattern NO_NAME =
-      Pattern.compile(
-          "(?i)[^\\p{L}\\p{N}]+|0|#?n/?a|none|null|nil|tb[acd]|unknown|#\\w+[!?]|#DIV/0!|[0-9]([.,][0-9]+)?E\\+[0-9]+");
 
   private final ImportRequest request;
   private final long latestMillis;
@@ -102,7 +96,7 @@ final class RowMapping {
   String name(Row row) {
     String name = joined(row, request.nameBy, "the name");
     for (String column : request.nameBy) {
-      if (NO_NAME.matcher(row.text(column)).matches()) {
+      if (Table.NO_NAME.matcher(row.text(column)).matches()) {
         throw new MalformedException(
             "the name is \""
                 + name

@@ -4,11 +4,19 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.Collection;
+import java.util.regex.Pattern;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a file, read once and in order. */
 public interface Table extends Closeable {
+  /**
+   * What people write for none, and what a spreadsheet leaves of a long number or a failed formula.
+   */
+  Pattern NO_NAME =
+      Pattern.compile(
+          "(?i)[^\\p{L}\\p{N}]+|0|#?n/?a|none|null|nil|tb[acd]|unknown|#\\w+[!?]|#DIV/0!|[0-9]([.,][0-9]+)?E\\+[0-9]+");
+
   /**
    * The next row that is not blank, or null at the end.
    *

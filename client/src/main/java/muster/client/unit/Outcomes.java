@@ -81,12 +81,19 @@ final class Outcomes {
         position,
         position + 1,
         deadline,
-        (record, id) ->
-            record
-                .details()
-                .attachments()
-                .forEach(file -> files.add(Attached.of(id.unit(), position, record, file))));
+        (record, id) -> files.addAll(Attached.allOf(id.unit(), position, record)));
     return files;
+  }
+
+  /** The same, but none if neither the outbox nor a hub shows that record. */
+  List<Attached> knownFilesAt(long position) throws IOException {
+    try {
+      return position < unit.progress().queued()
+          ? filesAt(position, Deadline.after(RULING_WAIT))
+          : List.of();
+    } catch (LogUnreadException _) {
+      return List.of();
+    }
   }
 
   /** For each position, a status that lists the denials around it, if a hub tells them. */

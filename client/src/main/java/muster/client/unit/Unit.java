@@ -403,6 +403,7 @@ public final class Unit implements Closeable {
       if (driver.await(node -> node.unsettled() == null, turn)) {
         if (ownOutbox) {
           forgetLostFiles(Long.MAX_VALUE);
+          attachments.mendNotes(outcomes::knownFilesAt);
           finishRestoring();
         }
         askDenials();

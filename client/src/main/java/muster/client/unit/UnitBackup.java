@@ -1,7 +1,9 @@
 package muster.client.unit;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -11,15 +13,16 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.client.attach.AttachmentFolder;
+import muster.client.attach.NoteName;
 import muster.client.outbox.OutboxBackup;
 import muster.client.outbox.OutboxInspector;
 import muster.client.read.ApiAccess;
 import muster.io.disk.FolderDisk;
+import muster.io.disk.FolderLock;
 import muster.proof.crypto.Hash;
-import muster.proof.log.Attachment;
-import muster.protocol.share.Attached;
 
 /** Copies a unit's folder, running or not, to a folder that appears whole or not at all. */
 public final class UnitBackup {
@@ -54,9 +57,14 @@ public final class UnitBackup {
     if (parent.startsWith(unit.path().toRealPath())) {
       throw new IOException("A backup cannot lie inside " + unit + ". Name a folder elsewhere.");
     }
+    String partName = whole.getFileName() + ".part";
+    deleteAbandoned(parent, partName);
     // The JDK closes a temporary folder to other users, as a key needs.
-    Path part = Files.createTempDirectory(parent, whole.getFileName() + ".part");
-    try {
+    Path part = Files.createTempDirectory(parent, partName);
+    try (FolderLock lock = FolderLock.tryTake(part)) {
+      if (lock == null) {
+        throw new IOException("Another backup to " + target + " is under way.");
+      }
       FolderDisk.at(part).open(MARK).close();
       copyBesideData(unit.path(), part);
       OutboxInspector.Sizes sizes =
@@ -80,16 +88,35 @@ public final class UnitBackup {
     }
   }
 
+  /** What a killed backup left has the unit's key, and takes the room that the next one needs. */
+  private static void deleteAbandoned(Path parent, String partName) throws IOException {
+    if (!Files.isReadable(parent)) {
+      return;
+    }
+    String parts = Pattern.quote(partName) + "\\d{10,}";
+    try (DirectoryStream<Path> left =
+        Files.newDirectoryStream(
+            parent,
+            each -> String.valueOf(each.getFileName()).matches(parts) && Files.isWritable(each))) {
+      for (Path part : left) {
+        try (FolderLock lock = FolderLock.tryTake(part)) {
+          if (lock != null) {
+            deleteTree(part);
+          }
+        }
+      }
+    }
+  }
+
   /** The files that both folders have yet to send, and of which the copy has no sound one. */
   private static List<Hash> lackingFiles(Path unit, Path copy) throws IOException {
     AttachmentFolder copied = new AttachmentFolder(copy);
-    Set<Attached> stillUnsaved = Set.copyOf(new AttachmentFolder(unit).unsaved());
-    return copied.unsaved().stream()
+    Set<NoteName> stillUnsaved = Set.copyOf(new AttachmentFolder(unit).notes());
+    return copied.notes().stream()
         .filter(stillUnsaved::contains)
-        .map(Attached::file)
+        .map(NoteName::file)
         .distinct()
         .filter(file -> !copied.hasSound(file))
-        .map(Attachment::hash)
         .toList();
   }
 
@@ -109,10 +136,25 @@ public final class UnitBackup {
           copyEntry(entry, target.resolve(name));
         } catch (NoSuchFileException replacedMeanwhile) {
           // It was a draft, which its writer has renamed.
+        } catch (IOException e) {
+          if (!target.endsWith(AttachmentFolder.NAME) || canRead(entry)) {
+            throw e;
+          }
+          // A note is mended by its name alone, and an empty file is then reported as damaged.
+          disk.replace(name, new byte[0]);
         }
       }
     }
     disk.syncFolder();
+  }
+
+  private static boolean canRead(Path file) {
+    try {
+      Files.copy(file, OutputStream.nullOutputStream());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static void copyEntry(Path entry, Path target) throws IOException {

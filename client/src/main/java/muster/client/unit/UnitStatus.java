@@ -114,7 +114,7 @@ public record UnitStatus(
         sizes.saved(),
         sizes.saved(),
         unsaved,
-        new AttachmentFolder(folder.path()).unsaved().size(),
+        new AttachmentFolder(folder.path()).notes().size(),
         unsaved == 0 ? needed : 0,
         needed,
         folder.self().revoked(),

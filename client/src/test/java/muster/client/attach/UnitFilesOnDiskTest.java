@@ -11,6 +11,9 @@ import java.util.List;
 import muster.client.outbox.Outbox;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Attachment;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.roster.ErasedKey;
 import muster.protocol.share.Attached;
 import muster.testkit.MemoryDisk;
@@ -70,12 +73,51 @@ class UnitFilesOnDiskTest {
     Attachment empty = files.add(new ByteArrayInputStream(new byte[0]), "image/png");
 
     noteAs040(photo, false);
-    assertThat(files.unsaved()).containsExactly(new Attached(UNIT, 0, "road", photo));
+    assertThat(files.unsaved().files()).containsExactly(new Attached(UNIT, 0, "road", photo));
     noteAs040(photo, true);
     Attached.Erasable erasable = new Attached.Erasable(new ErasedKey(1, 2), 3);
-    assertThat(files.unsaved()).containsExactly(new Attached(UNIT, 0, "road", photo, erasable));
+    assertThat(files.unsaved().files())
+        .containsExactly(new Attached(UNIT, 0, "road", photo, erasable));
     noteAs040(empty, true);
-    assertThat(files.unsaved()).contains(new Attached(UNIT, 0, "road", empty));
+    assertThat(files.unsaved().files()).contains(new Attached(UNIT, 0, "road", empty));
+  }
+
+  @Test
+  void aNoteIsMendedFromItsRecordWhicheverByteIsDamaged() throws IOException {
+    try (Outbox outbox = Outbox.open(new MemoryDisk(1), UNIT, Long.MAX_VALUE)) {
+      Attachments before = new Attachments(folder, UNIT, outbox);
+      Attached noted = new Attached(UNIT, 0, "road", add(before));
+      assertThat(before.note(noted)).isTrue();
+      FieldRecord record =
+          FieldRecord.of("road", "R", Op.SET, 0, "", List.of(), new byte[] {'1'}, new byte[0])
+              .with(Details.NONE.withAttachments(List.of(noted.file())));
+      outbox.append(List.of(record).iterator(), null);
+      outbox.sync();
+
+      Path note = folder.resolve(AttachmentFolder.NAME, NoteName.of(noted).text());
+      byte[] sound = Files.readAllBytes(note);
+      for (int at = 0; at < sound.length; at++) {
+        byte[] damaged = sound.clone();
+        damaged[at] ^= 1;
+        Files.write(note, damaged);
+
+        assertThat(new Attachments(folder, UNIT, null).unsaved(0, 2)).isOne();
+        assertThat(new Attachments(folder, UNIT, outbox).ready(1)).containsExactly(noted);
+        assertThat(note).hasBinaryContent(sound);
+      }
+    }
+  }
+
+  @Test
+  void aNoteThatCannotBeExaminedDoesNotPassForSaved() throws IOException {
+    Attached noted = new Attached(UNIT, 0, "road", add(new Attachments(folder, UNIT, null)));
+    Path note = folder.resolve(AttachmentFolder.NAME, NoteName.of(noted).text());
+    Files.createSymbolicLink(note, note);
+
+    Attachments attachments = new Attachments(folder, UNIT, null);
+
+    assertThat(attachments.unsaved()).isOne();
+    assertThat(attachments.trouble()).contains("is damaged");
   }
 
   private void noteAs040(Attachment file, boolean erasable) throws IOException {

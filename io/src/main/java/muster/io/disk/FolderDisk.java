@@ -5,9 +5,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -78,10 +80,21 @@ public final class FolderDisk implements Disk {
   public List<String> list() throws IOException {
     try (Stream<Path> paths = Files.list(folder)) {
       return paths
-          .filter(Files::isRegularFile)
+          .filter(FolderDisk::mayBeFile)
           .map(path -> path.getFileName().toString())
           .sorted()
           .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** One that cannot be examined must not pass for absent. Whoever opens it is told why. */
+  private static boolean mayBeFile(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+    } catch (IOException e) {
+      return !(e instanceof NoSuchFileException);
     }
   }
 

@@ -1,5 +1,6 @@
 package muster.protocol.share;
 
+import java.util.List;
 import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -48,6 +49,12 @@ public record Attached(
         unit, position, record.kind(), file, file.size() == 0 ? null : Erasable.of(record));
   }
 
+  public static List<Attached> allOf(long unit, long position, FieldRecord record) {
+    return record.details().attachments().stream()
+        .map(file -> of(unit, position, record, file))
+        .toList();
+  }
+
   public static Attached read(Decoder in) {
     return new Attached(
         in.i64(),
@@ -65,13 +72,6 @@ public record Attached(
   public boolean isErasedBy(Erasures orders) {
     return erasable != null
         && (orders.keys().contains(erasable.key) || orders.hasExpired(kind, erasable.timeMillis));
-  }
-
-  /**
-   * Whether it is of a unit's records {@code [from, to)}. One that it adopted counts as before all.
-   */
-  public boolean isOf(long own, long from, long to) {
-    return unit == own ? position >= from && position < to : from == 0;
   }
 
   /** A unit of 0.4.0 calls an empty file erasable too. */
