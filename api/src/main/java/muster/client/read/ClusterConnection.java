@@ -57,6 +57,7 @@ final class ClusterConnection implements ReadConnection {
   private final CaughtUpHubs<HubConnection> caughtUp = new CaughtUpHubs<>();
   private volatile ReadSoFar shown = ReadSoFar.NONE;
   private volatile @Nullable HubConnection lastRead;
+  private volatile @Nullable HubConnection holderOfShown;
   private volatile long movedNanos;
   private volatile long nextSearchNanos = System.nanoTime();
 
@@ -108,7 +109,7 @@ final class ClusterConnection implements ReadConnection {
       return remember(race(null, rules, hub -> read.at(hub, options)), options.at());
     }
     try {
-      return firstPage(options, read);
+      return options.confirmable() ? confirmablePage(options, read) : firstPage(options, read);
     } catch (MalformedException e) {
       throw new IOException("The hub's proof will not do: " + e.getMessage() + ".", e);
     }
@@ -188,6 +189,23 @@ final class ClusterConnection implements ReadConnection {
     return Collections.max(List.of(rest, Collections.min(List.of(wait, FIRST_WAIT))));
   }
 
+  /**
+   * Its frontier leaves out unsaved records, so only a plain read shows whether the hub has them.
+   */
+  private Reading confirmablePage(ReadOptions options, Read<Reading> read) throws IOException {
+    Reading page = firstPage(options, read);
+    Evidence evidence = page.evidence();
+    if (!fetchesProofs
+        || shown.equals(ReadSoFar.NONE)
+        || evidence == null
+        || !page.complete()
+        || makerOf(evidence.proofHash()).equals(holderOfShown)) {
+      return page;
+    }
+    Reading plain = firstPage(options.withConfirmable(false), read);
+    return page.relabelled(plain.status(), plain.reasons(), plain.unoffered());
+  }
+
   private Reading firstPage(ReadOptions options, Read<Reading> read) throws IOException {
     ReadSoFar before = shown;
     HubRace.Won<Reading> won =
@@ -219,6 +237,9 @@ final class ClusterConnection implements ReadConnection {
                             .map(Roster::of)
                             .toList(),
                         frontier));
+    if (!options.confirmable()) {
+      holderOfShown = lacking.isEmpty() ? won.hub() : null;
+    }
     if (!lacking.isEmpty()) {
       reading = ReadSoFar.label(reading, lacking, Duration.ofNanos(System.nanoTime() - movedNanos));
     }

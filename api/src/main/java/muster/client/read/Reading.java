@@ -97,7 +97,7 @@ public record Reading(
         : with(reasons, doubts, results, cursor, evidence.withProof(proof));
   }
 
-  Reading relabelled(String label, List<String> why, List<Range> notOffered) {
+  public Reading relabelled(String label, List<String> why, List<Range> notOffered) {
     return with(label, notOffered, why, doubts, results, cursor, evidence);
   }
 

@@ -190,6 +190,11 @@ class MovingReadersTest {
     assertThat(moved.provisional()).isTrue();
     assertThat(moved.reasons())
         .containsExactly("This hub lacks records that an earlier answer had: u1 #0.");
+    assertThat(
+            client
+                .query(ROADS, ReadOptions.RECENT.withFresh(PATIENCE).withConfirmable(true))
+                .reasons())
+        .isEqualTo(moved.reasons());
     cluster.cutOff(0, false);
     assertThat(
             keys(

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import muster.api.Names;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubReads;
@@ -15,12 +16,15 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
+import muster.proof.merge.Place;
 import muster.proof.merge.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Answers at one frontier, whose proof has been checked and has all that the unit knew. */
 public final class CheckedRead {
@@ -57,7 +61,8 @@ public final class CheckedRead {
     List<Evidence> signed = new ArrayList<>();
     for (Question question : questions) {
       ReadOptions options = signed.isEmpty() ? first.withProof() : citing(signed.getFirst());
-      Reading page = hub.query(question.canonicalOnly(), options);
+      Reading page =
+          ask(new AskedQueries(hub, _ -> known.folder().self().id()), question, null, options);
       pages.put(question, page);
       signed.add(evidenceIn(page));
     }
@@ -90,25 +95,44 @@ public final class CheckedRead {
 
   /** A question that was not among the first is asked now, at the same frontier. */
   public Answer firstPage(Question question) throws IOException {
-    return evidenceIn(page(question)).decoded();
+    return evidenceIn(page(question, null)).decoded();
   }
 
   /** Goes through every page of an answer. */
   public void visit(Question question, Consumer<Result> visitor) throws IOException {
     Question whole = question.withLimit(Page.MAX_LIMIT);
-    for (Reading page = page(whole); ; page = page(whole.withCursor(page.cursor()))) {
-      evidenceIn(page).decoded().results().forEach(visitor);
-      if (page.cursor() == null) {
+    Reading page = page(whole, null);
+    while (true) {
+      Answer answer = evidenceIn(page).decoded();
+      answer.results().forEach(visitor);
+      if (answer.next() == null) {
         return;
       }
+      if (page.cursor() == null) {
+        throw new IOException("The hub withholds the rest of its answer. Ask another hub.");
+      }
+      page = page(whole.withCursor(page.cursor()), answer.next());
     }
   }
 
-  private Reading page(Question question) throws IOException {
-    Reading known = firstPages.get(question);
-    return known != null
-        ? known
-        : hub.query(question.canonicalOnly(), ReadOptions.RECENT.citing(file.proof().hash()));
+  private Reading page(Question question, @Nullable Place after) throws IOException {
+    Reading known = after == null ? firstPages.get(question) : null;
+    if (known != null) {
+      return known;
+    }
+    var queries = new AskedQueries(hub, new Names(proof.roster())::idOf);
+    return ask(queries, question, after, ReadOptions.RECENT.citing(file.proof().hash()));
+  }
+
+  private static Reading ask(
+      AskedQueries queries, Question question, @Nullable Place after, ReadOptions options)
+      throws IOException {
+    try {
+      return queries.ask(question, after, options);
+    } catch (MalformedException e) {
+      throw new IOException(
+          "The hub's answer will not do: " + e.getMessage() + ". Ask another hub.", e);
+    }
   }
 
   private static ReadOptions citing(Evidence earlier) {

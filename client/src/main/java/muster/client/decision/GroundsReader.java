@@ -20,14 +20,12 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.check.Checker;
-import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
-import muster.proof.merge.Query;
 import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +106,11 @@ final class GroundsReader {
         return readChecked(options, witnessMillis - nowMillis);
       }
     }
-    return new Read(readings.getLast(), grounds, advice);
+    Reading withProof = readings.getLast();
+    List<Reading.Range> unoffered =
+        readings.stream().flatMap(reading -> reading.unoffered().stream()).distinct().toList();
+    return new Read(
+        withProof.relabelled(withProof.status(), withProof.reasons(), unoffered), grounds, advice);
   }
 
   /** The file, with what shows whether those records are new to each sum that they change. */
@@ -196,7 +198,7 @@ final class GroundsReader {
   }
 
   private Evidence signed(Question question, Hash proof) throws IOException {
-    Reading reading = ask(question.canonicalOnly(), ReadOptions.RECENT.citing(proof));
+    Reading reading = ask(question, ReadOptions.RECENT.citing(proof));
     Evidence evidence = reading.evidence();
     if (evidence == null) {
       throw new IOException(String.join(" ", reading.reasons()));
@@ -241,7 +243,7 @@ final class GroundsReader {
       boolean last = questions.isEmpty();
       Reading reading;
       try {
-        reading = ask(asked.getKey().canonicalOnly(), last ? options.withProof() : options);
+        reading = ask(asked.getKey(), last ? options.withProof() : options);
       } catch (ApiException e) {
         boolean forbidden = e.httpStatus() == HttpURLConnection.HTTP_FORBIDDEN;
         throw forbidden && !terms.judged().contains(asked.getValue())
@@ -263,44 +265,7 @@ final class GroundsReader {
     return readings;
   }
 
-  /** Other hubs confirm whatever was signed, so an easier question could hide a row. */
   private Reading ask(Question question, ReadOptions options) throws IOException {
-    Reading reading = hub.query(question, options);
-    Evidence evidence = reading.evidence();
-    if (evidence != null) {
-      Query signed = Query.decode(evidence.attested().attestation().query().toArray());
-      MalformedException.require(
-          signed.page().after() == null && asks(question.subject(), signed.with(Page.FIRST)),
-          "it answers another question");
-      MalformedException.require(
-          signed.page().limit() >= (question.limit() == 0 ? Page.FIRST.limit() : question.limit()),
-          "it answers with a shorter page than was asked for");
-    }
-    return reading;
-  }
-
-  /** Which rules of doubt will do is for {@link Grounds} to say. */
-  private boolean asks(Question.Subject subject, Query query) {
-    return switch (subject) {
-      case Question.Keyed(String kind, String key, _, boolean history) ->
-          query.equals(
-              history
-                  ? new Query.History(Keys.one(kind, key), Page.FIRST)
-                  : new Query.Values(Keys.one(kind, key), Page.FIRST));
-      case Question.OverruledOn(String kind, String key) ->
-          query.equals(new Query.Overruled(Keys.one(kind, key), Page.FIRST));
-      case Question.DoubtsOn(String kind, String key) ->
-          query instanceof Query.Doubts doubts && doubts.keys().equals(Keys.one(kind, key));
-      case Question.CountsOn(String kind, String key) ->
-          query.equals(new Query.Counts(Keys.one(kind, key), Page.FIRST));
-      case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
-          query.equals(new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, Page.FIRST));
-      case Question.RequestedOn(String kind, String key, _, String requestId) -> {
-        Keys keys = key == null ? Keys.all(kind) : Keys.one(kind, key);
-        long self = known.folder().self().id();
-        yield query.equals(new Query.Requested(keys, self, requestId, Page.FIRST));
-      }
-      default -> false;
-    };
+    return new AskedQueries(hub, _ -> known.folder().self().id()).ask(question, null, options);
   }
 }

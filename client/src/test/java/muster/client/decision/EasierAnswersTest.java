@@ -10,6 +10,7 @@ import java.util.List;
 import muster.api.TokenGrant;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
+import muster.client.count.Resolver;
 import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -174,6 +175,24 @@ class EasierAnswersTest {
             take("T1", new ChoosingHub(cluster.hub, EasierAnswersTest::unlessOfDecisions, all))
                 .tookStock())
         .isFalse();
+  }
+
+  @Test
+  void aKeyIsNotResolvedWithTheReportsOfAnother() throws IOException {
+    upgrade();
+    desk.save("{'kind':'road','key':'R7','op':'set','value':'open'}");
+    desk.save("{'kind':'road','key':'R12','op':'set','value':'closed'}");
+    Choice swap =
+        asked ->
+            asked.subject() instanceof Question.DoubtsOn
+                ? Question.of(new Question.DoubtsOn("road", "r12")).withLimit(asked.limit())
+                : asked;
+    Resolver resolver = new Resolver("road", "R7", "\"open\"", List.of());
+
+    assertThatThrownBy(
+            () -> resolver.resolve(desk, new ChoosingHub(cluster.hub, swap), Duration.ZERO))
+        .hasMessageContaining("it answers another question");
+    assertThat(desk.end().size()).isEqualTo(3);
   }
 
   private static Question unlessOfDecisions(Question asked) throws ApiException {
