@@ -7,7 +7,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ $labels.instance }} does not answer. Start it; if its disk is gone, see "A destroyed hub".'
+          summary: '{{ $labels.instance }} does not answer. Start it; if its disk is gone, see "A destroyed hub". If it runs, it may be lost, and so refuse a cluster token: see `muster status`.'
 
       - alert: MusterCannotSave
         expr: muster_hubs_saving < muster_hubs_to_save

@@ -1,10 +1,32 @@
-# Limits of privacy that stay
+# Leads on privacy and grants
 
-Each was weighed by reading the code. None of these changes was built.
+Each of these was suspected from the manual or the code, and then tried.
 
-| Proposal | Why not |
+| Lead | Result |
 |---|---|
-| A default expiry for cluster tokens | A hub that is cut off would still take a revoked token until then. A month bounds little, and a day stops every dashboard whose authority is out of reach |
-| Encrypt the index that a query of an export leaves in `TMPDIR` | It has only ciphertexts of protected kinds, and no record key. Its plain values are in the export too, and only its owner can read its folder |
-| Refuse a bare `add` on an erased key | An amount is never hidden or erased. Refusing it would refuse each later version of a ledger that has that row |
-| Drop the keyed hashes that a writer's own key can test | [Sealed kinds](sealing.md#telling-equal-values-apart-and-what-that-leaks) shows that changed reports would then be lost in silence |
+| A unit that was away writes a sealed kind in the clear | [Fixed](protecting-late.md) |
+| So does a unit of 0.3 | It stays. Refusing to seal while one is seen would have all other units write in the clear too, and a hub that refused its record would block its later reports |
+| `erased` says "Erased" while plain records remain | [Fixed](bugs/erased-passes-over-plain-records.md), [also in other spellings](bugs/erase-misses-look-alike-of-kind-and-key.md) |
+| A decision that quotes a hidden field outlives an erasure | `erase` names it |
+| Cluster tokens never expire | [Fixed](bugs/cluster-tokens-never-expire.md) |
+| A killed query leaves values in `TMPDIR` | [Fixed](bugs/killed-query-leaves-values-in-tmpdir.md) |
+| A read error makes `KeyFinder` miss keys for good | [Fixed](bugs/summary-hides-keys-of-unread-sector.md) |
+| A wrong use of a quota passes for exact | [Fixed](bugs/forked-unit-takes-other-branchs-quota.md) |
+| A shared token file changes its owner when a reader notes new hubs in it | The file is now left alone in that case. There is no test, since that needs two users |
+| A failed listing of shares passes for an empty one | Not so any more, by reading: `ShareFiles` keeps no such listing |
+| A new grant is missed on a slow link | Not so any more, by reading: [an append waits for the roster](bugs/slow-link-writes-sealed-kind-in-clear.md) |
+| `MusterHubLost` cannot fire under a cluster token | True, but the refused scrape fires `MusterHubDown` sooner, whose text now says so |
+| A bare `add` is taken on an erased key | It stays. An amount is never hidden or erased, and refusing it would refuse each later version of a ledger that has that row |
+| A writer's own key can test its keyed hashes | It stays. [Sealed kinds](sealing.md#telling-equal-values-apart-and-what-that-leaks) shows that changed reports would otherwise be lost in silence |
+
+## Searching for what is left
+
+Three tests search every file for planted secrets, as bytes, in hexadecimal and in base64.
+
+| Test | After | For |
+|---|---|---|
+| `MarkedNamesTest` | Kills of real processes, restores and a change of hubs. It reads their logs too | Names, and erased keys |
+| `NoTraceTest` | Imports, a carry, backups, exports, restores, and a unit whose disk refuses changes from each of 16 calls on | Names, photos and files, their SHA-256, SHA-1 and MD5, and erased keys |
+| `PhonesTest` | A form that comes in parts, and a kill | Its answer, XML and photo, and those hashes |
+
+None searches for the hash of an erased key, which each record states by design. A key is 16 random bytes, so that confirms no guess.

@@ -1,4 +1,5 @@
 package muster.client.read;
+import java.util.Map;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -72,7 +73,7 @@ public record ApiAccess(
   }
 
   /**
-   * Notes other hubs in the file, which keeps its permissions. One that cannot be written stays.
+   * Notes other hubs in the file, unless it cannot be written, or would change its owners.
    */
   static void update(Path hub, ClusterHubs hubs) {
     try {
@@ -84,6 +85,9 @@ public record ApiAccess(
       Path draft = file.resolveSibling("." + UUID.randomUUID() + ".draft");
       try {
         Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES);
+        if (!ownersOf(draft).equals(ownersOf(file))) {
+          return;
+        }
         byte[] json =
             ApiJson.MAPPER
                 .writerWithDefaultPrettyPrinter()
@@ -96,6 +100,11 @@ public record ApiAccess(
     } catch (IOException _) {
       // The next client learns the hubs again.
     }
+  }
+
+  private static Map<String, Object> ownersOf(Path file) throws IOException {
+    boolean hasGroup = file.getFileSystem().supportedFileAttributeViews().contains("posix");
+    return Files.readAttributes(file, hasGroup ? "posix:owner,group" : "owner:owner");
   }
 
   /** Whether a client of the other does for this one too, since it follows the hubs by itself. */

@@ -128,7 +128,7 @@ final class HubRace<T> {
   /** Whether every hub would refuse the request so. */
   private static boolean isFinal(@Nullable Throwable failure) {
     return failure instanceof ApiException refusal
-        ? refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR
+        ? refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR && !ClusterToken.EXPIRED.equals(refusal.getMessage())
         : failure instanceof Error;
   }
 

@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say what a new token allows. */
 final class GrantOptions {
+  private static final Duration CLUSTER_TOKEN_LIFE = Duration.ofDays(90);
+
   private static final String ROLES =
       "read (status, proofs, and queries of its kinds), audit (also raw records, of every kind) or"
           + " admin (everything).";
@@ -36,10 +38,12 @@ final class GrantOptions {
   @Option(
       names = "--expires",
       paramLabel = "D",
-      description = "It stops working after D, such as 30d.")
-  private @Nullable Duration life;
+      description = "It stops working after D, such as 30d (default for a cluster token: 90d).")
+  private @Nullable Duration given;
 
-  Grant grantTo(String name) {
+  /** Nothing but its expiry stops a cluster token at a hub that is cut off. */
+  Grant grantTo(String name, boolean atEveryHub) {
+    Duration life = given == null && atEveryHub ? CLUSTER_TOKEN_LIFE : given;
     Role role = Role.granted(roleWord);
     if (role == null) {
       throw CommandFailure.badInput("There is no role " + roleWord + ".", "Choose " + ROLES);

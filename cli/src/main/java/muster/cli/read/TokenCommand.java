@@ -84,8 +84,8 @@ public final class TokenCommand {
       @Mixin Output output)
       throws IOException {
     requireName(name);
-    Grant grant = options.grantTo(name);
     IssuedTokens issued = IssuedTokens.in(folder);
+    Grant grant = options.grantTo(name, issued != null);
     if (home != null && (issued == null || file == null)) {
       throw CommandFailure.badInput("--home goes with the authority's folder and -o.", "");
     }
@@ -93,6 +93,9 @@ public final class TokenCommand {
         issued == null ? addForOne(folder, grant, file) : addForAll(issued, grant, home, file);
     if (file == null) {
       output.result(Described.of(grant, false, token, null), token);
+      if (grant.expires() != null) {
+        output.progress(text(grant));
+      }
     } else {
       output.result(Described.of(grant, false, null, file), "Wrote " + file + ". " + text(grant));
     }

@@ -88,6 +88,12 @@ final class AdministeredCluster implements AutoCloseable {
     return this;
   }
 
+  void startRestored(String name) throws IOException {
+    HubFolder folder = HubFolder.open(dir(name));
+    HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
+    running.put(name, Hub.start(folder, restored, HubParts.real(folder)));
+  }
+
   /** Starts a hub on a disk of which one method does something else. */
   void startOnDiskWhose(String method, Callable<?> instead, String name, HubOptions options)
       throws IOException {

@@ -272,7 +272,7 @@ class EraseTest extends OnAFreshCluster {
     RecordId id = write("C-1", 1).id();
     site.total("h0");
     site.stop("h0", "h1", "h2");
-    startRestored();
+    site.startRestored("h0");
     Path auditor = root.resolve("auditor");
     Path file = root.resolve("export");
     muster("token", "add", site.dir("h0"), "--name=a", "--role=audit", "-o", auditor).exitedWith(0);
@@ -294,14 +294,14 @@ class EraseTest extends OnAFreshCluster {
     String leaked = ApiAccess.read(site.dir("h0")).token();
     site.stop("h0");
     Path backup = site.copy("h0", "backup");
-    startRestored();
+    site.startRestored("h0");
     assertThat(statusOf("/v1/status", leaked)).isEqualTo(200);
 
     muster("token", "revoke", site.dir("h0"), "--name=hub").exitedWith(0);
     site.stop("h0");
     Files.move(site.dir("h0"), site.dir("aside"));
     Files.move(backup, site.dir("h0"));
-    startRestored();
+    site.startRestored("h0");
     assertThat(statusOf("/v1/status", leaked)).isEqualTo(401);
     assertThat(statusOf("/v1/status", ApiAccess.read(site.dir("h0")).token())).isEqualTo(200);
   }
@@ -314,18 +314,13 @@ class EraseTest extends OnAFreshCluster {
     site.total("h0");
     site.stop("h0", "h1", "h2");
 
-    startRestored();
+    site.startRestored("h0");
 
     URLConnection query = get("/v1/query?kind=casualty", ApiAccess.read(site.dir("h0")).token());
     try (InputStream reply = query.getInputStream()) {
       assertThat(reply).asString(StandardCharsets.UTF_8).contains("C-1").doesNotContain("Jane Doe");
     }
     assertThat(muster("token", "list", site.dir("h0")).out()).doesNotContain("desk");
-  }
-
-  private void startRestored() throws IOException {
-    HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
-    site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", restored);
   }
 
   private HttpURLConnection get(String path, String token) throws IOException {

@@ -163,22 +163,12 @@ class MarkedNamesTest extends OnAFreshCluster {
     return records.stream().filter(record -> record.key().equals(key)).toList();
   }
 
-  /** As bytes, in hexadecimal or in base 64. */
   private List<Path> filesWithKeyOf(FieldRecord record) {
-    byte[] key = record.recordKey().toArray();
-    List<Path> found = new ArrayList<>();
     try {
-      for (String form :
-          List.of(
-              new String(key, StandardCharsets.ISO_8859_1),
-              HexFormat.of().formatHex(key),
-              Base64.getEncoder().encodeToString(key))) {
-        found.addAll(ByteSearch.filesWith(form, root));
-      }
+      return ByteSearch.filesWithAnyOf(List.of(record.recordKey().toArray()), root);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return found;
   }
 
   private void start(String role, String... names) throws IOException, InterruptedException {

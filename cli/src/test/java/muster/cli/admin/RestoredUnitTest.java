@@ -1,4 +1,7 @@
 package muster.cli.admin;
+import muster.proof.roster.WriteGrant;
+import java.util.Map;
+import muster.client.unit.QuotaUse;
 
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -94,13 +97,37 @@ class RestoredUnitTest extends OnAFreshCluster {
   }
 
   @Test
+  void eachBranchCountsItsOwnBytesAgainstAQuota() throws IOException {
+    site.copy("u0", "restored");
+    Map<String, FieldRecord> written =
+        Map.of("u0", parse(DELIVERY.formatted(1)), "restored", parse(CASUALTY));
+    for (String copy : written.keySet()) {
+      try (Unit unit = offline(copy)) {
+        unit.append(written.get(copy));
+      }
+    }
+    site.start("h0", "h1");
+    written.keySet().forEach(copy -> muster("flush", site.dir(copy), "--wait=60s").exitedWith(0));
+    site.total("h0");
+    site.sign("set", "u0", "--quota=1MB", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    for (String copy : written.keySet()) {
+      try (Unit unit = settled(copy)) {
+        QuotaUse use = QuotaUse.noted(unit.folder(), unit.roster().grants(unit.id()));
+        assertThat(use.upTo(1, unit.folder()).exact().bytes())
+            .isEqualTo(WriteGrant.bytesOf(written.get(copy)));
+      }
+    }
+  }
+
+  @Test
   void aHubThatMayHaveLostARevocationShowsNoRecord() throws IOException {
     site.copy("u0", "restored");
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
     settled("restored").close();
     site.stop("h0", "h1");
-    HubOptions lost = new HubOptions(true, null, HubOptions.DEFAULT.api());
-    site.startOnDiskWhose("freeBytes", () -> 1L << 40, "h0", lost);
+    site.startRestored("h0");
 
     try (Unit unit = Unit.open(site.dir("restored"), UnitOptions.defaults().withHubs(List.of(0)))) {
       assertThatThrownBy(() -> unit.readLog(0, 1, Duration.ofSeconds(3), (_, _) -> {}))

@@ -291,7 +291,8 @@ class PhonesTest {
     phone.send(xml, Map.of("1.jpg", photo)).is(201, "Saved");
     kill(0);
 
-    assertThat(ByteSearch.filesWith("MARKED", cluster.folder.unit(0))).isEmpty();
+    List<byte[]> secrets = List.of("MARKED".getBytes(UTF_8), xml.getBytes(UTF_8), photo);
+    assertThat(ByteSearch.filesWithTraceOf(secrets, cluster.folder.unit(0))).isEmpty();
     assertThat(value("casualty", "w/1").path("remark").asText()).isEqualTo("MARKED");
     assertThat(written(0)).isEqualTo(1);
   }

@@ -72,6 +72,13 @@ class ClusterTokensTest {
   }
 
   @Test
+  void aTokenExpiresThoughNobodySaidWhen() throws IOException {
+    add("desk", "--kind", "road");
+
+    assertThat(muster("token", "list", authority, "--json").json().hasNonNull("expires")).isTrue();
+  }
+
+  @Test
   void aTokenIsWorthNothingIfItIsChangedOrLacksItsSecret() throws IOException {
     ApiAccess access = add("trucks", "--kind", "road");
     ClusterToken token = parsed(access);

@@ -103,9 +103,9 @@ public final class GrantCheck {
   }
 
   private QuotaUse count(Grants grants) {
-    QuotaUse noted = QuotaUse.noted(folder, grants);
     long size = outbox.appended().size();
     try {
+      QuotaUse noted = QuotaUse.noted(folder, grants);
       if (noted.atLeast().records() < size) {
         outbox.syncUpTo(size);
       }

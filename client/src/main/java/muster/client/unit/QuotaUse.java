@@ -1,4 +1,6 @@
 package muster.client.unit;
+import java.util.Objects;
+import muster.client.outbox.OtherCopies;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,13 +31,18 @@ public record QuotaUse(Used atLeast, Used exact) {
     return new QuotaUse(used, used);
   }
 
-  /** The unit's last note, or the authority's figure if that is exact for more of the log. */
-  public static QuotaUse noted(UnitFolder folder, Grants grants) {
-
+  /**
+   * The unit's last note, or the authority's figure if that is exact for more of the log. Once
+   * another copy of the unit has written, that figure may be of another branch.
+   */
+  public static QuotaUse noted(UnitFolder folder, Grants grants) throws IOException {
     QuotaUse noted = stored(folder);
-    return noted != null && noted.exact.records() >= grants.used().records()
-        ? noted
-        : exactly(grants.used());
+    if (noted != null && noted.exact.records() >= grants.used().records()) {
+      return noted;
+    }
+    return OtherCopies.end(folder.disk()) == 0
+        ? exactly(grants.used())
+        : Objects.requireNonNullElse(noted, exactly(Used.NOTHING));
   }
 
   /** Drops a note that counts more records than the log has, since it is of another log. */

@@ -212,8 +212,14 @@ public final class Tokens {
   Grant grantOf(String token) throws ApiException {
     if (token.indexOf('.') != token.lastIndexOf('.')) {
       TokenGrant signed = cluster == null ? null : cluster.grantOf(token);
-      return unlessExpired(
-          signed == null || Files.exists(blockOf(signed.id())) ? null : Grant.of(signed));
+      if (signed == null || Files.exists(blockOf(signed.id()))) {
+        return Grant.NOTHING;
+      }
+      Grant grant = Grant.of(signed);
+      if (grant.expiredAt(clock.instant())) {
+        throw new ApiException(401, ClusterToken.EXPIRED);
+      }
+      return grant;
     }
     String name = token.substring(0, Math.max(0, token.indexOf('.')));
     TokenFile file = isName(name) ? read(name) : null;

@@ -1,4 +1,5 @@
 package muster.hub.read;
+import muster.hub.index.kv.EncryptedHome;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -69,7 +70,7 @@ public final class ExportReads implements AutoCloseable {
     } else {
       temporary = null;
     }
-    index = QueryIndex.start(temporary == null ? new MemoryHome() : temporary);
+    index = QueryIndex.start(temporary == null ? new MemoryHome() : new EncryptedHome(temporary));
     answerer = new Answerer(index);
     Runtime.getRuntime().addShutdownHook(cleanUp);
     index.follow(held);
@@ -164,7 +165,7 @@ public final class ExportReads implements AutoCloseable {
     }
   }
 
-  /** It has keys and small values, so it must not outlast even a command that is interrupted. */
+  /** It has kinds and keys, so it must not outlast even a command that is interrupted. */
   private void deleteIndex() {
     index.close();
     if (temporary != null) {

@@ -23,6 +23,7 @@ final class KeyFinder {
   private final Parts parts;
   private final KeySlot.Visitor visitor;
   private boolean awaitsRepair;
+  private boolean hasReadAll = true;
 
   /** The visitor's offsets are addresses. */
   KeyFinder(Parts parts, KeySlot.Visitor visitor) {
@@ -49,6 +50,11 @@ final class KeyFinder {
       at = next;
     }
     return !awaitsRepair;
+  }
+
+  /** False if a sector could not be read. It may have keys, and be readable another day. */
+  boolean hasReadAll() {
+    return hasReadAll;
   }
 
   private void searchBatch(BatchHeader frame, List<Write> writes) {
@@ -161,6 +167,7 @@ final class KeyFinder {
               Math.min(
                   to - at, BadSectors.SECTOR_BYTES - (at - fileStart) % BadSectors.SECTOR_BYTES);
       byte[] piece = parts.segments.read(at, length);
+      hasReadAll &= piece != null;
       if (piece != null) {
         System.arraycopy(piece, 0, bytes, (int) (at - from), length);
       }

@@ -99,12 +99,13 @@ final class KeyWipe {
     parts.segments.cutOverlap(start);
     KeySummary left = KeySummary.empty();
     SlotsToWipe slots = new SlotsToWipe(orders, left::add);
-    boolean sound = new KeyFinder(parts, slots).search(start, end);
+    KeyFinder finder = new KeyFinder(parts, slots);
+    boolean sound = finder.search(start, end);
     awaitsRepair |= !sound;
     wiper.wipe(name, slots.offsetsFrom(start));
     Hash stamp = parts.disk.stampOf(name);
     // Good copies of damaged records, or a batch since, would bring keys that the summary lacks.
-    if (sound && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {
+    if (sound && finder.hasReadAll() && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {
       left.save(parts.disk, name, stamp);
     }
   }

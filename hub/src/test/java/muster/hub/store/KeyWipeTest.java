@@ -159,6 +159,31 @@ class KeyWipeTest {
   }
 
   @Test
+  void aSectorThatCanBeReadAgainIsSearchedAtTheNextStart() throws IOException {
+    Erasures all = new Erasures(Set.of(), Map.of("casualty", Long.MAX_VALUE));
+    Store store = Stores.open(disk);
+    append(store, 40);
+    while (Stores.segments(disk).size() < 2) {
+      append(store, 40);
+    }
+    store.forget(new Damage(UNIT, 0, 1, records.size()));
+    Stores.commitAll(store);
+    String segment = Stores.segments(disk).getFirst();
+    int sector = BadSectors.SECTOR_BYTES;
+    byte[] unread = Arrays.copyOfRange(disk.readAll(segment), sector, 2 * sector);
+    disk.spoil(segment, sector);
+    assertThat(wipe(store, all)).isTrue();
+    MemoryDisk later = disk.afterPowerCut();
+    try (DiskFile file = later.open(segment)) {
+      file.write(sector, unread);
+      file.sync();
+    }
+
+    assertThat(wipe(Stores.open(later), all)).isTrue();
+    assertThat(keysLeft(later)).isEmpty();
+  }
+
+  @Test
   void syncsThatFailForAWhileLeaveNoKeyThatOnlySeemsWiped() throws IOException {
     filled(60).close();
     for (int call = 0; call < 300; call++) {
