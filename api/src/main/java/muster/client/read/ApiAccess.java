@@ -1,5 +1,4 @@
 package muster.client.read;
-import java.util.Map;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.UUID;
 import muster.api.ApiJson;
 import muster.io.disk.BoundedFile;
@@ -72,9 +72,7 @@ public record ApiAccess(
         json.path("certificate").textValue());
   }
 
-  /**
-   * Notes other hubs in the file, unless it cannot be written, or would change its owners.
-   */
+  /** Notes other hubs in the file, unless it cannot be written, or would change its owners. */
   static void update(Path hub, ClusterHubs hubs) {
     try {
       Path file = fileAt(hub).toRealPath();

@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import muster.api.ClusterToken;
 import muster.api.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,8 @@ final class HubRace<T> {
   /** Whether every hub would refuse the request so. */
   private static boolean isFinal(@Nullable Throwable failure) {
     return failure instanceof ApiException refusal
-        ? refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR && !ClusterToken.EXPIRED.equals(refusal.getMessage())
+        ? refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR
+            && !ClusterToken.EXPIRED.equals(refusal.getMessage())
         : failure instanceof Error;
   }
 

@@ -131,9 +131,13 @@ public final class ForkResolution {
             open.stream()
                 .anyMatch(tip ->
                     tip.unit(unit.id()) != null
-                        && !carrying.presentGrant(unit.id()).includes(tip.presentGrant(unit.id()))))
+                        && !grantsOf(unit, carrying).includes(grantsOf(unit, tip))))
         .map(UnitInfo::name)
         .toList();
+  }
+
+  private static Grants grantsOf(UnitInfo unit, Roster branch) {
+    return Objects.requireNonNullElse(branch.grants(unit.id()), Grants.UNLIMITED);
   }
 
   /** The same in as many records as its length needs. */

@@ -20,6 +20,7 @@ import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
+import muster.hub.net.LinkHooks;
 import muster.io.disk.Disk;
 import muster.protocol.view.HubView;
 
@@ -86,6 +87,12 @@ final class AdministeredCluster implements AutoCloseable {
       running.put(name, Hub.start(HubFolder.open(dir(name))));
     }
     return this;
+  }
+
+  void startWithLinks(String name, LinkHooks links) throws IOException {
+    HubFolder folder = HubFolder.open(dir(name));
+    running.put(
+        name, Hub.start(folder, HubOptions.DEFAULT, HubParts.real(folder).withLinks(links)));
   }
 
   void startRestored(String name) throws IOException {

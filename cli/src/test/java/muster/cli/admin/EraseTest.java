@@ -23,7 +23,6 @@ import muster.client.read.HubClient;
 import muster.client.read.KeyState;
 import muster.client.read.WantedKey;
 import muster.client.unit.Unit;
-import muster.hub.HubOptions;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.NodeFolder;
 import muster.proof.log.Attachment;

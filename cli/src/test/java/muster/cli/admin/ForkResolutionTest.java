@@ -171,7 +171,13 @@ class ForkResolutionTest {
     assertThat(resolved.apply(granting(fork, "road,note", "500MB")))
         .isEqualTo(Grants.only(grant("road,stock,note", "500MB")));
     assertThat(resolved.apply(granting(fork, "road:R1", "100MB")))
-        .isEqualTo(stock.grants(unit).replacedBy(grant("road:R1", "100MB"), List.of(end)));
+        .isEqualTo(Grants.only(grant("road:R1,stock", "100MB")));
+
+    List<Roster> clash = List.of(granting(fork, "*", "100MB"), granting(fork, "road:R1", "100MB"));
+    assertThat(
+            new ForkResolution(clash.getFirst(), clash, _ -> List.of(end)).carrying().grants(unit))
+        .isEqualTo(
+            clash.getFirst().grants(unit).replacedBy(grant("road:R1", "100MB"), List.of(end)));
   }
 
   @Test

@@ -17,7 +17,6 @@ import muster.cli.cluster.ByteSearch;
 import muster.client.input.RecordJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
-import muster.hub.HubOptions;
 import muster.io.disk.FolderDisk;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;

@@ -82,7 +82,7 @@ final class Driver implements UploadRunner.RecordSide {
     this.progress = node.progress();
     this.roster = node.roster();
     this.uploads = new UploadRunner(attachments, this, options.clock());
-    this.denials = new KnownDenials(folder);
+    this.denials = new KnownDenials(folder, outbox);
     this.ownLog = new OwnLogRequests(folder.self().id(), this);
   }
 
@@ -181,23 +181,31 @@ final class Driver implements UploadRunner.RecordSide {
   }
 
   /**
-   * Asks the hub in use which of these saved records are denied, unless that is known. Returns
-   * false if there is no hub, or none has said in time.
+   * Asks the hub in use which of these saved records are denied, unless that is known. It leaves a
+   * hub that is silent or wrong. Returns false if there is no hub, or none has said in time.
    */
   boolean askDenials(Entry saved, Duration timeout) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Deadline deadline = Deadline.after(timeout);
     long rosterSize = roster.size();
-    while (!denials.covers(saved.size(), rosterSize)) {
+    for (boolean hasLeft = false; !denials.covers(saved.size(), rosterSize); ) {
       long link = link();
-      Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      if (!takesQuestions(link) || !left.isPositive()) {
+      if (!takesQuestions(link) || deadline.isOver()) {
         return false;
       }
+      Deadline due = denials.dueFrom(link);
       send(link, denials.question(rosterSize, saved));
-      await(
-          now ->
-              denials.covers(saved.size(), rosterSize) || (now.link() >= 0 && now.link() != link),
-          left);
+      boolean heard =
+          await(
+              now ->
+                  denials.covers(saved.size(), rosterSize)
+                      || (now.link() >= 0 && now.link() != link),
+              deadline.leftUpTo(due.left()));
+      if (!heard && denials.givesUpOn(link)) {
+        handle(new UnitEvent.Closed(link, "did not say which records are denied"));
+        deadline = hasLeft ? deadline : Deadline.after(timeout);
+        hasLeft = true;
+        await(now -> now.link() >= 0, deadline.left());
+      }
     }
     return true;
   }
@@ -224,7 +232,7 @@ final class Driver implements UploadRunner.RecordSide {
     lock.lock();
     try {
       if (!stopped && event instanceof UnitEvent.Received(long _, GrantMessage.TellDenials told)) {
-        denials.receive(told, outbox);
+        denials.receive(told, roster.grants(folder.self().id()));
       } else if (event instanceof UnitEvent.Received(long _, OwnLogMessage told)) {
         ownLog.receive(told);
       } else if (!stopped) {

@@ -2,14 +2,16 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
+import muster.client.outbox.Outbox;
 import muster.io.disk.NodeOwner;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
+import muster.proof.roster.Grants;
 import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
-import muster.protocol.unit.UnitLog;
 import muster.protocol.wire.GrantMessage.AskDenials;
 import muster.protocol.wire.GrantMessage.TellDenials;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +22,23 @@ final class KnownDenials {
   private static final String FILE = "denials";
 
   private final UnitFolder folder;
+  private final Outbox outbox;
   private volatile @Nullable TellDenials told;
 
   /** How many of the records that were judged are known to be this unit's own. */
   private long ownSize;
 
   private long leastAsked = Long.MAX_VALUE;
+  private Duration patience = Duration.ofSeconds(4);
+  private long awaitedLink = -1;
+  private Deadline due = Deadline.after(patience);
 
-  KnownDenials(UnitFolder folder) {
+  /** The records from here on are held against the next answer. */
+  private long uncheckedFrom;
+
+  KnownDenials(UnitFolder folder, Outbox outbox) {
+    this.outbox = outbox;
+    this.uncheckedFrom = outbox.saved();
     this.folder = folder;
   }
 
@@ -55,22 +66,44 @@ final class KnownDenials {
     return new AskDenials(rosterSize, saved);
   }
 
+  /** When the hub on that link must have answered, counted from the first unanswered question. */
+  synchronized Deadline dueFrom(long link) {
+    if (link != awaitedLink) {
+      awaitedLink = link;
+      due = Deadline.after(patience);
+    }
+    return due;
+  }
+
+  /** Whether that hub has had its time. Each miss doubles it, since the link may be at fault. */
+  synchronized boolean givesUpOn(long link) {
+    if (link != awaitedLink || !due.isOver()) {
+      return false;
+    }
+    awaitedLink = -1;
+    patience = patience.multipliedBy(2);
+    return true;
+  }
+
   Denials latest() {
     TellDenials last = told;
     return last == null ? stored(folder) : last.denials();
   }
 
-  /** A hub answers for a whole branch, which past what was asked may be another copy's. */
-  synchronized void receive(TellDenials answer, UnitLog log) {
+  /**
+   * Takes an answer, unless the unit can tell that it is wrong. A hub answers for a whole branch,
+   * which past what was asked may be another copy's.
+   */
+  synchronized void receive(TellDenials answer, @Nullable Grants grants) {
     Entry judged = answer.denials().log();
-    Peaks own = log.peaksAt(judged.size());
-    if (own != null && own.root().equals(judged.root())) {
-      ownSize = judged.size();
-    } else if (leastAsked <= judged.size()) {
-      ownSize = leastAsked;
-    } else {
+    Peaks own = outbox.peaksAt(judged.size());
+    long size = own != null && own.root().equals(judged.root()) ? judged.size() : leastAsked;
+    if (size > judged.size() || (grants != null && isRefuted(answer.denials(), size, grants))) {
       return;
     }
+    ownSize = size;
+    awaitedLink = size >= leastAsked ? -1 : awaitedLink;
+    uncheckedFrom = Math.max(uncheckedFrom, size);
     leastAsked = Long.MAX_VALUE;
     told = answer;
     Encoder out = new Encoder();
@@ -79,6 +112,19 @@ final class KnownDenials {
       Files.write(NodeOwner.createFile(folder.path().resolve(FILE)), out.toByteArray());
     } catch (IOException _) {
       // Only the status of a unit that is closed needs it.
+    }
+  }
+
+  /**
+   * Of the records that an earlier answer had, it reads only the last that is said to be denied.
+   */
+  private boolean isRefuted(Denials said, long size, Grants grants) {
+    try {
+      DenialCheck check = new DenialCheck(folder, outbox, grants);
+      return check.refutes(said, uncheckedFrom, size)
+          || check.refutes(said, said.last(), Math.min(size, said.last() + 1));
+    } catch (IOException _) {
+      return false;
     }
   }
 }

@@ -1,12 +1,12 @@
 package muster.client.unit;
-import java.util.Objects;
-import muster.client.outbox.OtherCopies;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
+import muster.client.outbox.OtherCopies;
 import muster.io.disk.FolderDisk;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;

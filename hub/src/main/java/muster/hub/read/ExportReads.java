@@ -1,5 +1,4 @@
 package muster.hub.read;
-import muster.hub.index.kv.EncryptedHome;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import muster.client.read.RowTotals;
 import muster.client.read.WantedKey;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
+import muster.hub.index.kv.EncryptedHome;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.RocksHome;
 import muster.proof.crypto.SigningKey;

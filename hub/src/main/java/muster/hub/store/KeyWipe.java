@@ -105,7 +105,9 @@ final class KeyWipe {
     wiper.wipe(name, slots.offsetsFrom(start));
     Hash stamp = parts.disk.stampOf(name);
     // Good copies of damaged records, or a batch since, would bring keys that the summary lacks.
-    if (sound && finder.hasReadAll() && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {
+    if (sound
+        && finder.hasReadAll()
+        && parts.segments.bytesWithin(start, Long.MAX_VALUE) <= end - start) {
       left.save(parts.disk, name, stamp);
     }
   }

@@ -73,6 +73,18 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
         .map(Ended::cutOff);
   }
 
+  /** Whether each grant of the other is within one of these, for at least as many records. */
+  public boolean includes(Grants other) {
+    return present.includes(other.present)
+        && other.ended.stream()
+            .filter(theirs -> !present.includes(theirs.grant))
+            .allMatch(theirs ->
+                ended.stream()
+                    .anyMatch(own ->
+                        own.cutOff.size() >= theirs.cutOff.size()
+                            && own.grant.includes(theirs.grant)));
+  }
+
   /** Whether a branch that grows from one size to another may reach a cut-off. */
   public boolean hasCutOffBetween(long from, long to) {
     return ended.stream().anyMatch(one -> from < one.cutOff.size() && one.cutOff.size() <= to);
@@ -100,26 +112,34 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
   private List<Ended> endedBeside(Grants other, Grants before) {
     List<Ended> left = new ArrayList<>();
     for (Ended own : ended) {
-      if (before.ended.contains(own)) {
-        left.addAll(other.ended.contains(own) ? List.of(own) : List.of());
-      } else if (other.present.includes(before.present) || isMoved(own, before)) {
+      if (before.ended.contains(own) && other.ended.contains(own)) {
         left.add(own);
-      } else {
-        left.add(new Ended(own.grant.merged(other.present, before.present), own.cutOff));
-        for (Ended theirs : other.ended) {
-          if (!before.ended.contains(theirs) && !other.isMoved(theirs, before)) {
-            Entry lower = own.cutOff.size() <= theirs.cutOff.size() ? own.cutOff : theirs.cutOff;
-            left.add(new Ended(own.grant.merged(theirs.grant, before.present), lower));
-          }
+        continue;
+      }
+      WriteGrant weighed = other.weighedSince(before, own.grant);
+      Ended whole = new Ended(own.grant.lessWithdrawn(weighed, other.present), own.cutOff);
+      left.add(whole);
+      for (Ended theirs : other.ended) {
+        WriteGrant shared = own.grant.lessWithdrawn(weighed, theirs.grant);
+        if (!whole.grant.includes(shared)) {
+          Entry lower = own.cutOff.size() <= theirs.cutOff.size() ? own.cutOff : theirs.cutOff;
+          left.add(new Ended(shared, lower));
         }
       }
     }
     return left;
   }
 
-  private boolean isMoved(Ended one, Grants before) {
-    return before.ended.stream()
-        .anyMatch(old -> old.grant.equals(one.grant) && !ended.contains(old));
+  /**
+   * The rights that it withholds on purpose wherever it lacks them: those that the unit had, those
+   * whose cut-off it has moved, and those of {@code rival} if it has ended the same grant.
+   */
+  private WriteGrant weighedSince(Grants before, WriteGrant rival) {
+    return Stream.concat(
+            before.ended.stream().filter(old -> !ended.contains(old)),
+            ended.stream().filter(own -> !before.ended.contains(own) && own.grant.equals(rival)))
+        .map(Ended::grant)
+        .reduce(before.present, WriteGrant::or);
   }
 
   public void write(Encoder out) {

@@ -1,5 +1,7 @@
 package muster.proof.roster;
 
+import java.util.ArrayList;
+import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
@@ -11,6 +13,19 @@ public record KeyArea(String kind, String prefix) {
 
   boolean has(String itsKind, String key) {
     return (kind.equals(ANY_KIND) || kind.equals(itsKind)) && key.startsWith(prefix);
+  }
+
+  /** What it shares with each of those areas that it overlaps. */
+  List<KeyArea> partsIn(List<KeyArea> others) {
+    List<KeyArea> parts = new ArrayList<>();
+    for (KeyArea other : others) {
+      String narrowerKind = kind.equals(ANY_KIND) ? other.kind : kind;
+      String longerPrefix = prefix.length() < other.prefix.length() ? other.prefix : prefix;
+      if (has(narrowerKind, longerPrefix) && other.has(narrowerKind, longerPrefix)) {
+        parts.add(new KeyArea(narrowerKind, longerPrefix));
+      }
+    }
+    return parts;
   }
 
   /** Such as {@code stock:depot-7/}. */

@@ -109,9 +109,26 @@ public record WriteGrant(
     if (some.equals(before) || others.equals(before)) {
       return some.equals(before) ? others : some;
     }
-    return includes(some, before) && includes(others, before)
-        ? either(some, others)
-        : shared(some, others);
+    return either(lessWithdrawn(some, before, others), lessWithdrawn(others, before, some));
+  }
+
+  /** Without the rights that {@code before} has and {@code after} lacks. */
+  WriteGrant lessWithdrawn(WriteGrant before, WriteGrant after) {
+    return new WriteGrant(
+        lessWithdrawn(writes, before.writes, after.writes),
+        lessWithdrawn(supersedes, before.supersedes, after.supersedes),
+        lessWithdrawn(counts, before.counts, after.counts),
+        after.quotaBytes < before.quotaBytes ? Math.min(quotaBytes, after.quotaBytes) : quotaBytes);
+  }
+
+  /** An area cannot have a hole, so one that has lost a part keeps only what {@code after} has. */
+  private static List<KeyArea> lessWithdrawn(
+      List<KeyArea> areas, List<KeyArea> before, List<KeyArea> after) {
+    return areas.stream()
+        .flatMap(area ->
+            includes(after, area.partsIn(before)) ? Stream.of(area) : area.partsIn(after).stream())
+        .distinct()
+        .toList();
   }
 
   WriteGrant or(WriteGrant other) {
@@ -124,13 +141,6 @@ public record WriteGrant(
 
   private static List<KeyArea> either(List<KeyArea> some, List<KeyArea> others) {
     return Stream.concat(some.stream(), others.stream()).distinct().toList();
-  }
-
-  private static List<KeyArea> shared(List<KeyArea> some, List<KeyArea> others) {
-    return Stream.concat(some.stream(), others.stream())
-        .filter(area -> includes(some, List.of(area)) && includes(others, List.of(area)))
-        .distinct()
-        .toList();
   }
 
   private static boolean has(List<KeyArea> areas, String kind, String key) {
