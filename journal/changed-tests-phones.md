@@ -9,7 +9,8 @@
 
 With [notes from the log](notes-from-the-log.md):
 
-- `PhoneReportsModelTest` now drives `Submissions`, with 60 and 15 seeds in place of 200 and 50, since each story uses real files. It has any number of unsent edits, so it
-  accepts a phone's latest report as the subject of a doubt, as well as a candidate. `SubmissionsTest` has cases in which a later report must leave no doubt.
+- `PhoneReportsModelTest` now drives `Submissions`. For a while it had 60 and 15 seeds in place of 200 and 50, no clock that is far ahead, and took a doubt in place of a candidate. All that is undone.
+  Its orderly plot has the old model's steps and odds, and demands a candidate. Its free plot has 200 seeds more, with any number of unsent edits, and only there may a report be heard as a doubt.
+  The further seeds found that a reused id got 201 if its protected report came from an earlier version, and had a file.
 - `FormRulesTest.aRecordHasThePhonesTimeUnlessThatIsInTheFuture` asks `Original` for the same two times, since a fact no longer has a derived one.
 - `FormRulesTest.aChangedFormIsReadAgainAndABrokenOneIsNamedOnceWhileTheLastServes` compares the forms on offer, since a folder now also lists its problems.

@@ -204,23 +204,19 @@ final class Revision {
     boolean differs =
         bare == Likeness.DIFFERENT
             && (wasReadAlike() || old.isComparable())
-            && hasFilesOf(old, files);
+            && hasFilesOf(old, fact);
     return earlier != null && !differs;
   }
 
   /** Whether a true retry would now have brought just the files that this record has. */
-  private boolean hasFilesOf(NotedRecord old, List<Attachment> files) {
-    if (old.files() == 0) {
-      return true;
-    }
-    if (earlier == null || missingFiles > 0) {
-      return false;
-    }
+  private boolean hasFilesOf(NotedRecord old, Fact fact) {
     PhoneRequestId request = PhoneRequestId.parse(old.requestId());
-    return (request != null
-            && request.version().equals(sent.form().id())
-            && request.missingFiles() == 0)
-        || (earlier.missingFiles() == 0 && old.files() == files.size());
+    boolean lacksNone =
+        old.files() >= sent.filesOf(fact).size()
+            || (request != null
+                && request.version().equals(sent.form().id())
+                && request.missingFiles() == 0);
+    return old.files() == 0 || (lacksNone && sent.files().keySet().containsAll(fact.files()));
   }
 
   /** A short digest is enough for a retry, but would now and then swallow an edit. */

@@ -1,12 +1,16 @@
 package muster.cli.phone;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import muster.cli.phone.PhoneStory.Plot;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IOConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -15,38 +19,49 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class PhoneReportsModelTest {
   private static final int FROM = Integer.getInteger("phones.from", 0);
-  private static final int STORIES = Integer.getInteger("phones.stories", 60);
+  private static final int STORIES = Integer.getInteger("phones.stories", 200);
 
   @TempDir Path temp;
 
   @Test
-  void whatIsToldSavedCountsOnceAndNoPhonesLatestReportIsBuried() throws IOException {
-    for (int seed = FROM; seed < FROM + STORIES; seed++) {
-      assertThatCode(play(seed, true)::reuseIds).as("seed %d", seed).doesNotThrowAnyException();
-      PathUtils.deleteDirectory(temp.resolve("story"));
-    }
+  void whatIsToldSavedCountsOnceAndNoPhonesLatestReportIsBuried() {
+    play(FROM, STORIES, Plot.ANYTHING, PhoneStory::reuseIds);
   }
 
   @Test
-  void phonesThatAllReportAgainEndTheirDispute() throws IOException {
-    for (int seed = 200; seed < 215; seed++) {
-      assertThat(play(seed, false).allReport("0")).as("seed %d", seed).containsOnly("0");
-      PathUtils.deleteDirectory(temp.resolve("story"));
-    }
+  void eachPhonesLatestReportIsACandidateUntilItIsSettled() {
+    play(FROM, STORIES, Plot.ORDERLY, _ -> {});
   }
 
-  private PhoneStory play(int seed, boolean clocksJump) throws IOException {
-    var story =
-        new PhoneStory(
-            seed, clocksJump, temp.resolve("story"), Patrol.serve(temp.resolve("forms")));
+  @Test
+  void phonesThatAllReportAgainEndTheirDispute() {
+    play(
+        FROM + STORIES,
+        STORIES / 4,
+        Plot.NO_CLOCK_JUMPS,
+        story -> assertThat(story.allReport("0")).containsOnly("0"));
+  }
+
+  /** Several at once, since each waits for many syncs. */
+  private void play(int from, int stories, Plot plot, IOConsumer<PhoneStory> ending) {
+    assertAll(
+        IntStream.range(from, from + stories)
+            .parallel()
+            .<Executable>mapToObj(seed -> () -> play(seed, plot, ending)));
+  }
+
+  private void play(int seed, Plot plot, IOConsumer<PhoneStory> ending) throws IOException {
+    Path folder = temp.resolve("story" + seed);
+    var story = new PhoneStory(seed, plot, folder, Patrol.serve(folder.resolve("forms")));
     try {
       for (int step = 0; step < 60; step++) {
         story.step();
       }
       story.finish();
+      ending.accept(story);
     } catch (AssertionError | RuntimeException e) {
-      throw new AssertionError("Seed " + seed + ":\n" + story, e);
+      throw new AssertionError("Seed " + seed + ": " + e.getMessage() + "\n" + story, e);
     }
-    return story;
+    PathUtils.deleteDirectory(folder);
   }
 }

@@ -49,10 +49,24 @@ final class PhoneStory {
   private static final long MINUTE = 60_000;
 
   /** In minutes. These phones send in any order. */
-  private static final List<Long> CLOCK_ERRORS = List.of(0L, -5000L, 15L);
+  private static final List<Long> CLOCK_ERRORS = List.of(0L, -5000L, 5000L, 15L);
+
+  /** Its forms count as far ahead, and so as another phone's, only if they are sent at once. */
+  private static final int SLIGHTLY_FAST = 3;
 
   /** This one sends in order, with a clock that is set anew for each report. */
   private static final int JUMPING = CLOCK_ERRORS.size();
+
+  /** What may happen in a story. */
+  enum Plot {
+    ANYTHING,
+    NO_CLOCK_JUMPS,
+    /**
+     * Nothing fails or is withdrawn, and one edit is unsent at a time. So no doubt may stand in for
+     * a candidate.
+     */
+    ORDERLY
+  }
 
   private record Version(Patrol form, long at) {
     String report() {
@@ -110,7 +124,7 @@ final class PhoneStory {
 
   private final Random random;
   private final boolean isProtected;
-  private final boolean clocksJump;
+  private final Plot plot;
   private final List<ModelGateway> gateways = new ArrayList<>();
   private final ModelUnit office;
   private final List<Sending> sendings = new ArrayList<>();
@@ -120,10 +134,10 @@ final class PhoneStory {
   private final Map<List<?>, List<Result>> answers = new HashMap<>();
   private long now = 30_000_000;
 
-  PhoneStory(int seed, boolean clocksJump, Path folder, CurrentForms forms) throws IOException {
+  PhoneStory(int seed, Plot plot, Path folder, CurrentForms forms) throws IOException {
     random = new Random(seed);
     isProtected = seed % 2 == 1;
-    this.clocksJump = clocksJump;
+    this.plot = plot;
     Roster roster = Patrol.roster(isProtected);
     office = new ModelUnit(9L << 32, roster);
     for (int i = 0; i < 2; i++) {
@@ -137,6 +151,31 @@ final class PhoneStory {
 
   void step() throws IOException {
     now++;
+    if (plot == Plot.ORDERLY) {
+      stepInOrder();
+    } else {
+      stepFreely();
+    }
+    check();
+  }
+
+  private void stepInOrder() throws IOException {
+    int draw = random.nextInt(20);
+    List<Sending> arrived = sendings.stream().filter(each -> !each.taken.isEmpty()).toList();
+    if (draw == 0) {
+      end(any(ROADS), true);
+    } else if (draw < 9 && !unsent.isEmpty()) {
+      send(unsent.remove(random.nextInt(unsent.size())), false);
+    } else if (draw < 14
+        && !arrived.isEmpty()
+        && unsent.stream().allMatch(each -> each.version.form.editOf().isEmpty())) {
+      edit(any(arrived));
+    } else {
+      report(random.nextInt(JUMPING + 1));
+    }
+  }
+
+  private void stepFreely() throws IOException {
     int draw = random.nextInt(40);
     if (draw == 0) {
       any(gateways).backUp();
@@ -154,9 +193,8 @@ final class PhoneStory {
     } else if (draw < 34 && !sendings.isEmpty()) {
       edit(any(sendings));
     } else {
-      report(random.nextInt(clocksJump ? JUMPING + 1 : JUMPING));
+      report(random.nextInt(plot == Plot.NO_CLOCK_JUMPS ? JUMPING : JUMPING + 1));
     }
-    check();
   }
 
   /** With links up and every file at hand, each form is saved at its next try. */
@@ -188,12 +226,12 @@ final class PhoneStory {
 
   /** Each phone reports a road alike at each gateway. Gives the states that are then shown. */
   List<String> allReport(String state) throws IOException {
-    // Time enough for the fast phone's earlier forms to pass for old.
+    // Time enough for the slightly fast phone's earlier forms to pass for old.
     now += 100;
     for (ModelGateway gateway : gateways) {
       gateway.unit.crashesAfterAppend = false;
       for (int phone = 0; phone < JUMPING; phone++) {
-        for (int delay : List.of(1, 20)) {
+        for (int delay : phone == SLIGHTLY_FAST ? List.of(1, 20) : List.of(1)) {
           Patrol form = Patrol.of("id" + now, "road=R1", "state=" + state, finished(phone));
           now += delay;
           gateway.send(nameOf(phone), form.xml(), Map.of());
@@ -211,7 +249,8 @@ final class PhoneStory {
   private void report(int phone) throws IOException {
     List<Version> versions = new ArrayList<>();
     int draw = random.nextInt(8);
-    for (ModelGateway gateway : draw == 0 ? gateways : List.of(gateways.get(draw / 6))) {
+    for (ModelGateway gateway :
+        draw == 0 && plot != Plot.ORDERLY ? gateways : List.of(gateways.get(draw / 6))) {
       sendings.add(new Sending(phone, gateway, versions));
     }
     fill(sendings.getLast(), Patrol.of(""), answers());
@@ -219,7 +258,7 @@ final class PhoneStory {
 
   private void edit(Sending of) throws IOException {
     List<String> changes = answers();
-    changes.removeIf(_ -> random.nextInt(4) > 0);
+    changes.removeIf(_ -> plot != Plot.ORDERLY && random.nextInt(4) > 0);
     if (corrected.contains(of.id())) {
       changes.removeIf(change -> change.matches("(depot|waybill|amount)=.*"));
     }
@@ -229,6 +268,10 @@ final class PhoneStory {
   private List<String> answers() {
     List<String> answers = new ArrayList<>();
     answers.add("road=" + any(ROADS));
+    if (plot == Plot.ORDERLY) {
+      answers.add("state=" + any(STATES.subList(1, STATES.size())));
+      return answers;
+    }
     answers.add("state=" + any(STATES));
     answers.add("remark=said" + now);
     answers.add("depot=" + any(DEPOTS));
@@ -244,7 +287,9 @@ final class PhoneStory {
     for (Sending each : of.atAllGateways()) {
       Unsent form = new Unsent(each, of.versions.getLast());
       unsent.add(form);
-      if (of.phone == JUMPING) {
+      if (of.phone == JUMPING && plot == Plot.ORDERLY) {
+        send(unsent.removeLast(), false);
+      } else if (of.phone == JUMPING) {
         if (send(form, true) == 409) {
           for (Version version : of.versions) {
             send(new Unsent(each, version), true);
@@ -456,7 +501,7 @@ final class PhoneStory {
                 .toList());
     List<String> heard = new ArrayList<>(shown);
     for (Result.Doubt doubt : doubts("road", road)) {
-      if (doubt.subject() instanceof Report report) {
+      if (plot != Plot.ORDERLY && doubt.subject() instanceof Report report) {
         heard.add(answerIn(logged(report.id())));
       }
     }
@@ -610,7 +655,7 @@ final class PhoneStory {
 
   /** The first two have the same first choice of a number. */
   private static String nameOf(int phone) {
-    return List.of("team-31", "team-55", "fast", "jumping").get(phone);
+    return List.of("team-31", "team-55", "fast", "slightly-fast", "jumping").get(phone);
   }
 
   private static Instant instant(long minutes) {
