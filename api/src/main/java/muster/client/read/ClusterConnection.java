@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.cache.BoundedCache;
@@ -58,7 +60,11 @@ final class ClusterConnection implements ReadConnection {
   private volatile ReadSoFar shown = ReadSoFar.NONE;
   private volatile @Nullable HubConnection lastRead;
   private volatile @Nullable HubConnection holderOfShown;
-  private volatile long movedNanos;
+
+  /** By unit, the end of the records that some answer has lacked, and when that last grew. */
+  private final Map<String, Long> awaited = new HashMap<>();
+
+  private long awaitedSinceNanos;
   private volatile long nextSearchNanos = System.nanoTime();
 
   /**
@@ -85,6 +91,12 @@ final class ClusterConnection implements ReadConnection {
   @Override
   public <T> T atAny(Call<T> call) throws IOException {
     return anyAnswer(null, call).answer();
+  }
+
+  @Override
+  public <T> T atBest(Predicate<T> good, Call<T> call) throws IOException {
+    return race(null, new HubRace.Rules<T>(good, ClusterConnection::serves, QUIET, timeout), call)
+        .answer();
   }
 
   @Override
@@ -174,7 +186,6 @@ final class ClusterConnection implements ReadConnection {
       caughtUp.completedFreshRead(won.hub(), begun);
     }
     if (!won.hub().equals(lastRead) && !won.hub().equals(first)) {
-      movedNanos = System.nanoTime();
       lastRead = won.hub();
     }
     if (searches && !label.apply(won.answer()).complete()) {
@@ -241,9 +252,19 @@ final class ClusterConnection implements ReadConnection {
       holderOfShown = lacking.isEmpty() ? won.hub() : null;
     }
     if (!lacking.isEmpty()) {
-      reading = ReadSoFar.label(reading, lacking, Duration.ofNanos(System.nanoTime() - movedNanos));
+      reading = ReadSoFar.label(reading, lacking, waitedFor(lacking));
     }
     return options.includeProof() || evidence.query() == null ? reading : reading.withProof(null);
+  }
+
+  private synchronized Duration waitedFor(List<Reading.Range> lacking) {
+    for (Reading.Range range : lacking) {
+      if (range.to() > awaited.getOrDefault(range.unit(), 0L)) {
+        awaited.put(range.unit(), range.to());
+        awaitedSinceNanos = System.nanoTime();
+      }
+    }
+    return Duration.ofNanos(System.nanoTime() - awaitedSinceNanos);
   }
 
   /** Another hub can give the later pages only to a reader that knows the frontier. */

@@ -300,13 +300,16 @@ public final class HubClient implements HubReads {
 
   /** Whether enough hubs sign, now, for their shares of an attachment of that kind or of any. */
   public AttachmentStatus attachmentStatus(Hash hash, @Nullable String kind) throws IOException {
-    return json(
-        connection.open(
-            "/v1/attachments/status/" + hash.hex(),
-            kind == null ? Map.of() : Map.of("kind", kind),
-            null,
-            Duration.ZERO),
-        AttachmentStatus.class);
+    return connection.atBest(
+        AttachmentStatus::saved,
+        hub ->
+            json(
+                hub.open(
+                    "/v1/attachments/status/" + hash.hex(),
+                    kind == null ? Map.of() : Map.of("kind", kind),
+                    null,
+                    Duration.ZERO),
+                AttachmentStatus.class));
   }
 
   /**
@@ -330,6 +333,10 @@ public final class HubClient implements HubReads {
 
   /** The same, but a protected record's file stays encrypted. */
   public long fetchAsStored(Hash hash, OutputStream out) throws IOException {
+    if (moves()) {
+      // That leaves a hub which is cut off from the shares.
+      attachmentStatus(hash, null);
+    }
     return fetchChecked(hash, Map.of(), out);
   }
 

@@ -20,10 +20,12 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -137,6 +139,11 @@ final class HubConnection implements ReadConnection {
   }
 
   @Override
+  public <T> T atBest(Predicate<T> good, ReadConnection.Call<T> call) throws IOException {
+    return call.at(this);
+  }
+
+  @Override
   public <T> T atMakerOf(String proofHash, ReadConnection.Call<T> call) throws IOException {
     return call.at(this);
   }
@@ -157,6 +164,17 @@ final class HubConnection implements ReadConnection {
       throws IOException {
     return new HubChangeStream(
         ReadRequests.openChanges(this, "/v1/changes/stream", filter, since, options));
+  }
+
+  private boolean expiresOnlyByItsClock(Response reply) {
+    ClusterToken token = ClusterToken.parse(access.token());
+    Instant end = token == null ? null : token.grant().expires();
+    Instant hubsTime = reply.headers().getInstant("Date");
+    return reply.code() == HttpURLConnection.HTTP_UNAUTHORIZED
+        && end != null
+        && hubsTime != null
+        && hubsTime.isAfter(end)
+        && Instant.now().isBefore(end);
   }
 
   private OkHttpClient.Builder builder(AddressBook addresses) {
@@ -212,7 +230,12 @@ final class HubConnection implements ReadConnection {
       throw e;
     }
     if (reply.code() != HttpURLConnection.HTTP_OK) {
-      throw refusal(reply);
+      IOException refusal = refusal(reply);
+      throw expiresOnlyByItsClock(reply)
+          ? new ApiException(
+              HttpURLConnection.HTTP_UNAVAILABLE,
+              "The token has expired by the hub's clock, and not by this machine's. Set the clock that is wrong.")
+          : refusal;
     }
     heardNanos = System.nanoTime();
     hubsDigest = reply.header(ClusterHubs.HEADER);

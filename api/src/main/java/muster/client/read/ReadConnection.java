@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where a {@link HubClient}'s requests go: to one hub, or to whichever of a cluster's serves. */
@@ -28,6 +29,9 @@ sealed interface ReadConnection permits HubConnection, ClusterConnection {
 
   /** Asks another hub if the call fails at one. */
   <T> T atAny(Call<T> call) throws IOException;
+
+  /** Asks some more hubs if the first has no good answer, and stays with one that has. */
+  <T> T atBest(Predicate<T> good, Call<T> call) throws IOException;
 
   /** Asks the hub that made a proof. */
   <T> T atMakerOf(String proofHash, Call<T> call) throws IOException;

@@ -4,10 +4,16 @@ import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import muster.client.read.ApiAccess;
+import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
 import muster.client.read.ChangeStream;
 import muster.client.read.ClusterHubs;
@@ -27,6 +34,7 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.Reads;
+import muster.proof.crypto.Hash;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -202,6 +210,46 @@ class MovingReadersTest {
                     () -> client.query(ROADS, ReadOptions.RECENT),
                     reading -> reading.complete() && reading.unoffered().isEmpty())))
         .containsExactly("R0", "R1");
+  }
+
+  @Test
+  void aPhotoIsFetchedElsewhereWhileTheHomeIsCutOff() throws IOException {
+    cluster.cutOff(0, true);
+    Path photo = Files.writeString(work.resolve("photo.jpg"), "a photo");
+    cluster.save(0, "{'kind':'road','key':'R1','op':'set','value':1,'attach':['" + photo + "']}");
+    Hash hash = Hash.of(Files.readAllBytes(photo));
+
+    assertThat(HubClient.open(desk).attachmentStatus(hash, null).saved()).isTrue();
+    assertThat(HubClient.open(desk).fetchAsStored(hash, OutputStream.nullOutputStream()))
+        .isEqualTo(7);
+  }
+
+  @Test
+  void aRefusalThatOnlyAHubsClockExplainsIsAReasonToAskElsewhere() throws Exception {
+    Path brief = work.resolve("brief.json");
+    muster("token", "add", authority(), "--name=brief", "--all-kinds", "--expires=30d", "-o", brief)
+        .exitedWith(0);
+    try (var fast = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> {
+        try (Socket asked = fast.accept()) {
+          asked
+              .getOutputStream()
+              .write(
+                  "HTTP/1.1 401 No\r\nDate: Fri, 01 Jan 2100 00:00:00 GMT\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+                      .getBytes(StandardCharsets.US_ASCII));
+          asked.getInputStream().readAllBytes();
+        } catch (IOException _) {
+          // The client has hung up.
+        }
+      });
+      var access =
+          new ApiAccess(
+              "http://127.0.0.1:" + fast.getLocalPort(), ApiAccess.read(brief).token(), null);
+
+      assertThatThrownBy(new HubClient(access, PATIENCE)::status)
+          .isInstanceOfSatisfying(
+              ApiException.class, e -> assertThat(e.httpStatus()).isEqualTo(503));
+    }
   }
 
   @Test

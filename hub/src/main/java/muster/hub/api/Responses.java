@@ -19,6 +19,8 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
+import java.time.Instant;
+import java.util.Date;
 import java.util.Map;
 import java.util.function.LongFunction;
 import muster.client.read.ApiException;
@@ -143,6 +145,8 @@ final class Responses {
         .set("x-content-type-options", "nosniff");
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      // A client can then tell a token that has expired from a hub whose clock is fast.
+      response.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
     }
     if (gzip) {
       response.headers().set(HttpHeaderNames.CONTENT_ENCODING, "gzip");
