@@ -10,6 +10,7 @@ import java.util.stream.Gatherers;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
+import muster.proof.roster.ForkedGrants;
 import muster.proof.roster.Grants;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
@@ -191,26 +192,24 @@ public final class ForkResolution {
 
   private void carryGrants(Roster tip) {
     Roster fork = kept.at(kept.sharedSize(tip));
+    Function<UnitInfo, ForkedGrants> ours = grantsSince(fork, carrying);
+    Function<UnitInfo, ForkedGrants> theirs = grantsSince(fork, tip);
     Map<Grants, List<Long>> changed = new LinkedHashMap<>();
     for (UnitInfo unit : carrying.units()) {
-      Grants theirs = tip.grants(unit.id());
-      Grants ours = carrying.grants(unit.id());
-      Grants before = fork.grants(unit.id());
-      if (theirs == null || theirs.equals(before)) {
-        continue;
-      }
-      Grants both =
-          ours == null || ours.equals(before)
-              ? theirs
-              : ours.merged(
-                  theirs,
-                  Objects.requireNonNullElse(before, Grants.UNLIMITED),
-                  () -> logEnds.apply(unit));
-      if (!both.equals(ours)) {
+      Grants both = ours.apply(unit).merged(theirs.apply(unit), () -> logEnds.apply(unit));
+      if (!both.equals(grantsOf(unit, carrying))) {
         changed.computeIfAbsent(both, _ -> new ArrayList<>()).add(unit.id());
       }
     }
     changed.forEach((grants, units) -> carry(new RosterChange.SetGrants(units, grants)));
+  }
+
+  private static Function<UnitInfo, ForkedGrants> grantsSince(Roster fork, Roster tip) {
+    List<Roster> steps = new ArrayList<>(List.of(fork));
+    tip.records().stream()
+        .skip(fork.size())
+        .forEach(change -> steps.add(steps.getLast().apply(change)));
+    return unit -> new ForkedGrants(steps.stream().map(step -> grantsOf(unit, step)).toList());
   }
 
   /** Only a branch's last word on each unit counts, since it corrects those before. */

@@ -1,8 +1,6 @@
 package muster.proof.roster;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -88,58 +86,6 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
   /** Whether a branch that grows from one size to another may reach a cut-off. */
   public boolean hasCutOffBetween(long from, long to) {
     return ended.stream().anyMatch(one -> from < one.cutOff.size() && one.cutOff.size() <= to);
-  }
-
-  /**
-   * What two branches of the roster have made of the same grants, taken together. If one gave a
-   * right that is now lost, its grant is ended at the ends of the unit's log.
-   */
-  public Grants merged(Grants other, Grants before, Supplier<List<Entry>> logEnds) {
-    WriteGrant both = present.merged(other.present, before.present);
-    List<Ended> past = new ArrayList<>();
-    past.addAll(endedBeside(other, before));
-    past.addAll(other.endedBeside(this, before));
-    for (Grants side : List.of(this, other)) {
-      if (!both.or(before.present).includes(side.present)) {
-        logEnds.get().forEach(end -> past.add(new Ended(side.present, end)));
-      }
-    }
-    return new Grants(both, List.of(), used.records >= other.used.records ? used : other.used)
-        .with(past);
-  }
-
-  /** Its ended grants, less what the other branch has taken away since {@code before}. */
-  private List<Ended> endedBeside(Grants other, Grants before) {
-    List<Ended> left = new ArrayList<>();
-    for (Ended own : ended) {
-      if (before.ended.contains(own) && other.ended.contains(own)) {
-        left.add(own);
-        continue;
-      }
-      WriteGrant weighed = other.weighedSince(before, own.grant);
-      Ended whole = new Ended(own.grant.lessWithdrawn(weighed, other.present), own.cutOff);
-      left.add(whole);
-      for (Ended theirs : other.ended) {
-        WriteGrant shared = own.grant.lessWithdrawn(weighed, theirs.grant);
-        if (!whole.grant.includes(shared)) {
-          Entry lower = own.cutOff.size() <= theirs.cutOff.size() ? own.cutOff : theirs.cutOff;
-          left.add(new Ended(shared, lower));
-        }
-      }
-    }
-    return left;
-  }
-
-  /**
-   * The rights that it withholds on purpose wherever it lacks them: those that the unit had, those
-   * whose cut-off it has moved, and those of {@code rival} if it has ended the same grant.
-   */
-  private WriteGrant weighedSince(Grants before, WriteGrant rival) {
-    return Stream.concat(
-            before.ended.stream().filter(old -> !ended.contains(old)),
-            ended.stream().filter(own -> !before.ended.contains(own) && own.grant.equals(rival)))
-        .map(Ended::grant)
-        .reduce(before.present, WriteGrant::or);
   }
 
   public void write(Encoder out) {

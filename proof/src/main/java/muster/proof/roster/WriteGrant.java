@@ -94,24 +94,6 @@ public record WriteGrant(
     return narrower.stream().allMatch(area -> has(wider, area.kind(), area.prefix()));
   }
 
-  /** Each right as either has widened it since {@code before}, unless one has narrowed it. */
-  WriteGrant merged(WriteGrant other, WriteGrant before) {
-    long least = Math.min(quotaBytes, other.quotaBytes);
-    return new WriteGrant(
-        merged(writes, other.writes, before.writes),
-        merged(supersedes, other.supersedes, before.supersedes),
-        merged(counts, other.counts, before.counts),
-        least < before.quotaBytes ? least : Math.max(quotaBytes, other.quotaBytes));
-  }
-
-  private static List<KeyArea> merged(
-      List<KeyArea> some, List<KeyArea> others, List<KeyArea> before) {
-    if (some.equals(before) || others.equals(before)) {
-      return some.equals(before) ? others : some;
-    }
-    return either(lessWithdrawn(some, before, others), lessWithdrawn(others, before, some));
-  }
-
   /** Without the rights that {@code before} has and {@code after} lacks. */
   WriteGrant lessWithdrawn(WriteGrant before, WriteGrant after) {
     return new WriteGrant(

@@ -2,6 +2,7 @@ package muster.proof.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -19,23 +20,31 @@ class MergedGrantsTest {
   void aRightReachesAsFarAsTheBranchThatChangedItSays() {
     for (int seed = 0; seed < 5_000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      Grants before = changed(Grants.only(anyGrant(random)), random);
-      Grants one = changed(before, random);
-      Grants other = changed(before, random);
+      Grants before = changed(Grants.only(anyGrant(random)), random).now();
+      ForkedGrants one = changed(before, random);
+      ForkedGrants other = changed(before, random);
 
-      Grants merged = one.merged(other, before, List::of);
+      Grants merged = one.merged(other, List::of);
 
       for (String kind : KINDS) {
         long was = reach(before, kind);
-        long least = Math.min(reach(one, kind), reach(other, kind));
-        long most = Math.max(reach(one, kind), reach(other, kind));
+        long least = Math.min(reach(one.now(), kind), reach(other.now(), kind));
+        long most = Math.max(reach(one.now(), kind), reach(other.now(), kind));
         // A right that is given anew covers the whole log.
-        boolean widened = was < most && most == Long.MAX_VALUE;
+        boolean widened =
+            most == Long.MAX_VALUE
+                && Stream.of(one, other).noneMatch(side -> withdraws(side, kind));
+        long limit =
+            Stream.of(one, other)
+                .filter(
+                    side -> withdraws(side, kind) || (reach(side.now(), kind) < was && !widened))
+                .mapToLong(side -> reach(side.now(), kind))
+                .min()
+                .orElse(most);
         boolean oneLeftIt = Stream.of(one, other).anyMatch(side -> leaves(side, before, kind));
         assertThat(reach(merged, kind))
             .as("%s in seed %d", kind, seed)
-            .isBetween(
-                least >= was && oneLeftIt ? most : least, least < was && !widened ? least : most);
+            .isBetween(least >= was && oneLeftIt ? most : least, limit);
       }
     }
   }
@@ -43,16 +52,27 @@ class MergedGrantsTest {
   @Test
   void ofTwoCutOffsThatBringBackOneGrantTheLowerStands() {
     Grants before = Grants.only(grant(List.of("road")));
-    Grants one = before.with(List.of(new Ended(WriteGrant.UNLIMITED, cutOff(1))));
-    Grants other = before.with(List.of(new Ended(WriteGrant.UNLIMITED, cutOff(2))));
+    ForkedGrants one =
+        new ForkedGrants(
+            List.of(before, before.with(List.of(new Ended(WriteGrant.UNLIMITED, cutOff(1))))));
+    ForkedGrants other =
+        new ForkedGrants(
+            List.of(before, before.with(List.of(new Ended(WriteGrant.UNLIMITED, cutOff(2))))));
 
-    assertThat(reach(one.merged(other, before, List::of), "stock")).isEqualTo(1);
-    assertThat(reach(other.merged(one, before, List::of), "stock")).isEqualTo(1);
+    assertThat(reach(one.merged(other, List::of), "stock")).isEqualTo(1);
+    assertThat(reach(other.merged(one, List::of), "stock")).isEqualTo(1);
   }
 
-  private static boolean leaves(Grants side, Grants before, String kind) {
-    return allows(side.present(), kind) == allows(before.present(), kind)
-        && endedOn(side, kind).equals(endedOn(before, kind));
+  private static boolean withdraws(ForkedGrants side, String kind) {
+    return !allows(side.now().present(), kind)
+        && side.history().stream().anyMatch(step -> allows(step.present(), kind));
+  }
+
+  private static boolean leaves(ForkedGrants side, Grants before, String kind) {
+    return side.history().stream()
+        .allMatch(step ->
+            allows(step.present(), kind) == allows(before.present(), kind)
+                && endedOn(step, kind).equals(endedOn(before, kind)));
   }
 
   private static List<Ended> endedOn(Grants grants, String kind) {
@@ -70,18 +90,19 @@ class MergedGrantsTest {
     return grant.allows(Op.ADD, kind, "key", false);
   }
 
-  private static Grants changed(Grants start, SplittableRandom random) {
-    Grants grants = start;
+  private static ForkedGrants changed(Grants start, SplittableRandom random) {
+    List<Grants> history = new ArrayList<>(List.of(start));
     for (int steps = random.nextInt(3); steps > 0; steps--) {
+      Grants grants = history.getLast();
       Entry cutOff = cutOff(random.nextInt(1, 9));
       List<Ended> moved =
           grants.ended().stream().map(one -> new Ended(one.grant(), cutOff)).toList();
-      grants =
+      history.add(
           random.nextInt(3) > 0
               ? grants.replacedBy(anyGrant(random), List.of(cutOff))
-              : Grants.only(grants.present()).with(moved);
+              : Grants.only(grants.present()).with(moved));
     }
-    return grants;
+    return new ForkedGrants(history);
   }
 
   private static WriteGrant anyGrant(SplittableRandom random) {
