@@ -28,15 +28,32 @@ the index writes its memory out later.
 a cluster that can spare it. But `W` is 21 of 60, so with disks that differ slightly, 39 hubs would fill and turn `provisional`. So a smaller hub counts too if it falls short by no
 more than a sixteenth of all that is stored, or by no more than this unit's own log. The `b` least are passed over. The hub's own room always counts.
 
-**Lag.** A hub that is cut off takes records that its peers must store later. So it goes by the room that they last told, less what their inventories lack of this log.
-I first meant to subtract the hub's own growth since each peer had spoken. A hub that fills a new disk would then have thought its peers full, for good.
+**Lag.** A hub that is cut off takes records that its peers must store later. So it goes by the room that they last told, less the bytes that it has written and they have neither listed nor made room for.
+I first meant to subtract the hub's own growth since each peer had spoken. A hub that fills a new disk would then have thought its peers full, for good. Counting the records that a peer lacked
+and guessing their size [failed too](bugs/cut-off-hub-refuses-photo-after-reports.md).
 
-**Restarts.** The counts and the peers' rooms are a note in the store, written each time a 32nd of the room has been used. A crash forgets no more than that.
+**Restarts.** The counts and the peers' rooms are a note in the store, written each time one of them has changed by a 32nd of the room. A crash forgets no more than that.
 Exact counts in the checkpoint would have changed a format that 0.3 must still read, and needed a pass over every old tree.
 
 **Columns** of stripes are made late, and would have grown into the room that was left. They now stop where the largest possible unit would.
 
 **The refusal** ends the unit's session, so it waits until the receipts for what was taken have gone out. It uses the cause that 0.3's units know.
+
+## Partitions
+
+Every side of a partition gave out all the room, and [the heal filled every disk](bugs/healed-split-fills-every-disk.md).
+
+| Option | Outcome |
+|---|---|
+| Keep room back only if the hubs out of reach could save | A lone hub's accepted records are pulled after the heal too, and fill the disks just as well |
+| Keep back a fixed part of the free room | The free room shrinks, and the part with it, so each side still gets nearly all |
+| Refuse every unit once a side has used its part | With one hub of three dead for long, closures would be refused while a third of every disk was free |
+| **`g` of `N` hubs give heavy units `g/N` of the room** | Chosen. The others were rejected on paper |
+
+For each byte that a side of `g` hubs writes, it keeps `1/g` back for every hub that it does not hear. That adds up over time, so a hub that has long been dead does not shut out the units of one that is cut off later.
+A unit need leave no more of that room than 1,024 times its own log, so one that has written little is always heard.
+
+My first version began to count after 4 s of silence. In the simulator a unit used its whole share within those seconds. Now all that a peer has not yet listed counts, as if a partition had just begun.
 
 ## Cost
 
@@ -48,3 +65,4 @@ draws. I did not find out whether the tests or the system are at fault.
 ## What is left
 
 A refused unit's own small reports wait behind its refused ones. Several units that each send all they can leave a ninth of a ninth, and so on.
+Over a thousand equal units on each side of a partition can still take more than the healed cluster holds. Nothing tells them from units whose closures must get through.

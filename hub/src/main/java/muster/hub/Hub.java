@@ -177,7 +177,7 @@ public final class Hub implements AutoCloseable {
     sampler.start(
         node.key(),
         new ColumnFiles(
-            folder.columns(), parts.disk(), () -> RoomRule.leftBy(store.status().diskBytes())),
+            folder.columns(), parts.disk(), () -> RoomRule.leftBy(store.status().diskBytes(), keptBackBytes())),
         new Sampler.Wiring(
             network::toPeerFromAnyThread,
             loop::ingest,
@@ -316,6 +316,11 @@ public final class Hub implements AutoCloseable {
     sampler.publish(next);
     rosterCalls.follow(next, nowMillis);
     firstView.complete(null);
+  }
+
+  private long keptBackBytes() {
+    HubView now = view;
+    return now == null ? 0 : now.sync().keptBackBytes();
   }
 
   private HubGauges gauges() {

@@ -303,6 +303,11 @@ public final class AttachmentLoop implements AutoCloseable {
     }
 
     @Override
+    public long keptBackBytes() {
+      return view().sync().keptBackBytes();
+    }
+
+    @Override
     public long recordBytes() {
       return wiring.recordBytes().getAsLong();
     }

@@ -102,7 +102,7 @@ class MinimumFrontierTest {
   private HubView holding(List<OwnInventory> made, long... sizes) {
     var held =
         new Holdings(roster, List.of(roster), false, List.of(), Sizes.of(sizes), List.of(), 0);
-    var sync = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, SyncStatus.Refusing.NOBODY);
+    var sync = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, 0, SyncStatus.Refusing.NOBODY);
     return new HubView(0, true, false, held, standing, true, List.of(own), made, Map.of(), sync);
   }
 

@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import muster.protocol.view.SyncStatus.Reach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -51,6 +52,87 @@ class SharedRoomTest {
     stage.world.network.heal();
     stage.run(60_000);
     assertOthersAreHeard();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1, 2", "3, 1, 1", "5, 2, 2", "5, 1, 1"})
+  void aHealedPartitionHasRoomForBothSides(int hubs, int crashes, int firstSide) {
+    ScriptedCluster split = new ScriptedCluster(hubs, crashes, 0);
+    split.world.hubs.forEach(hub -> hub.disk().setFreeBytes(DISK_BYTES));
+    split.run(2_000);
+    split.isolate(split.unit(0), IntStream.range(0, firstSide).toArray());
+    split.unit(1).move(List.of(hubs - 1));
+    flood(split, split.unit(0), 10_000);
+    flood(split, split.unit(1), 10_000);
+    split.world.hubs.forEach(SimHub::restart);
+    split.run(30_000);
+    assertThat(split.view(0).sync().refusing().units()).containsExactly(split.unit(0).id);
+    assertThat(split.held(0, split.unit(0)) * 10_000).isGreaterThan(DISK_BYTES / 2L * firstSide / hubs);
+
+    split.world.network.heal();
+    split.run(60_000);
+    split.add(split.unit(2), 1);
+    split.awaitSaved(split.unit(2));
+    assertThat(IntStream.range(0, hubs)).allMatch(hub -> split.view(hub).writable());
+    split.until(() -> IntStream.range(0, hubs).allMatch(split::isComplete));
+  }
+
+  @Test
+  void roomThatWasKeptBackForAHubIsGivenOutWhenItReturnsWithNothing() {
+    setDisks(1);
+    stage.hub(4).cutPower();
+    stage.run(10_000);
+    flood(heavy, 10_000);
+    long withoutIt = heavy.progress().accepted();
+    stage.add(light, 1);
+    stage.awaitSaved(light);
+
+    stage.hub(4).start();
+    stage.awaitAccepted(heavy, withoutIt + 10);
+    stage.until(() -> stage.view(0).sync().keptBackBytes() == 0);
+    assertOthersAreHeard();
+  }
+
+  @Test
+  void aCutOffHubRemembersThatTheDisksWereEnlarged() {
+    setDisks(1);
+    flood(heavy, 10_000);
+    stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(1_000L * DISK_BYTES));
+    stage.awaitSaved(heavy);
+    stage.isolate(heavy, 0);
+    stage.run(2_000);
+    stage.hub(0).restart();
+
+    write(stage, heavy, 100, 10_000);
+    stage.awaitAccepted(heavy, 700);
+  }
+
+  @Test
+  void smallRecordsThatPeersLackAreNotTakenForLargeOnes() {
+    stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(2 * DISK_BYTES));
+    write(stage, heavy, 330, 10_000);
+    stage.awaitSaved(heavy);
+    stage.run(2_000);
+    stage.isolate(heavy, 0);
+    stage.run(10_000);
+    write(stage, heavy, 500, 16);
+    stage.awaitAccepted(heavy, 830);
+
+    write(stage, heavy, 1, 10_000);
+    stage.awaitAccepted(heavy, 831);
+  }
+
+  @Test
+  void whatHubsToldOverLinksThatAreGoneHoldsNobodyBack() {
+    setDisks(1);
+    flood(heavy, 10_000);
+    stage.world.network.separate(stage.hub(0), stage.hub(3));
+    stage.world.network.separate(stage.hub(0), stage.hub(4));
+    stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(100L * DISK_BYTES));
+    stage.until(() -> stage.view(0).sync().peers().getLast().reach() == Reach.ROUTED);
+    stage.run(10_000);
+    stage.throughout(() -> stage.view(0).sync().refusing().equals(Refusing.NOBODY));
+    stage.awaitSaved(heavy);
   }
 
   @Test
@@ -106,10 +188,18 @@ class SharedRoomTest {
   }
 
   private void flood(SimUnit unit, int recordBytes) {
+    flood(stage, unit, recordBytes);
+  }
+
+  private static void flood(ScriptedCluster cluster, SimUnit unit, int recordBytes) {
+    write(cluster, unit, 3L * DISK_BYTES / 2 / recordBytes, recordBytes);
+    cluster.run(60_000);
+  }
+
+  private static void write(ScriptedCluster cluster, SimUnit unit, long records, int recordBytes) {
     unit.append(
-        Stream.generate(() -> stage.record(unit, Op.LOG, "1", "", recordBytes))
-            .limit(3L * DISK_BYTES / 2 / recordBytes)
+        Stream.generate(() -> cluster.record(unit, Op.LOG, "1", "", recordBytes))
+            .limit(records)
             .toList());
-    stage.run(60_000);
   }
 }

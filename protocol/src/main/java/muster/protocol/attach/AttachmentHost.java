@@ -27,6 +27,11 @@ public interface AttachmentHost {
 
   long freeBytes();
 
+  /** The room kept for records that hubs beyond a partition may have taken. */
+  default long keptBackBytes() {
+    return 0;
+  }
+
   /** What all records take on this hub's disk. */
   long recordBytes();
 

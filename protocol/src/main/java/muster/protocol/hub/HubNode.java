@@ -456,7 +456,7 @@ public final class HubNode implements Node {
     puller.tick();
     release.tick();
 
-    room.tell();
+    room.tick();
     desk.tick();
     if (now >= slowChoresAtMillis) {
       slowChoresAtMillis = now + SLOW_CHORES_MILLIS;
@@ -481,7 +481,7 @@ public final class HubNode implements Node {
     }
     enrolment.refreshStanding();
     publisher.survey(
-        puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room.refusing());
+        puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room);
     intake.room().setSavingStopped(room.haveFilledTogether());
     room.save();
     if (publisher.isStalled()) {

@@ -1,5 +1,6 @@
 package muster.protocol.hub;
 
+import muster.protocol.save.SharedRoom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class Publisher {
   private final Map<Integer, PeerPace> paces = new HashMap<>();
   private @Nullable HubView published;
   private SyncStatus status =
-      new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, SyncStatus.Refusing.NOBODY);
+      new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, 0, SyncStatus.Refusing.NOBODY);
   private Map<Integer, Heard> heard = Map.of();
 
   Publisher(
@@ -56,7 +57,7 @@ final class Publisher {
 
   /** Takes the figures that are too costly to keep up with each event. */
   void survey(
-      long pulledRecords, boolean crawling, int waitingUnits, SyncStatus.Refusing refusing) {
+      long pulledRecords, boolean crawling, int waitingUnits, SharedRoom room) {
     Holdings held = ledger.stored();
     heard = intake.heard().all();
     stall.check(intake.mark(), ledger.syncedMark(), turn.millis());
@@ -71,7 +72,8 @@ final class Publisher {
             intake.repeatedBytes(),
             intake.keptBytes(),
             waitingUnits,
-            refusing);
+            room.keptBackBytes(),
+            room.refusing());
   }
 
   /** What readers and peers are told of the disk. */

@@ -101,6 +101,7 @@ public final class Ledger {
   private ReleaseLevel release = ReleaseLevel.V0_3;
   private Erasures erasures = Erasures.NONE;
   private long syncedMark;
+  private long writtenRecords;
   private long rosterChanges;
 
   /**
@@ -208,6 +209,11 @@ public final class Ledger {
     return log == null ? 0 : log.size;
   }
 
+  /** The sum of every log's {@link #writtenSize}. */
+  public long writtenRecords() {
+    return writtenRecords;
+  }
+
   /** Whether this very head is on the disk, where it stays if it is valid. */
   public boolean hasSyncedUnchecked(Head head) {
     LogState log = logs.get(head.unit());
@@ -292,7 +298,9 @@ public final class Ledger {
 
   private void follow(LogState log) {
     log.newest = replica.branches(log.unit);
-    log.size = Branch.longest(log.newest);
+    long size = Branch.longest(log.newest);
+    writtenRecords += size - log.size;
+    log.size = size;
   }
 
   /** Null if nothing is known of that log. */

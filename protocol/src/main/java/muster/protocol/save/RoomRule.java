@@ -8,11 +8,19 @@ public final class RoomRule {
   /** On a small disk an eighth would be gone to the index alone. */
   private static final long AMPLE_BYTES = 128 << 20;
 
+  /** So a unit that has written little is heard even when all the room left is kept back. */
+  private static final int MAX_KEPT_BACK_PER_BYTE = 1_024;
+
   private RoomRule() {}
 
   /** The room that a unit must leave for the others, once its log takes so much. */
   public static long leftBy(long takenBytes) {
     return Math.max(takenBytes / 8, Math.min(takenBytes / 2, AMPLE_BYTES));
+  }
+
+  /** The same while room is kept back for what hubs beyond a partition may have taken. */
+  public static long leftBy(long takenBytes, long keptBackBytes) {
+    return leftBy(takenBytes) + Math.min(keptBackBytes, MAX_KEPT_BACK_PER_BYTE * takenBytes);
   }
 
   /**

@@ -1,5 +1,6 @@
 package muster.protocol.save;
 
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,10 @@ import muster.protocol.wire.PeerMessage;
 
 /**
  * Applies the {@link RoomRule} to what units send here. Every hub must hold what one hub takes, so
- * hubs tell each other their room. A hub that has not told its room is taken to have enough.
+ * hubs tell each other their room. A hub that has not told its room is taken to have enough. Hubs
+ * that are not heard from may be taking records too, so room is kept back for those.
  */
 public final class SharedRoom {
-  private static final String NOTE = "room";
-  private static final int VERSION = 1;
-
   /** Peers are told again, and the note is written again, after a change of this part. */
   private static final int STEPS = 32;
 
@@ -42,8 +41,8 @@ public final class SharedRoom {
   /** Disks that differ by this part of what they hold are alike, and stop together. */
   private static final int ALIKE_PART = 16;
 
-  /** What a hub told before it was linked anew holds this long, unless it tells again. */
-  private static final long RETELL_MILLIS = 5_000;
+  /** A link that has been cut seems to be up for far longer. */
+  private static final long AWAY_AFTER_MILLIS = 4_000;
 
   private record Told(long session, long bytes) {}
 
@@ -55,13 +54,17 @@ public final class SharedRoom {
   private final Witnesses witnesses;
   private final Turn turn;
 
-  /** By hub. */
-  private final Map<Long, Long> heard = new HashMap<>();
-
-  private final Map<Integer, Long> heardAtMillis = new HashMap<>();
+  private final Map<Integer, PeerRoom> rooms = new HashMap<>();
   private final Map<Integer, Told> told = new HashMap<>();
+  private Map<Integer, PeerRoom.Noted> noted;
   private long notedTotal;
-  private long leastHeardBytes;
+
+  private long reviewedTotal;
+
+  /** At that total, the least room of any peer, and what was kept back. */
+  private long leastPeerBytes;
+
+  private long reviewedKeptBackBytes;
 
   public SharedRoom(
       Replica replica, Ledger ledger, Intake intake, Peers peers, Witnesses witnesses, Turn turn) {
@@ -72,66 +75,98 @@ public final class SharedRoom {
     this.logBytes = intake.logBytes();
     this.peers = peers;
     this.witnesses = witnesses;
-    Bytes note = replica.notes().get(NOTE);
-    if (note != null) {
-      Decoder in = new Decoder(note.toArray());
-      in.version(VERSION, "the note of room");
-      readAmounts(in).forEach(log -> logBytes.add(log.getKey(), log.getValue()));
-      readAmounts(in).forEach(hub -> heard.put(hub.getKey(), hub.getValue()));
+    RoomNote note = RoomNote.load(replica);
+    note.takenByUnit().forEach(logBytes::add);
+    noted = note.peers();
+    for (var peer : noted.entrySet()) {
+      rooms.put(peer.getKey(), new PeerRoom(peer.getValue(), written()));
     }
     notedTotal = logBytes.total();
-    leastHeardBytes = leastOf(heard);
+    reviewedTotal = notedTotal;
   }
 
   /** Takes a hub's own word, over a direct link. */
   public void heard(Peer peer, PeerMessage.Room room) {
-    heard.put((long) peer.hub(), room.bytes());
-    heardAtMillis.put(peer.hub(), turn.millis());
-    leastHeardBytes = leastOf(heard);
+    roomOf(peer).told(room.bytes(), logBytes.total(), turn.millis());
+    leastPeerBytes = Math.min(leastPeerBytes, roomAt(peer));
   }
 
   /** Whether the disks have room for a run from its own unit. */
   boolean admits(Run run) {
-    long ownRoom = replica.roomBytes();
     if (isUnlimited() || run.records().isEmpty()) {
       return true;
     }
     long bytes = LogBytes.of(run, run.start());
     long taken = logBytes.takenBy(run.unit());
-    if (allHave(taken + bytes + RoomRule.leftBy(taken + bytes))) {
+    if (allHaveAfter(bytes, RoomRule.leftBy(taken + bytes))) {
       return true;
     }
-    long recordBytes = bytes / run.records().size();
-    long room = roomFor(taken, hub -> Math.min(taken, recordBytes * lackedAt(hub, run)));
-    return Math.min(ownRoom, room) - bytes >= mustLeave(run.unit(), taken + bytes)
+    long room = Math.min(replica.roomBytes(), roomFor(taken));
+    return room - bytes >= mustLeave(run.unit(), taken + bytes, keptBackAfter(bytes))
         || ledger.hasWritten(run.head().entry());
+  }
+
+  /** The room that is kept for what hubs beyond a partition may have taken. */
+  public long keptBackBytes() {
+    return keptBackAfter(0);
   }
 
   /** Whose records hubs turn away, or are about to. */
   public SyncStatus.Refusing refusing() {
     if (isUnlimited()
-        || allHave(2 * RoomRule.leftBy(logBytes.total()) + 3L * FieldRecord.MAX_BYTES)) {
+        || allHaveAfter(3L * FieldRecord.MAX_BYTES, 2 * RoomRule.leftBy(logBytes.total()) + keptBackBytes() / 8)) {
       return SyncStatus.Refusing.NOBODY;
     }
-    long least = roomFor(logBytes.total(), _ -> 0);
+    long least = roomFor(logBytes.total());
+    long mostKeptBack = keptBackAfter(FieldRecord.MAX_BYTES);
     return new SyncStatus.Refusing(
-        roomFor(0, _ -> 0) <= Math.min(logBytes.total() / ALIKE_PART, FieldRecord.MAX_BYTES),
+        roomFor(0) <= Math.min(logBytes.total() / ALIKE_PART, FieldRecord.MAX_BYTES),
         ledger.roster().units().stream()
             .filter(unit -> !unit.revoked())
             .map(UnitInfo::id)
-            .filter(unit -> isAtItsLimit(unit, least))
+            .filter(unit -> isAtItsLimit(unit, least, mostKeptBack) && isAtItsLimit(unit))
             .toList());
   }
 
-  /** Hubs know each other's room only roughly, so each says this a little early. */
-  private boolean isAtItsLimit(long unit, long leastRoom) {
+  private boolean isAtItsLimit(long unit) {
     long taken = logBytes.takenBy(unit);
-    long needed = mustLeave(unit, taken) * 9 / 8 + Math.min(taken, 2L * FieldRecord.MAX_BYTES);
-    return taken > 0 && leastRoom < needed && roomFor(taken, _ -> 0) < needed;
+    return isAtItsLimit(unit, roomFor(taken), keptBackAfter(Math.min(taken, FieldRecord.MAX_BYTES)));
+  }
+
+  /** Hubs know each other's room only roughly, so each says this a little early. */
+  private boolean isAtItsLimit(long unit, long roomBytes, long keptBackBytes) {
+    long taken = logBytes.takenBy(unit);
+    return taken > 0
+        && roomBytes < mustLeave(unit, taken, keptBackBytes) * 9 / 8 + Math.min(taken, 2L * FieldRecord.MAX_BYTES);
+  }
+
+  public void tick() {
+    review();
+    tell();
+  }
+
+  private void review() {
+    PeerRoom.Written written = written();
+    for (Peer peer : peers.all()) {
+      ReceivedInventory newest = witnesses.of(peer.hub()).newest();
+      if (newest != null && isHeard(peer)) {
+        roomOf(peer).reviewPresent(peer, newest, written, ledger.stored());
+      } else {
+        roomOf(peer).reviewAway(newest, written);
+      }
+    }
+    List<PeerRoom> serving = servingPeers().map(this::roomOf).sorted(PeerRoom.MOST_AHEAD_FIRST).toList();
+    for (int place = 0, ahead = 0; place < serving.size(); place++) {
+      ahead = PeerRoom.MOST_AHEAD_FIRST.compare(serving.get(ahead), serving.get(place)) < 0 ? place : ahead;
+      serving.get(place).rank(ahead);
+    }
+    reviewedTotal = written.bytes();
+    leastPeerBytes = servingPeers().mapToLong(this::roomAt).min().orElse(PeerRoom.UNKNOWN);
+    reviewedKeptBackBytes = keptBackBytes();
   }
 
   /** Tells the peers of a change in this hub's room. */
-  public void tell() {
+  private void tell() {
     long room = Math.max(0, replica.roomBytes());
     for (Peer peer : peers.all()) {
       Told last = told.get(peer.hub());
@@ -151,16 +186,32 @@ public final class SharedRoom {
    * Keeps the counts across a restart, closely enough that restarts gain a unit next to nothing.
    */
   public void save() {
-    long noteBytes = 16L * (logBytes.logs() + heard.size());
-    long dueBytes =
-        Math.max(STEPS * noteBytes, Math.min(roomFor(0, _ -> 0) / STEPS, MAX_UNNOTED_BYTES));
-    if (!isUnlimited() && intake.room().writable() && logBytes.total() - notedTotal > dueBytes) {
-      Encoder out = new Encoder().u8(VERSION);
-      writeAmounts(logBytes.byUnit(), out);
-      writeAmounts(heard, out);
-      replica.putNote(NOTE, Bytes.of(out.toByteArray()));
-      notedTotal = logBytes.total();
+    if (isUnlimited() || !intake.room().writable()) {
+      return;
     }
+    long total = logBytes.total();
+    Map<Integer, PeerRoom.Noted> now = new HashMap<>();
+    servingPeers()
+        .forEach(peer -> now.put(peer.hub(), new PeerRoom.Noted(roomAt(peer), roomOf(peer).unseenBytes(total))));
+    long dueBytes = Math.max(leastStepBytes(), Math.min(roomFor(0) / STEPS, MAX_UNNOTED_BYTES));
+    if (total - notedTotal > dueBytes
+        || now.entrySet().stream().anyMatch(peer -> isNews(peer.getKey(), peer.getValue()))) {
+      new RoomNote(logBytes.byUnit(), now).save(replica);
+      noted = now;
+      notedTotal = total;
+    }
+  }
+
+  private boolean isNews(int hub, PeerRoom.Noted now) {
+    PeerRoom.Noted last = noted.getOrDefault(hub, PeerRoom.Noted.NOTHING);
+    long stepBytes = Math.max(leastStepBytes(), Math.min(now.roomBytes(), replica.roomBytes()) / STEPS);
+    return Math.abs(now.roomBytes() - last.roomBytes()) > stepBytes
+        || Math.abs(now.unseenBytes() - last.unseenBytes()) > Math.max(leastStepBytes(), stepBytes / rooms.size());
+  }
+
+  /** The notes themselves must take little of the room. */
+  private long leastStepBytes() {
+    return STEPS * 16L * (logBytes.logs() + 2L * rooms.size());
   }
 
   /** Whether other hubs are full, and too few are left to save a record. */
@@ -173,52 +224,50 @@ public final class SharedRoom {
     return working + (intake.room().writable() ? 1 : 0) >= ledger.roster().quorum().receipts();
   }
 
-  private boolean allHave(long bytes) {
-    return intake.room().writable() && Math.min(leastHeardBytes, replica.roomBytes()) >= bytes;
-  }
-
-  private static long leastOf(Map<Long, Long> amounts) {
-    return amounts.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  /** Whether every disk would surely have that room left. It spares most runs the exact sum. */
+  private boolean allHaveAfter(long addedBytes, long leftBytes) {
+    long grownBytes = logBytes.total() - reviewedTotal + addedBytes;
+    return intake.room().writable()
+        && Math.min(leastPeerBytes, replica.roomBytes())
+            >= leftBytes + reviewedKeptBackBytes + grownBytes * (peers.all().size() + 1);
   }
 
   private boolean isUnlimited() {
-    return heard.isEmpty() && replica.roomBytes() == Long.MAX_VALUE;
+    return leastPeerBytes == PeerRoom.UNKNOWN && replica.roomBytes() == Long.MAX_VALUE;
   }
 
-  private long mustLeave(long unit, long takenBytes) {
+  private long mustLeave(long unit, long takenBytes, long keptBackBytes) {
     for (UnitInfo other : ledger.roster().units()) {
       if (other.id() != unit && !other.revoked()) {
-        return RoomRule.leftBy(takenBytes);
+        return RoomRule.leftBy(takenBytes, keptBackBytes);
       }
     }
     return 0;
   }
 
+  private long keptBackAfter(long addedBytes) {
+    return servingPeers()
+        .mapToLong(peer -> roomOf(peer).unseenBytes(logBytes.total() + addedBytes))
+        .sum();
+  }
+
   /** What is taken while too few hubs are in reach will go to those that return. */
-  private long roomFor(long takenBytes, IntToLongFunction owedBytesAt) {
-    Quorum quorum = ledger.roster().quorum();
+  private long roomFor(long takenBytes) {
     boolean canSave = canSave();
-    LongStream.Builder rooms = LongStream.builder();
-    for (Peer peer : peers.all()) {
-      if (quorum.contains(peer.hub()) && (peer.reachable() || !canSave) && !isFull(peer)) {
-        rooms.add(roomAt(peer) - owedBytesAt.applyAsLong(peer.hub()));
-      }
-    }
-    if (intake.room().writable()) {
-      rooms.add(replica.roomBytes());
-    }
-    long[] all = rooms.build().toArray();
+    long[] all =
+        LongStream.concat(
+                servingPeers()
+                    .filter(peer -> (peer.reachable() || !canSave) && !isFull(peer))
+                    .mapToLong(this::roomAt),
+                intake.room().writable() ? LongStream.of(replica.roomBytes()) : LongStream.empty())
+            .toArray();
     return all.length == 0
         ? 0
-        : RoomRule.roomOf(all, quorum, Math.max(takenBytes, logBytes.total() / ALIKE_PART));
+        : RoomRule.roomOf(all, ledger.roster().quorum(), Math.max(takenBytes, logBytes.total() / ALIKE_PART));
   }
 
   private long roomAt(Peer peer) {
-    boolean outdated =
-        peer.direct()
-            && turn.millis() - peer.routedAtMillis() > RETELL_MILLIS
-            && heardAtMillis.getOrDefault(peer.hub(), Long.MIN_VALUE) < peer.routedAtMillis();
-    return outdated ? Long.MAX_VALUE : heard.getOrDefault((long) peer.hub(), Long.MAX_VALUE);
+    return roomOf(peer).roomBytes(logBytes.total());
   }
 
   private boolean isFull(Peer peer) {
@@ -226,21 +275,20 @@ public final class SharedRoom {
     return newest != null && !newest.echo().writable();
   }
 
-  /** How many of the records before a run that hub has yet to store. */
-  private long lackedAt(int hub, Run run) {
-    ReceivedInventory newest = witnesses.of(hub).newest();
-    return newest == null
-        ? 0
-        : Math.max(0, run.start() - newest.sizeAt(UnitId.ordinal(run.unit())));
+  private boolean isHeard(Peer peer) {
+    return peer.reachable() && turn.millis() - peer.heardAtMillis() < AWAY_AFTER_MILLIS;
   }
 
-  private static void writeAmounts(Map<Long, Long> amounts, Encoder out) {
-    out.list(
-        List.copyOf(new TreeMap<>(amounts).entrySet()),
-        (amount, to) -> to.i64(amount.getKey()).varint(amount.getValue()));
+  private Stream<Peer> servingPeers() {
+    Quorum quorum = ledger.roster().quorum();
+    return peers.all().stream().filter(peer -> quorum.contains(peer.hub()));
   }
 
-  private static List<Map.Entry<Long, Long>> readAmounts(Decoder in) {
-    return in.list(Integer.MAX_VALUE, from -> Map.entry(from.i64(), from.varint()));
+  private PeerRoom roomOf(Peer peer) {
+    return rooms.computeIfAbsent(peer.hub(), _ -> new PeerRoom(PeerRoom.Noted.NOTHING, written()));
+  }
+
+  private PeerRoom.Written written() {
+    return new PeerRoom.Written(ledger.writtenRecords(), logBytes.total());
   }
 }

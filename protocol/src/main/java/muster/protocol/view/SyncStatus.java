@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatedBytes of records that have come since then although the hub had them
  * @param parkedBytes records that are held beyond a gap
  * @param waitingUnits connected units whose newest records are not yet saved
+ * @param keptBackBytes the room kept for records that hubs beyond a partition may have taken
  */
 public record SyncStatus(
     List<Peer> peers,
@@ -26,6 +27,7 @@ public record SyncStatus(
     long repeatedBytes,
     long parkedBytes,
     int waitingUnits,
+    long keptBackBytes,
     Refusing refusing) {
   /**
    * Whose records hubs turn away for want of room.
