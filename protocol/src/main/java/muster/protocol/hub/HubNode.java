@@ -279,13 +279,17 @@ public final class HubNode implements Node {
       case Bundle bundle -> checks.arrived(bundle, share);
       case BundleReceipt receipt -> receipt(peer, receipt, true);
       case PeerMessage.Signing word -> signer.told(peer, word);
-      case Report report -> listener.receive(peer, report, share);
+      case Report report -> {
+        listener.receive(peer, report, share);
+        routes.reportedOverLink(peer);
+      }
       case Pull pull -> peerRecords.serve(peer, pull, share);
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
       case PeerMessage.ReportWanted wanted -> announcer.requests().receive(peer, wanted);
       case Greeting greeting -> {
+        routes.greetedOverLink(peer);
         enrolment.greetedBy(peer, greeting);
         greetings.greeted(peer, greeting);
       }
@@ -445,7 +449,7 @@ public final class HubNode implements Node {
         intake.addedRecords() - puller.pulledRecords(),
         intake.addedBytes() - puller.pulledBytes(),
         new FeedingChoice.Progress(
-            intake.addedRecords(), behindRecords, intake.room().writable(), now),
+            intake.addedRecords(), behindRecords, publisher.takesWrites(), now),
         intake.room().pressure(),
         ledger.roster().quorum());
     greetings.tick();

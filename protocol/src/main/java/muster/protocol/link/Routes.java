@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Routes {
   private static final long ASK_EVERY_MILLIS = 500;
+  private static final long PAUSE_MILLIS = 2_000;
   private static final int NEIGHBOURS_ASKED = 2;
   private static final long UNHEARD_MILLIS = 4_000;
 
@@ -34,7 +35,7 @@ public final class Routes {
 
   private static final int USELESS_ROUND_TRIPS = 4;
 
-  /** Both ends pass a link over at about the same time, and so try it again together. */
+  /** The end whose time comes first tries the link again, and the other joins it. */
   private static final long RETRY_LINK_MILLIS = 120_000;
 
   /** The first time it may only have been clearing what an outage had left in it. */
@@ -52,8 +53,11 @@ public final class Routes {
   private int nextNeighbour;
   private long uselessMillis = USELESS_MILLIS;
 
-  /** If no peer echoes this hub, the fault is its own, and no way is better than another. */
-  private boolean echoed;
+  /**
+   * When this hub last woke from a pause, or had no peer that echoed it. The fault was then its own,
+   * so every way gets its full time from there.
+   */
+  private long atFaultAtMillis = Long.MIN_VALUE;
 
   public Routes(Peers peers, Turn turn) {
     this.peers = peers;
@@ -68,10 +72,14 @@ public final class Routes {
     if (turn.millis() - askedAtMillis < ASK_EVERY_MILLIS) {
       return;
     }
+    boolean paused = turn.millis() - askedAtMillis > PAUSE_MILLIS;
     askedAtMillis = turn.millis();
     uselessMillis = USELESS_MILLIS + USELESS_ROUND_TRIPS * roundTripMillis;
-    echoed =
+    boolean echoed =
         peers.all().stream().anyMatch(peer -> turn.millis() - peer.echoedAtMillis < uselessMillis);
+    if (paused || !echoed) {
+      atFaultAtMillis = turn.millis();
+    }
     List<Integer> sought = new ArrayList<>();
     List<Peer> neighbours = new ArrayList<>();
     for (Peer peer : peers.all()) {
@@ -102,17 +110,41 @@ public final class Routes {
             0,
             2 * FULL_FOR_MILLIS);
     if (broken || isLinkDue(peer)) {
-      peer.retriedAtMillis = peer.linked ? turn.millis() : peer.retriedAtMillis;
-      peer.goBy(List.of(), turn.millis());
+      leaveRoute(peer);
     }
+  }
+
+  /** The peer is trying the link, and hears nothing that is routed until it has done so. */
+  public void greetedOverLink(Peer peer) {
+    // On a slow link each greeting comes after its trial, and the ends would take turns for good.
+    if (isPassedOver(peer) && turn.millis() - peer.retriedAtMillis >= TRIAL_MILLIS) {
+      leaveRoute(peer);
+    }
+  }
+
+  /** The peer still uses the link, and a quick echo shows that it works both ways. */
+  public void reportedOverLink(Peer peer) {
+    if (isPassedOver(peer)
+        && peer.echoedAtMillis <= peer.routedAtMillis
+        && turn.millis() - peer.echoedAtMillis < uselessMillis / 3) {
+      leaveRoute(peer);
+    }
+  }
+
+  private static boolean isPassedOver(Peer peer) {
+    return peer.linked && !peer.direct;
+  }
+
+  private void leaveRoute(Peer peer) {
+    peer.retriedAtMillis = peer.linked ? turn.millis() : peer.retriedAtMillis;
+    peer.goBy(List.of(), turn.millis());
   }
 
   /** Whether a link that was passed over is to be used again. */
   private boolean isLinkDue(Peer peer) {
     boolean failedAgain = peer.routedAtMillis - peer.retriedAtMillis < RETRY_LINK_MILLIS;
     long retryMillis = failedAgain ? RETRY_LINK_MILLIS : FIRST_RETRY_MILLIS;
-    return peer.linked
-        && !peer.direct
+    return isPassedOver(peer)
         && (isUseless(peer) || turn.millis() - peer.routedAtMillis > retryMillis);
   }
 
@@ -199,8 +231,8 @@ public final class Routes {
 
   /** Of the way in use. An echo needs both directions, so both ends come to the same view. */
   private boolean isUseless(Peer peer) {
-    long unechoedMillis = turn.millis() - Math.max(peer.echoedAtMillis, peer.routedAtMillis);
-    return echoed && unechoedMillis >= echoPatienceMillis(peer);
+    long sinceMillis = Math.max(atFaultAtMillis, Math.max(peer.echoedAtMillis, peer.routedAtMillis));
+    return turn.millis() - sinceMillis >= echoPatienceMillis(peer);
   }
 
   /** A route must outwait the other end, which ignores it until it too has given up the link. */

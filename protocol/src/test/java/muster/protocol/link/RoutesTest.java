@@ -34,6 +34,49 @@ class RoutesTest {
     assertThat(run(250, false)).isBetween(5, 12);
   }
 
+  @Test
+  void aPauseOfThisHubIsNotHeldAgainstTheLinkThatIsEchoedLast() {
+    run(5, true);
+    turn.begin(new Moment(22_000_000_000L, 22_000));
+
+    assertThat(run(3, false)).isEqualTo(3);
+  }
+
+  @Test
+  void itJoinsATrialThatTheOtherEndBegins() {
+    run(125, false);
+    assertThat(far.direct()).isFalse();
+
+    routes.greetedOverLink(far);
+
+    assertThat(run(20, true)).isEqualTo(20);
+  }
+
+  @Test
+  void lateGreetingsOnAUselessLinkDoNotKeepItOnTrial() {
+    run(60, false);
+    int directSeconds = 0;
+    for (int greeting = 0; greeting < 12; greeting++) {
+      routes.greetedOverLink(far);
+      directSeconds += run(10, false);
+    }
+
+    assertThat(directSeconds).isLessThanOrEqualTo(10);
+  }
+
+  @Test
+  void aFreshEchoOnALinkThatWasJustPassedOverBringsItBack() {
+    run(16, false);
+    far.echoedAtMillis = 1_000;
+    routes.reportedOverLink(far);
+    assertThat(far.direct()).isFalse();
+
+    far.echoedAtMillis = 15_000;
+    routes.reportedOverLink(far);
+
+    assertThat(far.direct()).isTrue();
+  }
+
   /** Returns for how many of those seconds the link with hub 2 was in use. */
   private int run(int seconds, boolean linkWorks) {
     int directSeconds = 0;
