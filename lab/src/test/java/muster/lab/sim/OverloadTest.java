@@ -1,5 +1,7 @@
 package muster.lab.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -77,6 +79,22 @@ class OverloadTest {
       stage.run(1_000);
     }
     assertThat(gatherMillis).last().isEqualTo(0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "1, 3"})
+  void hungDisksCostSavingNoMoreThanDeadHubs(int crashes, int hung) {
+    ScriptedCluster five = new ScriptedCluster(5, crashes, 0);
+    SimUnit unit = five.unit(0);
+    five.world.hubs.subList(5 - hung, 5).forEach(hub -> hub.setSyncMicros(600_000_000));
+
+    for (int step = 0; step < 240; step++) {
+      unit.append(List.of(five.record(unit, Op.LOG, "1", "", 100_000)));
+      five.run(125);
+    }
+    five.run(2_000);
+
+    assertThat(unit.unsaved()).isZero();
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class LinkMonitor {
   private LinkState links = LinkState.UNMEASURED;
   private Mesh.@Nullable Advice advised;
   private long roundTripMillis;
+  private int spareHubs;
 
   /** The least round trip lately. Batching goes by it, as load lengthens the present one. */
   private double distanceMillis;
@@ -118,7 +119,9 @@ public final class LinkMonitor {
         Math.min(MAX_LAG_RISE_MILLIS, links.median(HubLoad::lagMillis) - usualLagMillis)
             * elapsedMillis
             / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
-    feeding.review(links, quorum.liars(), roundTripMillis, progress);
+    int needed = Math.max(quorum.receipts(), quorum.witnesses());
+    spareHubs = Math.max(quorum.liars(), links.keepingUp() + 1 - needed);
+    feeding.review(links, spareHubs, roundTripMillis, progress);
     Set<Integer> suspects = new HashSet<>();
     for (Peer peer : peers.all()) {
       if (peer.suspicion(now) != null || peer.seemsToWithhold(now)) {
@@ -145,6 +148,11 @@ public final class LinkMonitor {
   /** Whether a catch-up has found the downlink so thin that reports must make room. */
   public boolean isDownlinkThin() {
     return thinDownlink.spacingMillis() > 0;
+  }
+
+  /** How many slow hubs set no pace: those that saving and proving can do without, or that may lie. */
+  public int spareHubs() {
+    return spareHubs;
   }
 
   public LinkState links() {

@@ -167,7 +167,7 @@ public final class Admission {
     cutOff = reached < quorum.witnesses();
     control.review(
         monitor.links(),
-        quorum.liars(),
+        monitor.spareHubs(),
         monitor.roundTripMillis(),
         monitor.clusterBytesPerSecond(),
         bundler.queuedBytes(),

@@ -1,5 +1,8 @@
 package muster.protocol.link;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -27,6 +30,20 @@ class LinkMonitorTest {
   void aLagThatLastsMakesUnitsGatherUntilItHasGone() {
     assertThat(unitMillisAfter(8_000, 200)).isEqualTo(600);
     assertThat(unitMillisAfter(4_000, 0)).isEqualTo(Batching.UNIT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 0", "2, 3, 600", "1, 2, 600"})
+  void slowHubsSetThePaceOnlyIfSavingOrProvingNeedsOne(int crashes, int slow, int paceMillis) {
+    Map<Integer, HubLoad> loads = new HashMap<>();
+    for (int hub = 1; hub < 5; hub++) {
+      loads.put(hub, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, hub <= slow ? 600 : 0));
+    }
+    monitor.measured(new LinkState(1e9, LinkState.UNMEASURED.own(), loads));
+
+    monitor.tick(0, 0, new FeedingChoice.Progress(0, 0, true, 0), 0, new Quorum(0, List.of(0, 1, 2, 3, 4), crashes, 0, false));
+
+    assertThat(monitor.links().paceQueueMillis(monitor.spareHubs())).isEqualTo(paceMillis);
   }
 
   private long unitMillisAfter(long millis, int lagMillis) {

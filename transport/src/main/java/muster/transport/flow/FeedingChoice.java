@@ -50,7 +50,7 @@ public final class FeedingChoice {
   }
 
   /** Call it several times a second. */
-  public void review(LinkState links, int liars, long roundTripMillis, Progress now) {
+  public void review(LinkState links, int spareHubs, long roundTripMillis, Progress now) {
     if (now.atMillis - spellStart.atMillis >= SPELL_MILLIS) {
       endSpell(now);
     }
@@ -59,7 +59,7 @@ public final class FeedingChoice {
       return;
     }
     if (feeding == Feeding.PUSHED) {
-      if (isOutrun(links, liars, now.atMillis) && links.mayBeOutrun() > 0) {
+      if (isOutrun(links, spareHubs, now.atMillis) && links.mayBeOutrun() > 0) {
         stopPushes(Feeding.OUTRUN, now);
       } else if (now.behindRecords > FAR_RECORDS || slowSpells >= SLOW_SPELLS) {
         stopPushes(Feeding.CATCHING_UP, now);
@@ -79,8 +79,8 @@ public final class FeedingChoice {
    * Pushes cost more than pulls, in bytes and in signatures, and are of no use beyond a gap. So a
    * hub that keeps storing less than half of the new records does better without them.
    */
-  private boolean isOutrun(LinkState links, int liars, long nowMillis) {
-    int bearableMillis = Math.max(OUTRUN_QUEUE_MILLIS, 3 * links.paceQueueMillis(liars) / 2);
+  private boolean isOutrun(LinkState links, int spareHubs, long nowMillis) {
+    int bearableMillis = Math.max(OUTRUN_QUEUE_MILLIS, 3 * links.paceQueueMillis(spareHubs) / 2);
     HubLoad own = links.own();
     if (Math.max(own.linkMillis(), own.intakeMillis() / HubLoad.LAG_FOR_EACH_QUEUE_MILLI)
         <= bearableMillis) {

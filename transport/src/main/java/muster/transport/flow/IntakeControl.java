@@ -123,7 +123,7 @@ public final class IntakeControl {
    */
   public void review(
       LinkState links,
-      int liars,
+      int spareHubs,
       long roundTripMillis,
       double clusterBytesPerSecond,
       long unsentBytes,
@@ -140,7 +140,7 @@ public final class IntakeControl {
     int hubs = links.peers().size() + 1;
     double even = clusterBytesPerSecond / hubs;
     live.review(
-        links.paceQueueMillis(liars),
+        links.paceQueueMillis(spareHubs),
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_LIVE_SHARE * even,
         UNLIMITED_BYTES_PER_SECOND,
@@ -148,7 +148,7 @@ public final class IntakeControl {
     followUsualRate(nowMillis);
     backlog.limitGrowth(mostBacklogGrowth(roundMillis, nowMillis));
     backlog.review(
-        links.paceQueueMillis(liars),
+        links.paceQueueMillis(spareHubs),
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
         firstBacklogRate(links, nowMillis),

@@ -53,11 +53,13 @@ public record LinkState(
 
   /**
    * The queue by which records are let in. The slowest three tenths of the hubs do not set the
-   * pace, and nor do the liars. Hubs that have already been outrun are among those three tenths, so
+   * pace. Hubs that have already been outrun are among those three tenths, so
    * that leaving some behind does not go on to leave the next.
+   *
+   * @param spareHubs how many of the slowest are ignored in any case
    */
-  public int paceQueueMillis(int liars) {
-    int rank = Math.max(liars, mayBeOutrun());
+  public int paceQueueMillis(int spareHubs) {
+    int rank = Math.max(spareHubs, mayBeOutrun());
     return Math.max(worst(rank, HubLoad::intakeMillis), median(HubLoad::sendWaitMillis));
   }
 
