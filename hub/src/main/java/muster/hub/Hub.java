@@ -198,7 +198,7 @@ public final class Hub implements AutoCloseable {
     denials.start(network::toUnitFromAnyThread, failure::complete);
     List<Route> more =
         new ArrayList<>(
-            new TransferRoutes(() -> view, loop::ingest, attachments::awaitedHubs).routes());
+            new TransferRoutes(() -> view, loop::ingest, attachments::awaitedHubs, () -> reads.status(false)).routes());
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new ErasureRoutes(attachments).routes());
@@ -341,6 +341,7 @@ public final class Hub implements AutoCloseable {
         freeBytes,
         store.trouble(),
         attachments.isHandingOver(),
+        attachments::mayLackShares,
         denials.found());
   }
 

@@ -464,9 +464,29 @@ public final class HubClient implements HubReads {
     return connection.open("/v1/export", parameters, ReadRequests.encoded(since), Duration.ZERO);
   }
 
-  /** Gives the hub runs, within the limits in {@link Ingested}. It needs the role admin. */
+  /**
+   * Gives the hub runs, within the limits in {@link Ingested}. It needs the role admin. The hub
+   * answers 409 if they have a roster that is not whole, or that would stop saving or proving.
+   */
   public Ingested ingest(List<Run> runs) throws IOException {
+    return ingest(runs, Map.of());
+  }
+
+  private Ingested ingest(List<Run> runs, Map<String, Object> parameters) throws IOException {
     byte[] body = new Encoder().list(runs, Run::write).toByteArray();
-    return json(connection.open("/v1/ingest", Map.of(), body, Duration.ZERO), Ingested.class);
+    return json(connection.open("/v1/ingest", parameters, body, Duration.ZERO), Ingested.class);
+  }
+
+  /** The same for runs whose roster is already published, or has passed the check. */
+  public Ingested ingestChecked(List<Run> runs) throws IOException {
+    // Earlier releases never answer 409, and would refuse the parameter.
+    try {
+      return ingest(runs);
+    } catch (ApiException e) {
+      if (e.httpStatus() != 409) {
+        throw e;
+      }
+      return ingest(runs, Map.of("checked", true));
+    }
   }
 }

@@ -121,7 +121,7 @@ public final class ErasedCommand implements Callable<Integer> {
       Roster first = branches.isEmpty() ? signed.getFirst().roster() : branches.getFirst();
       branches.addAll(Sources.within(first.cluster(), hub, signed));
     }
-    List<Roster> tips = Sources.tips(branches.getFirst(), branches);
+    List<Roster> tips = Roster.tips(branches.getFirst(), branches);
     Map<VerifyingKey, Erasures> wiped = new HashMap<>();
     for (Roster tip : tips) {
       for (ErasureReport report : reports) {

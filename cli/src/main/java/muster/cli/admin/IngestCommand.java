@@ -163,7 +163,7 @@ public final class IngestCommand implements Callable<Integer> {
       long safeSize = SubmissionCheck.safeSize(client, held, branch);
       refusedFrom = safeSize < branch.size() ? Math.min(refusedFrom, safeSize) : refusedFrom;
     }
-    return Roster.choose(held) == null || Roster.choose(Sources.tips(held.getFirst(), all)) != null;
+    return Roster.choose(held) == null || Roster.choose(Roster.tips(held.getFirst(), all)) != null;
   }
 
   /**

@@ -84,7 +84,7 @@ final class RosterSubmit implements Callable<Integer> {
     Roster roster = change.roster();
     List<Roster> held = Sources.within(roster.cluster(), hub, client.roster());
     SubmissionCheck.require(client, held, file, roster, wait);
-    SubmissionCheck.leftOut(client, held, roster).forEach(output::progress);
+    SubmissionCheck.check(client, held, roster).leftOut().forEach(output::progress);
     Feeder feeder = new Feeder(client);
     for (Run run : change.runs()) {
       feeder.add(run);

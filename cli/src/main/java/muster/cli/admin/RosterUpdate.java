@@ -40,7 +40,7 @@ final class RosterUpdate implements Callable<Integer> {
           hub == null
               ? Optional.empty()
               : Hubs.use(hub, client -> Optional.ofNullable(Hubs.currentFrontier(client)));
-      List<Roster> tips = Sources.tips(own, sources.rosters(own.cluster()));
+      List<Roster> tips = Roster.tips(own, sources.rosters(own.cluster()));
       Roster chosen = Roster.choose(tips);
       if (chosen == null) {
         throw RosterText.forked(tips);

@@ -69,7 +69,7 @@ abstract class SigningCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Authority authority = Authority.open(dir)) {
       Roster own = authority.roster();
-      List<Roster> tips = Sources.tips(own, inSight(own.cluster()));
+      List<Roster> tips = Roster.tips(own, inSight(own.cluster()));
       requireCurrent(own, tips);
       Draft draft = draft(own, tips);
       Roster drafted = Authority.changed(draft.base(), draft.changes());

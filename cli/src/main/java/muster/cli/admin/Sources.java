@@ -133,14 +133,6 @@ final class Sources {
     return branches.stream().map(SignedRoster::roster).toList();
   }
 
-  /** These branches, less any that is a prefix of another. */
-  static List<Roster> tips(Roster own, List<Roster> others) {
-    List<Roster> all = Stream.concat(Stream.of(own), others.stream()).distinct().toList();
-    return all.stream()
-        .filter(a -> all.stream().noneMatch(b -> b.size() > a.size() && b.hasPrefix(a.entry())))
-        .toList();
-  }
-
   private static ProofFile checked(Path file, Hash cluster) throws IOException {
     try {
       ProofFile proof = ProofFiles.read(file);

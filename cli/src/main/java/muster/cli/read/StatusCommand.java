@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -113,13 +114,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (hub.release() != null) {
       fact("Formats", "those of release %s", hub.release());
     }
-    if (!hub.onPreviousRelease().isEmpty()) {
-      fact(
-          "Upgrade",
-          "%s: still on %s",
-          Words.some(hub.onPreviousRelease()),
-          PreviousRelease.LEVEL.text());
-    }
+    previousRelease(hub);
     if (hub.inTheClear() != null) {
       fact(
           "Privacy",
@@ -141,6 +136,19 @@ public final class StatusCommand implements Callable<Integer> {
       fact("Upgrade", "%s: refused until upgraded", Words.some(hub.needUpgrade()));
     }
     fact("Stopping", "%s", hub.stopAdvice());
+  }
+
+  private void previousRelease(HubStatus hub) {
+    List<String> seen = new ArrayList<>(hub.onPreviousRelease());
+    List<String> unheard =
+        hub.peers().stream().filter(peer -> peer.version() == null).map(HubStatus.Peer::name).filter(seen::contains).toList();
+    seen.removeAll(unheard);
+    if (!seen.isEmpty()) {
+      fact("Upgrade", "%s: still on %s", Words.some(seen), PreviousRelease.LEVEL.text());
+    }
+    if (!unheard.isEmpty()) {
+      fact("Upgrade", "%s: not heard since this hub started, so perhaps still on %s", Words.some(unheard), PreviousRelease.LEVEL.text());
+    }
   }
 
   private void printPeers(List<HubStatus.Peer> peers) {

@@ -168,6 +168,29 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
+  void theLastHubWithAPhotoIsNotSafeToStopUntilAnotherHasItBack() throws Exception {
+    Path photo = photo("bridge.jpg", 1_000_000);
+    site.start("h0", "h1");
+    attach("u0", "60s", photo).exitedWith(0);
+    site.stop("h1");
+    Files.move(site.dir("h1").resolve("data/shares"), root.resolve("aside"));
+    // Room for records, and not for shares.
+    AtomicLong freeBytes = new AtomicLong((40 << 20) + 500_000);
+    for (String hub : List.of("h1", "h2")) {
+      site.startOnDiskWhose("freeBytes", freeBytes::get, hub, HubOptions.DEFAULT);
+    }
+    HubClient last = HubClient.open(site.dir("h0"));
+
+    HubStatus early = eventually(last::status, now -> now.safeToStop() || now.stopAdvice().contains("shares"));
+    assertThat(early.stopAdvice()).contains("h1", "h2", "lack shares");
+
+    freeBytes.set(1L << 40);
+    eventually(last::status, HubStatus::safeToStop);
+    site.stop("h0");
+    assertFetched(site.dir("h2"), photo);
+  }
+
+  @Test
   void aUnitsExportHasTheUnsentFilesOfRecordsThatItNoLongerKeeps() throws IOException {
     Path photo = photo("bridge.jpg", 1_000);
     attach("u0", "0s", photo).exitedWith(3);

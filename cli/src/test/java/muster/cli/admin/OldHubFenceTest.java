@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import org.junit.jupiter.api.BeforeEach;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,13 +26,8 @@ class OldHubFenceTest {
   @TempDir Path root;
   private ClusterFolder folder;
 
-  @AfterEach
-  void stop() {
-    running.forEach(Hub::close);
-  }
-
-  @Test
-  void nothingThatAnOldHubIgnoresIsSignedWhileOneCouldProve() throws Exception {
+  @BeforeEach
+  void startTwoHubsOfThree() throws Exception {
     var addresses = ClusterPlan.loopback(3, FreePorts.consecutive(3));
     folder =
         ClusterFolder.create(
@@ -42,6 +38,15 @@ class OldHubFenceTest {
     for (int i = 0; i < 2; i++) {
       running.add(Hub.start(HubFolder.open(folder.hub(i))));
     }
+  }
+
+  @AfterEach
+  void stop() {
+    running.forEach(Hub::close);
+  }
+
+  @Test
+  void nothingThatAnOldHubIgnoresIsSignedWhileOneCouldProve() throws Exception {
     String hub = "--hub=" + folder.hub(0);
     sign("set", "--release=0.4").exitedWith(0);
 
@@ -62,6 +67,17 @@ class OldHubFenceTest {
 
     running.add(Hub.start(HubFolder.open(folder.hub(2))));
     RunningCluster.eventually(() -> sign("set", "--max-age=1h", hub), ran -> ran.exitCode() == 0);
+  }
+
+  @Test
+  void statusNamesAHubWhoseReleaseIsUnknownUntilItIsHeard() throws Exception {
+    RunningCluster.eventually(
+        () -> muster("status", folder.hub(0)).out(),
+        text -> text.contains("Upgrade   h2: not heard since this hub started, so perhaps still on 0.3"));
+
+    running.add(Hub.start(HubFolder.open(folder.hub(2))));
+
+    RunningCluster.eventually(() -> muster("status", folder.hub(0)).out(), text -> !text.contains("Upgrade"));
   }
 
   private Ran sign(String command, String... options) {

@@ -213,6 +213,20 @@ class OperatorTrustTest extends OnAFreshCluster {
   }
 
   @Test
+  void norDoesAProgramThatPostsIt() throws Exception {
+    signAReplacementThatMustWait();
+    HubClient client = HubClient.open(site.dir("h1"));
+
+    assertThatThrownBy(() -> client.ingest(ChangeFile.read(site.change).runs())).hasMessageContaining("would stop saving");
+    assertThatThrownBy(() -> client.ingest(List.of(ChangeFile.read(site.change).runs().getLast()))).hasMessageContaining("cannot be checked");
+    assertThat(site.view("h1").roster().quorum().epoch()).isOne();
+
+    site.start("h0", "h2");
+    eventually(() -> status("h1"), now -> now.writableHubs().size() == 3);
+    assertThat(client.ingest(ChangeFile.read(site.change).runs()).fresh()).isPositive();
+  }
+
+  @Test
   void butASiteWithNoLinkTakesAChangeFromAHubsExport() throws Exception {
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
     site.sign("add", site.csv(List.of("h3"))).exitedWith(0);

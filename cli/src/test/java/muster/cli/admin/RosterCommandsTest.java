@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -132,8 +133,11 @@ class RosterCommandsTest extends OnAFreshCluster {
     assertThat(muster("roster", "submit", site.dir("h0"), rival).exitedWith(1).err())
         .contains("resolve-fork");
 
+    HubClient client = HubClient.open(site.dir("h0"));
+    assertThatThrownBy(() -> client.ingest(ChangeFile.read(rival).runs())).hasMessageContaining("would stop saving");
+
     // As it would come from a hub that was cut off when it took the rival.
-    assertThat(HubClient.open(site.dir("h0")).ingest(ChangeFile.read(rival).runs()).refused())
+    assertThat(client.ingestChecked(ChangeFile.read(rival).runs()).refused())
         .isEmpty();
     eventually(
         () -> muster("prove", site.dir("h1"), "-o", root.resolve("proof")),

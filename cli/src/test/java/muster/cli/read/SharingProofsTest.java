@@ -120,6 +120,7 @@ class SharingProofsTest {
                     0,
                     trouble,
                     false,
+                    _ -> false,
                     List.of()));
     publish(before);
   }

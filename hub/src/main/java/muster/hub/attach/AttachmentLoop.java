@@ -1,5 +1,7 @@
 package muster.hub.attach;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -81,9 +83,14 @@ public final class AttachmentLoop implements AutoCloseable {
   private final Supplier<@Nullable HubView> views;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
   private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
+
+  /** The hubs of whose new links the node has yet to be told. */
+  private final Queue<Integer> unseenLinks = new ConcurrentLinkedQueue<>();
+
   private final Semaphore inputBytes = new Semaphore(MAX_INPUT_BYTES);
   private volatile @Nullable Thread thread;
   private volatile @Nullable Progress progress;
+  private volatile @Nullable Set<Integer> refilling;
   private volatile int epochAtStart = -1;
   private volatile boolean closed;
 
@@ -128,12 +135,27 @@ public final class AttachmentLoop implements AutoCloseable {
         unitBySession.remove(session);
       } else if (event instanceof Event.PeerUp(int hub)) {
         linked.add(hub);
-        offer(0, (node, _) -> node.linkChanged(hub));
+        unseenLinks.add(hub);
+        inputs.add(new Input(0, (node, _) -> seeLink(node, hub)));
       } else if (event instanceof Event.PeerDown(int hub)) {
         linked.remove(hub);
       }
       next.accept(event);
     };
+  }
+
+  private void seeLink(AttachmentNode node, int hub) {
+    node.linkChanged(hub);
+    refilling = node.refillingHubs();
+    unseenLinks.remove(hub);
+  }
+
+  /** Whether that peer may lack shares of files for which this hub is then needed. */
+  public boolean mayLackShares(int hub) {
+    // In this order, since the node's thread sets the second before it clears the first.
+    boolean unseen = unseenLinks.contains(hub);
+    Set<Integer> known = refilling;
+    return unseen || known == null || known.contains(hub);
   }
 
   /** Whether the hub is retired, and its files are not yet known to be saved without it. */
@@ -261,6 +283,7 @@ public final class AttachmentLoop implements AutoCloseable {
       if (input != null) {
         input.action.accept(node, wiring);
       }
+      refilling = node.refillingHubs();
       progress = new Progress(roster, node.awaitedHubs(), node.hasHandedOver());
     }
   }

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.function.IntPredicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,7 @@ public record HubGauges(
     long diskFreeBytes,
     DiskTrouble diskTrouble,
     boolean handsOverShares,
+    IntPredicate mayLackShares,
     List<Denials> denials) {
   HubStatus.Datagrams datagrams() {
     return new HubStatus.Datagrams(

@@ -60,7 +60,7 @@ final class StatusReport {
             .filter(peer -> roster.quorum().contains(peer.hub()))
             .map(peer -> peer(peer, gauges))
             .toList();
-    String objection = StopAdvice.objection(view, now);
+    String objection = StopAdvice.objection(view, gauges.mayLackShares(), now);
     if (objection == null && gauges.handsOverShares()) {
       objection =
           "Not safe: this hub is retired, and has not seen its attachments saved without it.";
@@ -173,7 +173,7 @@ final class StatusReport {
   private List<String> onPreviousRelease(List<HubStatus.Peer> peers, HubGauges gauges) {
     return Stream.concat(
             peers.stream()
-                .filter(peer -> PreviousRelease.hasVersion(peer.version()))
+                .filter(peer -> peer.version() == null ? PreviousRelease.takesPartAt(roster.release()) : PreviousRelease.hasVersion(peer.version()))
                 .map(HubStatus.Peer::name),
             roster.units().stream()
                 .filter(unit -> !unit.revoked())

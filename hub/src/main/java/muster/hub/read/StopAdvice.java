@@ -1,5 +1,7 @@
 package muster.hub.read;
 
+import muster.api.Names;
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -18,7 +20,7 @@ public final class StopAdvice {
   private StopAdvice() {}
 
   /** Why the hub must not be stopped, or null. */
-  public static @Nullable String objection(HubView view, Moment now) {
+  public static @Nullable String objection(HubView view, IntPredicate mayLackShares, Moment now) {
     Quorum quorum = view.roster().quorum();
     int needed = Math.max(quorum.receipts(), quorum.witnesses());
     List<SyncStatus.Peer> counting =
@@ -43,8 +45,13 @@ public final class StopAdvice {
     if (known.size() < needed) {
       return "Not safe yet: hubs that are needed have only just been reached.";
     }
-    return largestGroup(known) < needed
-        ? "Not safe: hubs that are needed reach each other through this one."
+    if (largestGroup(known) < needed) {
+      return "Not safe: hubs that are needed reach each other through this one.";
+    }
+    List<String> refilling =
+        known.stream().map(SyncStatus.Peer::hub).filter(mayLackShares::test).map(new Names(view.roster())::hub).toList();
+    return known.size() - refilling.size() < needed
+        ? "Not safe yet: %s may still lack shares of attachments.".formatted(Words.some(refilling))
         : null;
   }
 

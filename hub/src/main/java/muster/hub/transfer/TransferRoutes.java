@@ -1,5 +1,7 @@
 package muster.hub.transfer;
 
+import muster.io.transfer.SignedRoster;
+import muster.client.read.HubStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,6 +41,12 @@ public final class TransferRoutes {
 
   private static final String LAST_COPY = "last_copy";
 
+  /** How this hub and its peers are doing. */
+  public interface StatusSource {
+    HubStatus get() throws ApiException, InterruptedException;
+  }
+
+  private final StatusSource status;
   private final NeededHubs neededHubs;
   private final Supplier<@Nullable HubView> views;
   private final Function<Run, CompletableFuture<Effect.Ingested>> intake;
@@ -47,7 +55,9 @@ public final class TransferRoutes {
   public TransferRoutes(
       Supplier<@Nullable HubView> views,
       Function<Run, CompletableFuture<Effect.Ingested>> intake,
-      NeededHubs neededHubs) {
+      NeededHubs neededHubs,
+      StatusSource status) {
+    this.status = status;
     this.neededHubs = neededHubs;
     this.views = views;
     this.intake = intake;
@@ -65,7 +75,7 @@ public final class TransferRoutes {
             Role.AUDIT,
             Set.of(LAST_COPY),
             request -> export(request, request.body("a frontier", Frontier::read))),
-        Route.post("/v1/ingest", Role.ADMIN, Set.of(), this::ingest)
+        Route.post("/v1/ingest", Role.ADMIN, Set.of("checked"), this::ingest)
             .disclosing(Disclosure.NO_RECORDS));
   }
 
@@ -120,7 +130,7 @@ public final class TransferRoutes {
     }
   }
 
-  private Reply ingest(Request request) throws ApiException {
+  private Reply ingest(Request request) throws ApiException, InterruptedException {
     List<Run> runs =
         request.body(
             "a list of runs",
@@ -129,6 +139,9 @@ public final class TransferRoutes {
                   in.remaining() <= Ingested.MAX_REQUEST_BYTES, "it is over 2 MiB");
               return in.list(Ingested.MAX_REQUEST_RUNS, Run::read);
             });
+    if (!request.flag("checked")) {
+      requireHarmless(runs.stream().filter(run -> run.unit() == UnitId.ROSTER).toList());
+    }
     Names names = new Names(view().roster());
     List<CompletableFuture<Effect.Ingested>> outcomes = new ArrayList<>();
     for (Run run : runs) {
@@ -148,6 +161,22 @@ public final class TransferRoutes {
       }
     }
     return Reply.json(new Ingested(fresh, refused));
+  }
+
+  private void requireHarmless(List<Run> rosterRuns) throws ApiException, InterruptedException {
+    if (rosterRuns.isEmpty()) {
+      return;
+    }
+    HubView view = view();
+    try {
+      for (SignedRoster branch : SignedRoster.of(view.roster().cluster(), rosterRuns)) {
+        if (!new ChangeCheck(status.get(), view.holdings().rosterBranches(), branch.roster()).passes()) {
+          throw new ApiException(409, "That change of the roster would stop saving or proving. `muster roster submit` says why.");
+        }
+      }
+    } catch (MalformedException e) {
+      throw new ApiException(409, "The roster in this request cannot be checked: " + e.getMessage() + ". Use `muster roster submit`.");
+    }
   }
 
   private HubView view() throws ApiException {

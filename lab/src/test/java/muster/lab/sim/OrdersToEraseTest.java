@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import muster.proof.roster.RosterChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,6 +37,25 @@ class OrdersToEraseTest {
     cluster.awaitSaved(unit);
     cluster.until(() -> !cluster.view(4).roster().orders().isEmpty());
     new Convergence(world).finish();
+  }
+
+  @Test
+  void butItDoesNotPublishAChangeOfHubsThatCameBeforeTheOrder() {
+    SimUnit unit = cluster.unit(0);
+    cluster.isolate(unit, 0);
+    cluster.run(60_000);
+    unit.append(List.of(report("gone")));
+    world.authority.changeAt(cluster.hub(0), new RosterChange.ChangeHubs(List.of(), List.of(), 2, 0, false));
+    world.authority.changeAt(cluster.hub(0), SimErasures.orderFor("gone"));
+    cluster.until(() -> !unit.roster().orders().isEmpty() && unit.hasWiped());
+    world.destroy(cluster.hub(0));
+    world.network.heal();
+    unit.move(List.of(1));
+
+    cluster.throughout(() -> cluster.view(1).roster().quorum().epoch() == 0);
+
+    world.authority.submit(world.authority.roster(), cluster.hub(1));
+    cluster.awaitSaved(unit);
   }
 
   @Test

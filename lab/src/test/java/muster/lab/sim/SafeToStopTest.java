@@ -46,7 +46,7 @@ class SafeToStopTest {
     five.run(30_000);
 
     for (SimHub hub : five.world.hubs) {
-      assertThat(StopAdvice.objection(hub.view(), hub.now())).as("%s", hub).isNull();
+      assertThat(StopAdvice.objection(hub.view(), _ -> false, hub.now())).as("%s", hub).isNull();
     }
   }
 
@@ -98,6 +98,6 @@ class SafeToStopTest {
   }
 
   private String objection() {
-    return StopAdvice.objection(stage.view(0), stage.hub(0).now());
+    return StopAdvice.objection(stage.view(0), _ -> false, stage.hub(0).now());
   }
 }

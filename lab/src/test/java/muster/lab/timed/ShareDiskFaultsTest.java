@@ -1,5 +1,6 @@
 package muster.lab.timed;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -64,6 +65,33 @@ class ShareDiskFaultsTest {
       cluster.run(5);
     }
     assertThat(others.getLast().disk.shares).hasSize(1);
+  }
+
+  @Test
+  void emptiedPeersCannotStandInUntilEveryFileIsSavedAgain() {
+    IntStream.range(0, 200).forEach(_ -> cluster.attach(100));
+    cluster.saveAll();
+    cluster.run(20);
+    assertThat(hub.node().refillingHubs()).isEmpty();
+
+    others.forEach(Member::destroy);
+    cluster.startAll();
+    assertThat(hub.node().refillingHubs()).containsExactlyInAnyOrder(1, 2);
+    assertThat(cluster.runUntil(() -> hub.node().refillingHubs().isEmpty(), 120)).isTrue();
+
+    hub.destroy();
+    assertThat(others.stream().flatMap(other -> other.disk.shares.keySet().stream()).distinct()).hasSize(200);
+  }
+
+  @Test
+  void aPeerThatOnlyRestartedIsClearedWhileUploadsGoOn() {
+    IntStream.range(0, 3_000).forEach(_ -> cluster.attach(100));
+    assertThat(cluster.runUntil(() -> cluster.saved.size() > 150, 120)).isTrue();
+
+    others.getLast().start();
+
+    assertThat(cluster.runUntil(() -> hub.node().refillingHubs().isEmpty(), 15)).isTrue();
+    assertThat(cluster.unsaved).isNotEmpty();
   }
 
   @Test

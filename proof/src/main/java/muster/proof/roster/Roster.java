@@ -1,5 +1,6 @@
 package muster.proof.roster;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -85,6 +86,14 @@ public final class Roster {
     }
     Membership founders = new Membership(genesis, Genesis.levelOf(records.getFirst()));
     return new Roster(records, List.of(), Peaks.EMPTY, founders);
+  }
+
+  /** Those of the rosters that no other goes on from. */
+  public static List<Roster> tips(Roster own, List<Roster> others) {
+    List<Roster> all = Stream.concat(Stream.of(own), others.stream()).distinct().toList();
+    return all.stream()
+        .filter(a -> all.stream().noneMatch(b -> b.size() > a.size() && b.hasPrefix(a.entry())))
+        .toList();
   }
 
   /** The only branch, or the one that abandons all the others. Null while the roster is forked. */

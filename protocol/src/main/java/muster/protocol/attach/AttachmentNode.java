@@ -1,5 +1,6 @@
 package muster.protocol.attach;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -61,6 +62,7 @@ public final class AttachmentNode {
   private final Dispersals dispersals;
   private final UploadService desk;
   private final ShareSweep sweep;
+  private final RefillWatch refills;
   private final ShareEraser eraser;
   private final Drafts drafts;
   private final ShareHandOver handOver;
@@ -80,6 +82,7 @@ public final class AttachmentNode {
     desk = new UploadService(context, own, room, dispersals, offers, drafts);
     handOver = new ShareHandOver(context, key);
     sweep = new ShareSweep(context, own, dispersals, offers, handOver);
+    refills = new RefillWatch(context, own);
     eraser = new ShareEraser(context, own, drafts, key);
   }
 
@@ -100,6 +103,7 @@ public final class AttachmentNode {
       desk.tick();
       eraser.tick();
       sweep.tick();
+      refills.tick();
       handOver.tick();
       room.tick();
     }
@@ -109,6 +113,7 @@ public final class AttachmentNode {
   /** The link with a hub has ended or been replaced, and with it all that was on its way. */
   public void linkChanged(int hub) {
     context.expire(other -> other == hub);
+    refills.doubt(List.of(hub));
   }
 
   /** The unit is that of the roster's own log when an administrator brings the file. */
@@ -202,6 +207,11 @@ public final class AttachmentNode {
    */
   public boolean hasHandedOver() {
     return sweep.foundAllSaved() && awaitedHubs().isEmpty();
+  }
+
+  /** The hubs that may lack shares of files for which this hub is then needed. */
+  public Set<Integer> refillingHubs() {
+    return refills.doubted();
   }
 
   /** Has this hub, and all in reach, sign for the orders to erase that they have carried out. */

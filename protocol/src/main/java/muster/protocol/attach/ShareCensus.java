@@ -1,5 +1,6 @@
 package muster.protocol.attach;
 
+import muster.protocol.share.Keepers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,14 @@ import muster.protocol.wire.AttachmentMessage.CompareShares;
 
 /** Learns which hubs in reach have shares of the files on one page of this hub's. */
 final class ShareCensus {
+  static final int PAGE = 64;
+
+  /**
+   * It has nothing to lose, and may have more codings than a list holds: one for each protected
+   * record.
+   */
+  static final Hash EMPTY_FILE = Hash.of(new byte[0]);
+
   /** A list of this length may have been cut, and says nothing from its last file on. */
   private static final int MAX_LISTED = 1_024;
 
@@ -23,6 +32,20 @@ final class ShareCensus {
   record Holders(Set<Integer> heard, Map<ShareName, Set<Integer>> byCoding) {
     Set<Integer> of(ShareName name) {
       return byCoding.getOrDefault(name, Set.of());
+    }
+
+    /** The last epoch with a coding of that file that today's hubs have saved, or -1. */
+    int savedEpoch(ShareName name, ShareContext context) {
+      return byCoding.keySet().stream()
+          .filter(other -> other.hasFileOf(name) && other.isOn(context.roster))
+          .filter(other -> isSaved(other, context.keepers(other)))
+          .mapToInt(ShareName::epoch)
+          .max()
+          .orElse(-1);
+    }
+
+    private boolean isSaved(ShareName name, Keepers keepers) {
+      return keepers.hubs().stream().filter(of(name)::contains).count() >= keepers.receipts();
     }
   }
 

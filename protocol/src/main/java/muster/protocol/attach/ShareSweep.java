@@ -17,7 +17,6 @@ import muster.protocol.share.ShareName;
  * that are lacking, codes again what today's hubs cannot keep safe, and drops what that replaces.
  */
 final class ShareSweep {
-  private static final int PAGE = 64;
   private static final int MAX_REPAIRS = 4;
 
   /** The rest between pages, for each hub that is asked, while there is nothing to mend. */
@@ -25,12 +24,6 @@ final class ShareSweep {
 
   /** A repair that takes longer goes on, but holds up no others. */
   private static final long REPAIR_MILLIS = 5_000;
-
-  /**
-   * It has nothing to lose, and may have more codings than a list holds: one for each protected
-   * record.
-   */
-  private static final Hash EMPTY_FILE = Hash.of(new byte[0]);
 
   /** In place of a hub to offer a share to: the file is to be coded again. */
   private static final int RECODE = -1;
@@ -97,7 +90,7 @@ final class ShareSweep {
   }
 
   private void nextPage() {
-    ShareDisk.Listing listing = context.disk.shares(after, PAGE);
+    ShareDisk.Listing listing = context.disk.shares(after, ShareCensus.PAGE);
     List<ShareName> page = listing.names();
     lapIsClean &= listing.whole();
     if (page.isEmpty()) {
@@ -131,13 +124,7 @@ final class ShareSweep {
   }
 
   private void judge(ShareName name, Holders holders) {
-    int savedInEpoch =
-        holders.byCoding().keySet().stream()
-            .filter(other ->
-                other.hasFileOf(name) && other.isOn(context.roster) && isSaved(other, holders))
-            .mapToInt(ShareName::epoch)
-            .max()
-            .orElse(-1);
+    int savedInEpoch = holders.savedEpoch(name, context);
     // Only a later epoch replaces a coding, or hubs on two branches could each drop the other's.
     if (savedInEpoch > name.epoch()) {
       boolean _ = own.delete(name);
@@ -154,7 +141,7 @@ final class ShareSweep {
   /** An upload that broke off leaves a few shares that nobody needs. Any other is waited for. */
   private void noteUnsaved(ShareName name, Holders holders, int needed, int firstEpoch) {
     int lacked = needed - holders.of(name).size();
-    if (name.hash().equals(EMPTY_FILE)) {
+    if (name.hash().equals(ShareCensus.EMPTY_FILE)) {
       return;
     }
     if (lacked <= 0
@@ -224,11 +211,6 @@ final class ShareSweep {
   /** Another branch of the roster may have given this hub another retired hub's column. */
   private boolean hasOthersColumn(ShareName name) {
     return !context.roster.quorum(name.epoch()).contains(context.self) && !own.keeps(name);
-  }
-
-  private boolean isSaved(ShareName name, Holders holders) {
-    Keepers keepers = context.keepers(name);
-    return keepers.hubs().stream().filter(holders.of(name)::contains).count() >= keepers.receipts();
   }
 
   private void repair() {

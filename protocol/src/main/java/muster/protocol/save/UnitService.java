@@ -1,5 +1,7 @@
 package muster.protocol.save;
 
+import muster.proof.codec.MalformedException;
+import muster.proof.roster.RosterChange;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -184,7 +186,7 @@ public final class UnitService {
       case UnitMessage.Append append when !session.rosters.isEmpty() -> append(session, append);
       case UnitMessage.Reserve reserve when !session.rosters.isEmpty() ->
           memory.ask(session, reserve);
-      case UnitMessage.ShowRoster(Run run) when run.unit() == UnitId.ROSTER -> intake.pushOld(run);
+      case UnitMessage.ShowRoster(Run run) when run.unit() == UnitId.ROSTER -> takeShownRoster(run);
       case UnitMessage.Doubt doubt when !session.rosters.isEmpty() -> gatherer.doubt(doubt.hub());
       case UnitMessage.Inquiry inquiry when !session.rosters.isEmpty() ->
           inquiries.putLast(session, new Asked(inquiry, turn.now()));
@@ -293,6 +295,25 @@ public final class UnitService {
       session.refuse(Cause.DISK_FULL, "this hub cannot write to its disk; use another hub");
     }
     return !session.closed;
+  }
+
+  /**
+   * A unit may have joined with a change that was never submitted. So it cannot bring a fork, other
+   * hubs or a release, each of which can stop all saving.
+   */
+  private void takeShownRoster(Run run) {
+    if (run.start() == ledger.writtenSize(UnitId.ROSTER) && run.records().stream().allMatch(UnitService::needsNoCheck)) {
+      intake.pushOld(run);
+    }
+  }
+
+  private static boolean needsNoCheck(FieldRecord record) {
+    try {
+      RosterChange change = RosterChange.from(record);
+      return !(change instanceof RosterChange.ChangeHubs || change instanceof RosterChange.SetRelease);
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   private void welcome(UnitSession session, UnitMessage.Hello hello) {

@@ -1,0 +1,246 @@
+package muster.hub.transfer;
+
+import muster.proof.roster.RosterChange;
+import muster.proof.roster.Roster;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Quorum;
+import muster.client.read.HubStatus;
+import muster.api.Words;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.api.Names;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a signed change would stop saving or proving, if one hub published it now. */
+public final class ChangeCheck {
+  private static final String HAND_OVER_ADVICE =
+      "Bring hubs back, make room on full ones, or use a hub that reaches more. If they are gone for"
+          + " good, sign the change with --force. If it is signed already, add `muster roster set"
+          + " AUTHDIR --force --hub HUB -o CHANGE`, and submit that.";
+
+  /** Why too few hubs are in reach for a change, and what to do about it. */
+  public record Lack(String text, String advice) {}
+
+  /** What no number of hubs in reach makes up for. */
+  public enum Flaw {
+    NONE,
+    FORKS,
+    IS_ABANDONED,
+    UNDOES_UNFORCED,
+    LEAVES_ONLY_LOST_HUBS
+  }
+
+  private final HubStatus status;
+  private final List<Roster> held;
+  private final Roster change;
+
+  /** {@code held} is the branches of the roster that the hub has. */
+  public ChangeCheck(HubStatus status, List<Roster> held, Roster change) {
+    this.status = status;
+    this.held = held;
+    this.change = change;
+  }
+
+  boolean passes() {
+    return held.stream().anyMatch(branch -> branch.hasPrefix(change.entry()))
+        || (flaw() == Flaw.NONE && lack().isEmpty());
+  }
+
+  public Flaw flaw() {
+    List<Roster> tips = Roster.tips(change, held);
+    Roster chosen = Roster.choose(tips);
+    if (chosen == null) {
+      return Flaw.FORKS;
+    }
+    if (!chosen.hasPrefix(change.entry())) {
+      return Flaw.IS_ABANDONED;
+    }
+    if (tips.stream().anyMatch(chosen::undoes)) {
+      return Flaw.UNDOES_UNFORCED;
+    }
+    List<Integer> left = change.quorum().hubs();
+    return change.lastForcedEpoch() > sharedEpoch()
+            && presentQuorum().hubs().containsAll(left)
+            && status.lostHubs().containsAll(namesAt(left))
+        ? Flaw.LEAVES_ONLY_LOST_HUBS
+        : Flaw.NONE;
+  }
+
+  public Optional<Lack> lack() {
+    if (change.lastForcedEpoch() > sharedEpoch()) {
+      return Optional.empty();
+    }
+    Optional<String> handOver = shortfall();
+    if (handOver.isPresent()) {
+      return handOver.map(text -> new Lack(text, HAND_OVER_ADVICE));
+    }
+    Optional<Lack> ofRelease =
+        raisesRelease()
+            ? tooFewUpgraded()
+            : reopenedFence();
+    return ofRelease.isPresent() ? ofRelease : tooFewLeft();
+  }
+
+  /** The hubs after a change must be able to save and to prove. New ones can be started later. */
+  private Optional<Lack> tooFewLeft() {
+    Quorum before = presentQuorum();
+    Quorum after = change.quorum();
+    if (before.equals(after)) {
+      return Optional.empty();
+    }
+    List<String> missing = staying();
+    missing.removeAll(
+        raisesRelease()
+            ? upgradedHubs(change.release())
+            : status.writableHubs());
+    int left = after.hubs().size() - missing.size();
+    return left >= Math.max(after.receipts(), after.witnesses())
+        ? Optional.empty()
+        : Optional.of(
+            new Lack(
+                "After this change, saving needs %s and proving needs %d. Only %d would be at work."
+                    .formatted(Words.count(after.receipts(), "hub"), after.witnesses(), left),
+                "Bring back or replace %s first, or leave more hubs or a smaller fault budget. If the change is signed already and they are gone for good, retire them with --force."
+                    .formatted(Words.some(missing))));
+  }
+
+  private List<String> staying() {
+    Quorum before = presentQuorum();
+    return new ArrayList<>(
+        namesAt(change.quorum().hubs().stream().filter(before::contains).toList()));
+  }
+
+  private Optional<Lack> tooFewUpgraded() {
+    Quorum quorum = presentQuorum();
+    int needed = Math.max(quorum.receipts(), quorum.witnesses());
+    int upgraded = upgradedHubs(change.release()).size();
+    return upgraded >= needed
+        ? Optional.empty()
+        : Optional.of(
+            new Lack(
+                "Turning on release %s needs %s at work on it. Only %d are in reach."
+                    .formatted(change.release().text(), Words.count(needed, "hub"), upgraded),
+                "Upgrade or start the other hubs first. `muster status HUB` shows what each runs."));
+  }
+
+  /** With too few upgraded hubs left to save, old ones and liars could prove among themselves. */
+  private Optional<Lack> reopenedFence() {
+    Quorum before = presentQuorum();
+    Quorum after = change.quorum();
+    if (before.equals(after) || !reliesOnFence()) {
+      return Optional.empty();
+    }
+    List<String> others = staying();
+    others.removeAll(upgradedHubs(ReleaseLevel.V0_4));
+    return after.hubs().size() - others.size() >= after.receipts()
+        ? Optional.empty()
+        : Optional.of(
+            new Lack(
+                "This change leaves too few hubs that are seen to work on release 0.4.",
+                "Upgrade, start or retire " + Words.some(others) + " first."));
+  }
+
+  private boolean raisesRelease() {
+    return !ReleaseLevel.highestOf(held).includes(change.release());
+  }
+
+  public Quorum presentQuorum() {
+    return change.quorum(sharedEpoch());
+  }
+
+  /** Those that save and prove now, and would go on at that level. */
+  public List<String> upgradedHubs(ReleaseLevel level) {
+    List<String> hubs = new ArrayList<>();
+    if (!status.uncounted() && worksAt(status.version(), level)) {
+      hubs.add(status.hub());
+    }
+    status.peers().stream()
+        .filter(peer -> !peer.uncounted() && worksAt(peer.version(), level))
+        .forEach(peer -> hubs.add(peer.name()));
+    hubs.retainAll(status.writableHubs());
+    return hubs;
+  }
+
+  private static boolean worksAt(@Nullable String version, ReleaseLevel level) {
+    ReleaseLevel newest = version == null ? null : ReleaseLevel.ofVersion(version);
+    return newest != null && newest.includes(level);
+  }
+
+  /** The last epoch of the change that the hub has already. */
+  private int sharedEpoch() {
+    return held.stream()
+        .mapToInt(branch -> change.epochAt(change.sharedSize(branch)))
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * Each epoch from the present one on must hand over to the next. A hub hands nothing over until
+   * it has stored the change. A new hub can be started later, unless the same file retires it.
+   */
+  private Optional<String> shortfall() {
+    int present = sharedEpoch();
+    if (present == change.quorum().epoch()) {
+      return Optional.empty();
+    }
+    for (int epoch = present; epoch < change.quorum().epoch(); epoch++) {
+      Quorum old = change.quorum(epoch);
+      Map<Boolean, List<Integer>> serving =
+          old.hubs().stream().collect(Collectors.partitioningBy(change.quorum(present)::contains));
+      List<String> working =
+          new ArrayList<>(namesAt(serving.getOrDefault(true, List.of())));
+      working.retainAll(status.writableHubs());
+      long coming =
+          serving.getOrDefault(false, List.of()).stream().filter(change.quorum()::contains).count();
+      long writable = coming + working.size();
+      working.removeAll(status.lostHubs());
+      long sound = coming + working.size();
+      if (writable < old.receipts() || sound < old.witnesses()) {
+        return Optional.of(
+            ("%s needs a hand-over by %d hubs whose disks take writes, and by %d such that are not"
+                    + " lost. Only %d and %d are in reach.")
+                .formatted(
+                    epoch == present
+                        ? "This change of hubs"
+                        : "Of these changes of hubs, a later one",
+                    old.receipts(),
+                    old.witnesses(),
+                    writable,
+                    sound));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A hub's status has the names that it knows, which the change may replace. */
+  private List<String> namesAt(List<Integer> hubs) {
+    Roster chosen = Roster.choose(held);
+    Roster known = chosen != null && change.hasPrefix(chosen.entry()) ? chosen : change;
+    return hubs.stream().map(new Names(known)::hub).toList();
+  }
+
+  /** Names the hubs that a new level would shut out. */
+  public List<String> leftOut() {
+    if (!raisesRelease()) {
+      return List.of();
+    }
+    List<String> others =
+        new ArrayList<>(namesAt(presentQuorum().hubs()));
+    others.removeAll(upgradedHubs(change.release()));
+    return others.isEmpty()
+        ? List.of()
+        : List.of(
+            "Not seen to work on release %s: %s. A hub counts as down until it does."
+                .formatted(change.release().text(), Words.some(others)));
+  }
+
+  /** Whether the cluster began before 0.4, and has a change that a hub of 0.3 would ignore. */
+  private boolean reliesOnFence() {
+    return !change.at(1).allows(ReleaseLevel.V0_4)
+        && change.records().stream().skip(1).map(RosterChange::from).anyMatch(RosterChange::needsFence);
+  }
+}
