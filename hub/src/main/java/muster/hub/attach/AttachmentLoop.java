@@ -317,6 +317,12 @@ public final class AttachmentLoop implements AutoCloseable {
     }
 
     @Override
+    public int diskLosses() {
+      HubView view = view();
+      return (int) view.standing().notices().stream().filter(loss -> loss.hub() == view.hub()).count();
+    }
+
+    @Override
     public long freeBytes() {
       try {
         return wiring.volume().freeBytes();

@@ -19,6 +19,7 @@ public final class MemoryShareDisk implements ShareDisk {
   boolean readsFail;
   boolean listingsFail;
   boolean writesFail;
+  long bytesRead;
 
   public void setFailing(boolean reads, boolean listings, boolean writes) {
     readsFail = reads;
@@ -52,6 +53,7 @@ public final class MemoryShareDisk implements ShareDisk {
     if (readsFail && length > 0 && shares.containsKey(share)) {
       throw new IOException("Input/output error");
     }
+    bytesRead += length;
     return part(shares.get(share), offset, length);
   }
 

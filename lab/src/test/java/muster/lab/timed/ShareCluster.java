@@ -72,6 +72,7 @@ final class ShareCluster {
     long receivedBytes;
     long recordBytes;
     int epochAtStart;
+    int diskLosses;
 
     /** Until then its attachments' thread waits for the disk, while its links stay up. */
     long stalledUntilMillis;
@@ -118,6 +119,7 @@ final class ShareCluster {
       disk.shares.clear();
       disk.drafts.clear();
       disk.note = null;
+      diskLosses++;
     }
 
     @Override
@@ -178,6 +180,11 @@ final class ShareCluster {
     @Override
     public int epochAtStart() {
       return epochAtStart;
+    }
+
+    @Override
+    public int diskLosses() {
+      return diskLosses;
     }
 
     @Override

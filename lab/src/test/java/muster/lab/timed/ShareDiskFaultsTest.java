@@ -95,6 +95,17 @@ class ShareDiskFaultsTest {
   }
 
   @Test
+  void anIdleHubRereadsALargeShareSlowly() {
+    save(cluster.attach(6_000_000));
+    cluster.run(20);
+    hub.disk.bytesRead = 0;
+
+    cluster.run(10);
+
+    assertThat(hub.disk.bytesRead).isBetween(6_000_000L, 15_000_000L);
+  }
+
+  @Test
   void aStatusCountsMoreSharesThanSaveTheFile() {
     Attached photo = save(cluster.attach(100));
     assertThat(Objects.requireNonNull(cluster.find(hub, photo)).signers().count()).isEqualTo(3);

@@ -64,6 +64,51 @@ class ShareHandOverTest {
   }
 
   @Test
+  void anEmptiedHubsWordDoesNotMakeUpForASilentOne() {
+    first.get(2).disk.shares.clear();
+    first.get(0).destroy();
+    first.get(1).crash();
+    first.get(0).start();
+    cluster.changeHubs(1, List.of(1), 1, 0);
+    cluster.run(30);
+    cluster.serving().forEach(Member::start);
+    cluster.run(30);
+    assertThat(awaited()).containsExactly(1);
+
+    cluster.startAll();
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 60)).isTrue();
+    first.get(1).destroy();
+    assertThat(cluster.fetch(cluster.hubs.getLast(), photo)).isEqualTo(cluster.bytesOf(photo));
+  }
+
+  @Test
+  void itDoesOnceThatHubHasItsSharesBack() {
+    first.get(0).destroy();
+    cluster.startAll();
+    cluster.run(30);
+    first.get(1).destroy();
+    first.get(0).start();
+    cluster.changeHubs(1, List.of(1), 1, 0);
+
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 60)).isTrue();
+  }
+
+  @Test
+  void aHubThatWasPassedOverIsAwaitedIfItReturnsWithTheOnlyShare() {
+    first.get(0).disk.shares.clear();
+    first.get(2).disk.shares.clear();
+    first.get(1).crash();
+    cluster.changeHubs(1, List.of(1), 1, 0);
+    setCapacity(0);
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 20)).isTrue();
+
+    cluster.startAll();
+    cluster.run(5);
+
+    assertThat(awaited()).containsExactly(1);
+  }
+
+  @Test
   void aRaisedBudgetWaitsUntilFilesAreCodedAgain() {
     cluster.changeHubs(4, List.of(), 3, 0);
     assertOutlivesTheFirstHubs();

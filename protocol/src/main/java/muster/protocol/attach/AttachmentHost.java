@@ -25,6 +25,11 @@ public interface AttachmentHost {
     return 0;
   }
 
+  /** How often this hub has lost its disk, or gone back to an old one. */
+  default int diskLosses() {
+    return 0;
+  }
+
   long freeBytes();
 
   /** The room kept for records that hubs beyond a partition may have taken. */

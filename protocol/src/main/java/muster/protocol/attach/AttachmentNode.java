@@ -102,6 +102,9 @@ public final class AttachmentNode {
       dispersals.tick();
       desk.tick();
       eraser.tick();
+      if (handOver.pollRefilled()) {
+        sweep.beginAgain();
+      }
       sweep.tick();
       refills.tick();
       handOver.tick();
@@ -131,7 +134,7 @@ public final class AttachmentNode {
     switch (message) {
       case Response response -> context.answered(hub, response);
       case AttachmentMessage.AskHandOver request ->
-          handOver.answer(hub, request, sweep.foundAllSaved());
+          handOver.answer(hub, request, sweep.foundAllSaved(), missesNoShareAt(hub));
       case AttachmentMessage.RelayHandOver request -> handOver.relay(hub, request);
       case AttachmentMessage.AskRoom request when room.admits(request.unit(), request.bytes()) ->
           context.answer(hub, request, _ -> {});
@@ -222,6 +225,10 @@ public final class AttachmentNode {
   /** The hubs that the hand-over of shares waits for. With none, all is saved by today's hubs. */
   public List<Integer> awaitedHubs() {
     return handOver.awaited();
+  }
+
+  private boolean missesNoShareAt(int hub) {
+    return context.serves(context.self) && context.serves(hub) ? !refills.doubted().contains(hub) : sweep.foundAllSaved();
   }
 
   /** Hubs that were retired together rebuild from each other what they hand over. */

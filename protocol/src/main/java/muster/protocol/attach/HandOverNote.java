@@ -16,10 +16,11 @@ import muster.protocol.share.ShareName;
  *
  * @param doneEpoch all that was saved before this epoch has been seen saved in it
  * @param excusedEpoch retired hubs of earlier epochs are not waited for unless they are seen to run
+ * @param mendedLosses how many losses of its disk this hub had had when it last got its shares back
  * @param owing the hubs whose last word was that they have more to hand over
  */
-record HandOverNote(int doneEpoch, int excusedEpoch, List<Integer> owing) {
-  private static final HandOverNote NOTHING_KNOWN = new HandOverNote(0, 0, List.of());
+record HandOverNote(int doneEpoch, int excusedEpoch, int mendedLosses, List<Integer> owing) {
+  private static final HandOverNote NOTHING_KNOWN = new HandOverNote(0, 0, 0, List.of());
 
   /** As much of the note as holds on this branch of the roster. */
   static HandOverNote load(ShareContext context) {
@@ -27,7 +28,7 @@ record HandOverNote(int doneEpoch, int excusedEpoch, List<Integer> owing) {
       byte[] bytes = context.disk.readNote();
       // Every start leaves a note, but 0.4.0 kept none, and its retired hubs may be long gone.
       return bytes == null
-          ? new HandOverNote(0, context.host.epochAtStart(), List.of())
+          ? new HandOverNote(0, context.host.epochAtStart(), 0, List.of())
           : Decoder.whole(bytes, in -> read(in, context.roster));
     } catch (IOException | MalformedException _) {
       return NOTHING_KNOWN;
@@ -40,7 +41,7 @@ record HandOverNote(int doneEpoch, int excusedEpoch, List<Integer> owing) {
             .mapToObj(epoch -> ShareName.lineageOf(roster, epoch))
             .toList();
     Encoder out = new Encoder().u8(1).list(lineages, (lineage, to) -> to.i64(lineage));
-    out.varint(doneEpoch).varint(excusedEpoch).list(owing, (hub, to) -> to.varint(hub));
+    out.varint(doneEpoch).varint(excusedEpoch).varint(mendedLosses).list(owing, (hub, to) -> to.varint(hub));
     return new Encoder().hash(Hash.of(out)).raw(out.toByteArray()).toByteArray();
   }
 
@@ -57,7 +58,8 @@ record HandOverNote(int doneEpoch, int excusedEpoch, List<Integer> owing) {
     }
     int done = Math.min(shared, in.count(Integer.MAX_VALUE));
     int excused = Math.min(shared, in.count(Integer.MAX_VALUE));
+    int mended = in.count(Integer.MAX_VALUE);
     List<Integer> owing = in.list(Roster.MAX_HUBS, from -> from.count(Roster.MAX_HUBS));
-    return new HandOverNote(done, excused, shared < roster.lastForcedEpoch() ? List.of() : owing);
+    return new HandOverNote(done, excused, mended, shared < roster.lastForcedEpoch() ? List.of() : owing);
   }
 }

@@ -15,9 +15,10 @@ record HandOverReport(Claim claim, Signature signature) {
    *
    * @param lineage that of its roster's last epoch
    * @param allSaved whether it has seen its files saved by that epoch's hubs
+   * @param emptied whether it may have lost files, of which it then says nothing
    * @param notedEpoch the last hand-over that its disk has as done
    */
-  record Claim(int hub, long lineage, boolean allSaved, int notedEpoch) {
+  record Claim(int hub, long lineage, boolean allSaved, boolean emptied, int notedEpoch) {
     HandOverReport sign(SigningKey key, Roster roster) {
       return new HandOverReport(this, key.sign(message(roster)));
     }
@@ -27,13 +28,13 @@ record HandOverReport(Claim claim, Signature signature) {
     }
 
     private Encoder write(Encoder out) {
-      return out.varint(hub).i64(lineage).bool(allSaved).varint(notedEpoch);
+      return out.varint(hub).i64(lineage).bool(allSaved).bool(emptied).varint(notedEpoch);
     }
   }
 
   static HandOverReport read(Decoder in) {
     return new HandOverReport(
-        new Claim(in.count(Integer.MAX_VALUE), in.i64(), in.bool(), in.count(Integer.MAX_VALUE)),
+        new Claim(in.count(Integer.MAX_VALUE), in.i64(), in.bool(), in.bool(), in.count(Integer.MAX_VALUE)),
         Signature.read(in));
   }
 

@@ -20,19 +20,25 @@ import muster.protocol.wire.Wire;
 final class HandOverReports {
   private static final int KEEPS_NO_NOTE = -1;
 
+  /** {@code clearsAsker} says that the hub misses no share at the one that asked. */
+  private record DirectAnswer(HandOverReport report, boolean clearsAsker) {}
+
   final int epoch;
 
   private final ShareContext context;
   private final SigningKey key;
+  private final OwnRefill refill;
   private final long lineage;
   private final Consumer<Claim> onNews;
   private final Map<Claim, HandOverReport> reports = new LinkedHashMap<>();
   private final Set<Integer> finished = new HashSet<>();
+  private final Set<Integer> finishedWhole = new HashSet<>();
   private final Map<Integer, Integer> notedEpochs = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private final Set<Integer> relaying = new HashSet<>();
 
-  HandOverReports(ShareContext context, SigningKey key, Consumer<Claim> onNews) {
+  HandOverReports(ShareContext context, SigningKey key, OwnRefill refill, Consumer<Claim> onNews) {
+    this.refill = refill;
     this.context = context;
     this.key = key;
     this.onNews = onNews;
@@ -45,6 +51,11 @@ final class HandOverReports {
     return finished.contains(hub);
   }
 
+  /** Whether those were all the files that it was given. */
+  boolean hasFinishedWhole(int hub) {
+    return finishedWhole.contains(hub);
+  }
+
   int notedEpoch(int hub) {
     return notedEpochs.getOrDefault(hub, 0);
   }
@@ -54,10 +65,14 @@ final class HandOverReports {
     return notedEpoch(hub) == epoch || notedEpoch(hub) == KEEPS_NO_NOTE;
   }
 
-  void answer(int hub, AskHandOver request, boolean allSaved, int notedEpoch) {
-    Claim claim = new Claim(context.self, lineage, allSaved, notedEpoch);
+  void answer(int hub, AskHandOver request, boolean allSaved, int notedEpoch, boolean clearsAsker) {
+    Claim claim = new Claim(context.self, lineage, allSaved, refill.isPending(), notedEpoch);
     HandOverReport known = reports.get(claim);
-    context.answer(hub, request, (known != null ? known : claim.sign(key, context.roster))::write);
+    HandOverReport report = known != null ? known : claim.sign(key, context.roster);
+    context.answer(hub, request, out -> {
+      report.write(out);
+      out.bool(clearsAsker);
+    });
   }
 
   void relay(int hub, RelayHandOver request) {
@@ -72,7 +87,7 @@ final class HandOverReports {
     List<Integer> open =
         context.roster.hubs().stream()
             .map(HubInfo::id)
-            .filter(hub -> !hasFinished(hub) || notedEpoch(hub) < epoch)
+            .filter(hub -> !hasFinishedWhole(hub) || notedEpoch(hub) < epoch || refill.isPending())
             .toList();
     open.stream().filter(context::reaches).filter(asked::add).forEach(this::askDirectly);
     List<Integer> far = open.stream().filter(hub -> !context.reaches(hub)).toList();
@@ -92,18 +107,22 @@ final class HandOverReports {
   }
 
   private void askDirectly(int hub) {
-    context.<Optional<HandOverReport>>ask(
+    context.<Optional<DirectAnswer>>ask(
         hub,
         AskHandOver::new,
         ShareContext.PROMPT_MILLIS,
-        in -> in.remaining() == 0 ? Optional.empty() : Optional.of(HandOverReport.read(in)),
+        in -> in.remaining() == 0 ? Optional.empty() : Optional.of(new DirectAnswer(HandOverReport.read(in), in.bool())),
         answer -> {
           asked.remove(hub);
           if (answer != null && answer.isEmpty()) {
             // So answers a hub of 0.4.0 that has nothing to hand over. It needs no note.
-            count(new Claim(hub, lineage, true, KEEPS_NO_NOTE));
-          } else if (answer != null && take(answer.get()) && hub != context.self) {
+            count(new Claim(hub, lineage, true, false, KEEPS_NO_NOTE));
+          } else if (answer != null && take(answer.get().report) && hub != context.self) {
             relaying.add(hub);
+            Claim claim = answer.get().report.claim();
+            if (answer.get().clearsAsker && claim.hub() == hub) {
+              refill.clearedBy(claim);
+            }
           }
         });
   }
@@ -128,6 +147,9 @@ final class HandOverReports {
     notedEpochs.merge(claim.hub(), claim.notedEpoch(), Math::max);
     if (claim.allSaved()) {
       finished.add(claim.hub());
+    }
+    if (claim.allSaved() && !claim.emptied()) {
+      finishedWhole.add(claim.hub());
     }
     if (epoch == context.roster.quorum().epoch()) {
       onNews.accept(claim);

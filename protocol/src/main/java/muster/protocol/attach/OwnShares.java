@@ -25,6 +25,7 @@ final class OwnShares {
   static final int MAX_OF_A_FILE = 64;
 
   private static final long SPREADING_MILLIS = 15_000;
+  private static final long SCRUB_REST_MILLIS = 50;
   private static final int ALWAYS_READ_STRIPES = 32;
   private static final int HEADER = -1;
   private static final int PREFIX_BYTES = Long.BYTES + Hash.BYTES;
@@ -55,6 +56,7 @@ final class OwnShares {
   private final ShareRoom room;
   private final BoundedCache<ShareName, Long> keptAtMillis = new BoundedCache<>(4_096);
   private final BoundedCache<ShareName, Long> checkedAtMillis = new BoundedCache<>(4_096);
+  private boolean scrubbing;
 
   OwnShares(ShareContext context, ShareRoom room) {
     this.context = context;
@@ -181,11 +183,18 @@ final class OwnShares {
     return atMillis != null && context.millis - atMillis < SPREADING_MILLIS;
   }
 
-  /** Reads all of a share, a stripe at a step. */
-  void scrub(ShareName name, int stripe) {
+  /** Slowly reads all of a share, unless another is being read. */
+  void scrub(ShareName name) {
+    if (!scrubbing) {
+      scrubFrom(name, 0);
+    }
+  }
+
+  private void scrubFrom(ShareName name, int stripe) {
     Header header = header(name);
-    if (header != null && column(header, stripe) != null) {
-      context.later(() -> scrub(name, stripe + 1));
+    scrubbing = header != null && column(header, stripe) != null && stripe + 1 < header.coding.stripes();
+    if (scrubbing) {
+      context.after(SCRUB_REST_MILLIS, () -> scrubFrom(name, stripe + 1));
     }
   }
 

@@ -57,7 +57,8 @@ final class RefillWatch {
 
   void tick() {
     followRoster();
-    if (counting || context.millis < nextAtMillis) {
+    // Hubs take a retired one that compares shares to have some left to hand over.
+    if (!context.serves(context.self) || counting || context.millis < nextAtMillis) {
       return;
     }
     if (after == null && (lapIsDue || doubted.stream().anyMatch(context.host::reaches))) {

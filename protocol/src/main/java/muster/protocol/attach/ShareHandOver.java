@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>More than {@code f + b} honest hubs of its epoch have a share of a saved file. So once all but
  * {@code f + b} of them say that their files are saved today, every saved file is. The hubs to wait
- * for come from the roster, and one that says nothing has not said yes.
+ * for come from the roster, and one that says nothing has not said yes. Nor does the yes of an emptied hub make up for a silent one.
  */
 final class ShareHandOver {
   private static final long ASK_MILLIS = 300;
@@ -30,6 +30,7 @@ final class ShareHandOver {
 
   private final ShareContext context;
   private final SigningKey key;
+  private final OwnRefill refill;
   private final Set<Integer> owing = new TreeSet<>();
   private HandOverReports reports;
   private @Nullable HandOverNote written;
@@ -43,8 +44,9 @@ final class ShareHandOver {
     this.context = context;
     this.key = key;
     awaited = context.roster.quorum().hubs();
-    reports = new HandOverReports(context, key, this::heard);
     HandOverNote note = HandOverNote.load(context);
+    refill = new OwnRefill(context, note.mendedLosses());
+    reports = new HandOverReports(context, key, refill, this::heard);
     doneEpoch = note.doneEpoch();
     excusedEpoch = Math.max(note.excusedEpoch(), context.roster.lastForcedEpoch());
     owing.addAll(note.owing());
@@ -75,9 +77,9 @@ final class ShareHandOver {
                 >= lackedShares + (quorum.epoch() < excusedEpoch ? 0 : quorum.crashes()));
   }
 
-  void answer(int hub, AskHandOver request, boolean allSaved) {
+  void answer(int hub, AskHandOver request, boolean allSaved, boolean clearsAsker) {
     followRoster();
-    reports.answer(hub, request, allSaved, written == null ? 0 : written.doneEpoch());
+    reports.answer(hub, request, allSaved, written == null ? 0 : written.doneEpoch(), clearsAsker);
   }
 
   void relay(int hub, RelayHandOver request) {
@@ -91,11 +93,16 @@ final class ShareHandOver {
     }
   }
 
+  /** Whether this hub has just been found to have its shares back. */
+  boolean pollRefilled() {
+    return refill.pollEnded(doneEpoch);
+  }
+
   void tick() {
     followRoster();
     linkedAtMillis = Math.min(linkedAtMillis, context.millis + LINKING_MILLIS);
     judge();
-    if (context.millis >= askAtMillis && !awaited.isEmpty()) {
+    if (context.millis >= askAtMillis && (!awaited.isEmpty() || (refill.isPending() && context.roster.allows(ReleaseLevel.V0_4)))) {
       askAtMillis = context.millis + ASK_MILLIS;
       if (awaited.stream()
           .anyMatch(
@@ -108,7 +115,7 @@ final class ShareHandOver {
 
   private void followRoster() {
     if (reports.epoch != context.roster.quorum().epoch()) {
-      reports = new HandOverReports(context, key, this::heard);
+      reports = new HandOverReports(context, key, refill, this::heard);
       awaited = context.roster.quorum().hubs();
       if (context.roster.lastForcedEpoch() > excusedEpoch) {
         excusedEpoch = context.roster.lastForcedEpoch();
@@ -139,15 +146,20 @@ final class ShareHandOver {
             .sorted()
             .toList();
     doneEpoch = awaited.isEmpty() ? epoch : doneEpoch;
-    HandOverNote note = new HandOverNote(doneEpoch, excusedEpoch, List.copyOf(owing));
+    HandOverNote note = new HandOverNote(doneEpoch, excusedEpoch, refill.mendedLosses(), List.copyOf(owing));
     if (!note.equals(written) && context.disk.writeNote(note.toBytes(context.roster))) {
       written = note;
     }
     if (awaited.isEmpty() && !needless) {
-      List<Integer> returned =
-          owing.stream().filter(hub -> context.reaches(hub) && wasForcedOut(hub)).toList();
+      List<Integer> returned = returned();
       awaited = returned.isEmpty() ? yetToNote() : returned;
     }
+  }
+
+  /** Retired hubs that were passed over, and now say that they have more. Some of them may lie. */
+  private List<Integer> returned() {
+    List<Integer> all = owing.stream().filter(hub -> context.reaches(hub) && !context.serves(hub)).toList();
+    return all.size() > context.roster.quorum().liars() ? all : all.stream().filter(this::wasForcedOut).toList();
   }
 
   /** The last epoch that more hubs call done than may lie, of those of that or a later epoch. */
@@ -166,7 +178,8 @@ final class ShareHandOver {
   /** A hub in reach that has not said yes is passed over only as a liar would be. */
   private List<Integer> awaitedOf(Quorum quorum) {
     List<Integer> left = quorum.hubs().stream().filter(hub -> !reports.hasFinished(hub)).toList();
-    if (left.size() <= quorum.crashes() + quorum.liars()
+    long unvouched = quorum.hubs().stream().filter(hub -> !reports.hasFinishedWhole(hub)).count();
+    if (unvouched <= quorum.crashes() + quorum.liars()
         && left.stream().filter(this::mayBeInReach).count() <= quorum.liars()) {
       return List.of();
     }
@@ -194,8 +207,7 @@ final class ShareHandOver {
   }
 
   private boolean wasForcedOut(int hub) {
-    return !context.serves(hub)
-        && IntStream.range(0, Math.min(excusedEpoch, reports.epoch))
+    return IntStream.range(0, Math.min(excusedEpoch, reports.epoch))
             .anyMatch(each -> context.roster.quorum(each).contains(hub));
   }
 

@@ -44,6 +44,7 @@ final class ShareSweep {
   private long nextAtMillis;
   private boolean lapIsClean;
   private boolean allSaved;
+  private boolean outdated;
 
   ShareSweep(
       ShareContext context,
@@ -64,11 +65,17 @@ final class ShareSweep {
    * beyond rebuilding.
    */
   boolean foundAllSaved() {
-    return allSaved && epoch == context.roster.quorum().epoch();
+    return allSaved && !outdated && epoch == context.roster.quorum().epoch();
+  }
+
+  /** Forgets what laps have found, since there are more shares now. */
+  void beginAgain() {
+    outdated = true;
   }
 
   void tick() {
-    if (epoch != context.roster.quorum().epoch() && !counting) {
+    if ((outdated || epoch != context.roster.quorum().epoch()) && !counting) {
+      outdated = false;
       epoch = context.roster.quorum().epoch();
       nextAtMillis = context.millis;
       allSaved = false;
@@ -112,7 +119,7 @@ final class ShareSweep {
           page.forEach(name -> judge(name, census.of(name.hash())));
           Collections.shuffle(queued, context.random);
           nextAtMillis = context.millis + restMillis();
-          own.scrub(page.get(context.random.nextInt(page.size())), 0);
+          own.scrub(page.get(context.random.nextInt(page.size())));
         });
   }
 
