@@ -177,7 +177,9 @@ public final class Hub implements AutoCloseable {
     sampler.start(
         node.key(),
         new ColumnFiles(
-            folder.columns(), parts.disk(), () -> RoomRule.leftBy(store.status().diskBytes(), keptBackBytes())),
+            folder.columns(),
+            parts.disk(),
+            () -> RoomRule.leftBy(store.status().diskBytes(), keptBackBytes())),
         new Sampler.Wiring(
             network::toPeerFromAnyThread,
             loop::ingest,
@@ -198,7 +200,9 @@ public final class Hub implements AutoCloseable {
     denials.start(network::toUnitFromAnyThread, failure::complete);
     List<Route> more =
         new ArrayList<>(
-            new TransferRoutes(() -> view, loop::ingest, attachments::awaitedHubs, () -> reads.status(false)).routes());
+            new TransferRoutes(
+                    () -> view, loop::ingest, attachments::awaitedHubs, () -> reads.status(false))
+                .routes());
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new ErasureRoutes(attachments).routes());

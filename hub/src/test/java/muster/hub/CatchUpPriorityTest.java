@@ -37,7 +37,16 @@ class CatchUpPriorityTest {
   private boolean isOn(long pulled, long millis) {
     return catchUpPriority.isOn(
         new SyncStatus(
-            List.of(), MISSING - pulled, null, pulled, false, 0, 0, 0, 0, SyncStatus.Refusing.NOBODY),
+            List.of(),
+            MISSING - pulled,
+            null,
+            pulled,
+            false,
+            0,
+            0,
+            0,
+            0,
+            SyncStatus.Refusing.NOBODY),
         millis);
   }
 }

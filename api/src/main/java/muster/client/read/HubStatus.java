@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param damaged units whose records on this hub's disk await repair
  * @param suspects peers that sent bad data or withheld it
  * @param needUpgrade hubs and units that were last refused because their release is too old
- * @param onPreviousRelease hubs and units that ran the release before this hub's when last seen. Until the newest formats are on, it also has the hubs that have not been seen.
+ * @param onPreviousRelease hubs and units that ran the release before this hub's when last seen.
+ *     Until the newest formats are on, it also has the hubs that have not been seen.
  * @param inTheClear null unless records of a protected kind have come unencrypted
  * @param denied null unless a unit has written outside its grant
  * @param units the roll call; null unless it was asked for

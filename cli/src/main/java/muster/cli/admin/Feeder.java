@@ -10,7 +10,10 @@ import muster.client.read.Ingested;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 
-/** Gives runs to a hub in requests of a size that it takes, and adds up its answers. Any roster among them must be fit to publish. */
+/**
+ * Gives runs to a hub in requests of a size that it takes, and adds up its answers. Any roster
+ * among them must be fit to publish.
+ */
 final class Feeder {
   /** {@link Run#byteSize} is an estimate. */
   private static final int BATCH_BYTES = Ingested.MAX_REQUEST_BYTES * 7 / 8;

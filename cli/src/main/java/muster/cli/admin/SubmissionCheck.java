@@ -1,26 +1,20 @@
 package muster.cli.admin;
 
-import muster.hub.transfer.ChangeCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
-import muster.api.Words;
 import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.hub.transfer.ChangeCheck;
 import muster.io.transfer.SignedRoster;
-import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
-import org.jspecify.annotations.Nullable;
 
 /** A change that would stop all saving never leaves this machine. */
 final class SubmissionCheck {
@@ -36,12 +30,14 @@ final class SubmissionCheck {
       throws IOException {
     switch (check(client, held, roster).flaw()) {
       case FORKS -> throw RosterText.forked(Roster.tips(roster, held));
-      case IS_ABANDONED -> throw CommandFailure.failed(
-          "The authority has abandoned the branch of the roster that " + file + " is on.",
-          "Sign the change again, from a folder that `muster roster update` has caught up.");
-      case UNDOES_UNFORCED -> throw CommandFailure.failed(
-          file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
-          "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
+      case IS_ABANDONED ->
+          throw CommandFailure.failed(
+              "The authority has abandoned the branch of the roster that " + file + " is on.",
+              "Sign the change again, from a folder that `muster roster update` has caught up.");
+      case UNDOES_UNFORCED ->
+          throw CommandFailure.failed(
+              file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
+              "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
       case LEAVES_ONLY_LOST_HUBS -> throw allLost("It was not submitted.");
       case NONE -> requireEnoughHubs(client, held, roster, wait, "submitted");
     }
@@ -70,8 +66,8 @@ final class SubmissionCheck {
 
   private static CommandFailure allLost(String outcome) {
     return CommandFailure.failed(
-          "Every hub that would be left has lost its disk, so the change could never take effect.",
-          outcome + " Give one of them a new key, with `muster roster replace-hub --force`.");
+        "Every hub that would be left has lost its disk, so the change could never take effect.",
+        outcome + " Give one of them a new key, with `muster roster replace-hub --force`.");
   }
 
   /**

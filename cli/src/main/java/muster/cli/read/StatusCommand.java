@@ -1,8 +1,8 @@
 package muster.cli.read;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -141,13 +141,21 @@ public final class StatusCommand implements Callable<Integer> {
   private void previousRelease(HubStatus hub) {
     List<String> seen = new ArrayList<>(hub.onPreviousRelease());
     List<String> unheard =
-        hub.peers().stream().filter(peer -> peer.version() == null).map(HubStatus.Peer::name).filter(seen::contains).toList();
+        hub.peers().stream()
+            .filter(peer -> peer.version() == null)
+            .map(HubStatus.Peer::name)
+            .filter(seen::contains)
+            .toList();
     seen.removeAll(unheard);
     if (!seen.isEmpty()) {
       fact("Upgrade", "%s: still on %s", Words.some(seen), PreviousRelease.LEVEL.text());
     }
     if (!unheard.isEmpty()) {
-      fact("Upgrade", "%s: not heard since this hub started, so perhaps still on %s", Words.some(unheard), PreviousRelease.LEVEL.text());
+      fact(
+          "Upgrade",
+          "%s: not heard since this hub started, so perhaps still on %s",
+          Words.some(unheard),
+          PreviousRelease.LEVEL.text());
     }
   }
 

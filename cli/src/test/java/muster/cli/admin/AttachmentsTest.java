@@ -181,7 +181,8 @@ class AttachmentsTest extends OnAFreshCluster {
     }
     HubClient last = HubClient.open(site.dir("h0"));
 
-    HubStatus early = eventually(last::status, now -> now.safeToStop() || now.stopAdvice().contains("shares"));
+    HubStatus early =
+        eventually(last::status, now -> now.safeToStop() || now.stopAdvice().contains("shares"));
     assertThat(early.stopAdvice()).contains("h1", "h2", "lack shares");
 
     freeBytes.set(1L << 40);

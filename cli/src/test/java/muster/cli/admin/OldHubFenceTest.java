@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import org.junit.jupiter.api.BeforeEach;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import muster.hub.HubFolder;
 import muster.io.folder.ClusterPlan;
 import muster.proof.roster.ReleaseLevel;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,11 +73,14 @@ class OldHubFenceTest {
   void statusNamesAHubWhoseReleaseIsUnknownUntilItIsHeard() throws Exception {
     RunningCluster.eventually(
         () -> muster("status", folder.hub(0)).out(),
-        text -> text.contains("Upgrade   h2: not heard since this hub started, so perhaps still on 0.3"));
+        text ->
+            text.contains(
+                "Upgrade   h2: not heard since this hub started, so perhaps still on 0.3"));
 
     running.add(Hub.start(HubFolder.open(folder.hub(2))));
 
-    RunningCluster.eventually(() -> muster("status", folder.hub(0)).out(), text -> !text.contains("Upgrade"));
+    RunningCluster.eventually(
+        () -> muster("status", folder.hub(0)).out(), text -> !text.contains("Upgrade"));
   }
 
   private Ran sign(String command, String... options) {

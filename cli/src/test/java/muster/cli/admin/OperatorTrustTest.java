@@ -217,8 +217,10 @@ class OperatorTrustTest extends OnAFreshCluster {
     signAReplacementThatMustWait();
     HubClient client = HubClient.open(site.dir("h1"));
 
-    assertThatThrownBy(() -> client.ingest(ChangeFile.read(site.change).runs())).hasMessageContaining("would stop saving");
-    assertThatThrownBy(() -> client.ingest(List.of(ChangeFile.read(site.change).runs().getLast()))).hasMessageContaining("cannot be checked");
+    assertThatThrownBy(() -> client.ingest(ChangeFile.read(site.change).runs()))
+        .hasMessageContaining("would stop saving");
+    assertThatThrownBy(() -> client.ingest(List.of(ChangeFile.read(site.change).runs().getLast())))
+        .hasMessageContaining("cannot be checked");
     assertThat(site.view("h1").roster().quorum().epoch()).isOne();
 
     site.start("h0", "h2");

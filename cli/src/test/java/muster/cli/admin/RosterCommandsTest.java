@@ -1,9 +1,9 @@
 package muster.cli.admin;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -134,11 +134,11 @@ class RosterCommandsTest extends OnAFreshCluster {
         .contains("resolve-fork");
 
     HubClient client = HubClient.open(site.dir("h0"));
-    assertThatThrownBy(() -> client.ingest(ChangeFile.read(rival).runs())).hasMessageContaining("would stop saving");
+    assertThatThrownBy(() -> client.ingest(ChangeFile.read(rival).runs()))
+        .hasMessageContaining("would stop saving");
 
     // As it would come from a hub that was cut off when it took the rival.
-    assertThat(client.ingestChecked(ChangeFile.read(rival).runs()).refused())
-        .isEmpty();
+    assertThat(client.ingestChecked(ChangeFile.read(rival).runs()).refused()).isEmpty();
     eventually(
         () -> muster("prove", site.dir("h1"), "-o", root.resolve("proof")),
         ran -> ran.out().contains("two branches"));

@@ -1,7 +1,5 @@
 package muster.hub.attach;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -10,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -318,8 +318,7 @@ public final class AttachmentLoop implements AutoCloseable {
 
     @Override
     public int diskLosses() {
-      HubView view = view();
-      return (int) view.standing().notices().stream().filter(loss -> loss.hub() == view.hub()).count();
+      return view().diskLosses();
     }
 
     @Override

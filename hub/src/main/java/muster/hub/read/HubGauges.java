@@ -1,11 +1,11 @@
 package muster.hub.read;
 
-import java.util.function.IntPredicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import muster.client.read.HubStatus;
 import muster.hub.net.PeerVersion;
 import muster.hub.store.DiskTrouble;

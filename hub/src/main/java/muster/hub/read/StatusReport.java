@@ -173,7 +173,10 @@ final class StatusReport {
   private List<String> onPreviousRelease(List<HubStatus.Peer> peers, HubGauges gauges) {
     return Stream.concat(
             peers.stream()
-                .filter(peer -> peer.version() == null ? PreviousRelease.takesPartAt(roster.release()) : PreviousRelease.hasVersion(peer.version()))
+                .filter(peer ->
+                    peer.version() == null
+                        ? PreviousRelease.takesPartAt(roster.release())
+                        : PreviousRelease.hasVersion(peer.version()))
                 .map(HubStatus.Peer::name),
             roster.units().stream()
                 .filter(unit -> !unit.revoked())

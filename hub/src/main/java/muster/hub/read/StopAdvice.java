@@ -1,10 +1,10 @@
 package muster.hub.read;
 
-import muster.api.Names;
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import muster.api.Names;
 import muster.api.Words;
 import muster.proof.roster.Quorum;
 import muster.protocol.Moment;
@@ -49,7 +49,11 @@ public final class StopAdvice {
       return "Not safe: hubs that are needed reach each other through this one.";
     }
     List<String> refilling =
-        known.stream().map(SyncStatus.Peer::hub).filter(mayLackShares::test).map(new Names(view.roster())::hub).toList();
+        known.stream()
+            .map(SyncStatus.Peer::hub)
+            .filter(mayLackShares::test)
+            .map(new Names(view.roster())::hub)
+            .toList();
     return known.size() - refilling.size() < needed
         ? "Not safe yet: %s may still lack shares of attachments.".formatted(Words.some(refilling))
         : null;

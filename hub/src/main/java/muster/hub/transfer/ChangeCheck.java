@@ -1,18 +1,17 @@
 package muster.hub.transfer;
 
-import muster.proof.roster.RosterChange;
-import muster.proof.roster.Roster;
-import muster.proof.roster.ReleaseLevel;
-import muster.proof.roster.Quorum;
-import muster.client.read.HubStatus;
-import muster.api.Words;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import muster.api.Names;
+import muster.api.Words;
+import muster.client.read.HubStatus;
+import muster.proof.roster.Quorum;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a signed change would stop saving or proving, if one hub published it now. */
@@ -46,8 +45,7 @@ public final class ChangeCheck {
   }
 
   boolean passes() {
-    return held.stream().anyMatch(branch -> branch.hasPrefix(change.entry()))
-        || (flaw() == Flaw.NONE && lack().isEmpty());
+    return flaw() == Flaw.NONE && lack().isEmpty();
   }
 
   public Flaw flaw() {
@@ -78,10 +76,7 @@ public final class ChangeCheck {
     if (handOver.isPresent()) {
       return handOver.map(text -> new Lack(text, HAND_OVER_ADVICE));
     }
-    Optional<Lack> ofRelease =
-        raisesRelease()
-            ? tooFewUpgraded()
-            : reopenedFence();
+    Optional<Lack> ofRelease = raisesRelease() ? tooFewUpgraded() : reopenedFence();
     return ofRelease.isPresent() ? ofRelease : tooFewLeft();
   }
 
@@ -93,10 +88,7 @@ public final class ChangeCheck {
       return Optional.empty();
     }
     List<String> missing = staying();
-    missing.removeAll(
-        raisesRelease()
-            ? upgradedHubs(change.release())
-            : status.writableHubs());
+    missing.removeAll(raisesRelease() ? upgradedHubs(change.release()) : status.writableHubs());
     int left = after.hubs().size() - missing.size();
     return left >= Math.max(after.receipts(), after.witnesses())
         ? Optional.empty()
@@ -191,8 +183,7 @@ public final class ChangeCheck {
       Quorum old = change.quorum(epoch);
       Map<Boolean, List<Integer>> serving =
           old.hubs().stream().collect(Collectors.partitioningBy(change.quorum(present)::contains));
-      List<String> working =
-          new ArrayList<>(namesAt(serving.getOrDefault(true, List.of())));
+      List<String> working = new ArrayList<>(namesAt(serving.getOrDefault(true, List.of())));
       working.retainAll(status.writableHubs());
       long coming =
           serving.getOrDefault(false, List.of()).stream().filter(change.quorum()::contains).count();
@@ -228,8 +219,7 @@ public final class ChangeCheck {
     if (!raisesRelease()) {
       return List.of();
     }
-    List<String> others =
-        new ArrayList<>(namesAt(presentQuorum().hubs()));
+    List<String> others = new ArrayList<>(namesAt(presentQuorum().hubs()));
     others.removeAll(upgradedHubs(change.release()));
     return others.isEmpty()
         ? List.of()
@@ -241,6 +231,9 @@ public final class ChangeCheck {
   /** Whether the cluster began before 0.4, and has a change that a hub of 0.3 would ignore. */
   private boolean reliesOnFence() {
     return !change.at(1).allows(ReleaseLevel.V0_4)
-        && change.records().stream().skip(1).map(RosterChange::from).anyMatch(RosterChange::needsFence);
+        && change.records().stream()
+            .skip(1)
+            .map(RosterChange::from)
+            .anyMatch(RosterChange::needsFence);
   }
 }

@@ -1,7 +1,5 @@
 package muster.hub.transfer;
 
-import muster.io.transfer.SignedRoster;
-import muster.client.read.HubStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import muster.api.Names;
 import muster.client.read.ApiException;
+import muster.client.read.HubStatus;
 import muster.client.read.Ingested;
 import muster.client.read.RosterCopies;
 import muster.hub.api.Disclosure;
@@ -20,6 +19,7 @@ import muster.hub.api.Request;
 import muster.hub.api.Role;
 import muster.hub.api.Route;
 import muster.hub.read.KeyReader;
+import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -140,7 +140,7 @@ public final class TransferRoutes {
               return in.list(Ingested.MAX_REQUEST_RUNS, Run::read);
             });
     if (!request.flag("checked")) {
-      requireHarmless(runs.stream().filter(run -> run.unit() == UnitId.ROSTER).toList());
+      requireHarmless(runs);
     }
     Names names = new Names(view().roster());
     List<CompletableFuture<Effect.Ingested>> outcomes = new ArrayList<>();
@@ -163,19 +163,31 @@ public final class TransferRoutes {
     return Reply.json(new Ingested(fresh, refused));
   }
 
-  private void requireHarmless(List<Run> rosterRuns) throws ApiException, InterruptedException {
+  private void requireHarmless(List<Run> runs) throws ApiException, InterruptedException {
+    HubView view = view();
+    List<Run> rosterRuns =
+        runs.stream()
+            .filter(
+                run -> run.unit() == UnitId.ROSTER && !view.holdings().holds(run.head().entry()))
+            .toList();
     if (rosterRuns.isEmpty()) {
       return;
     }
-    HubView view = view();
     try {
       for (SignedRoster branch : SignedRoster.of(view.roster().cluster(), rosterRuns)) {
-        if (!new ChangeCheck(status.get(), view.holdings().rosterBranches(), branch.roster()).passes()) {
-          throw new ApiException(409, "That change of the roster would stop saving or proving. `muster roster submit` says why.");
+        if (!new ChangeCheck(status.get(), view.holdings().rosterBranches(), branch.roster())
+            .passes()) {
+          throw new ApiException(
+              409,
+              "That change of the roster would stop saving or proving. `muster roster submit` says why.");
         }
       }
     } catch (MalformedException e) {
-      throw new ApiException(409, "The roster in this request cannot be checked: " + e.getMessage() + ". Use `muster roster submit`.");
+      throw new ApiException(
+          409,
+          "The roster in this request cannot be checked: "
+              + e.getMessage()
+              + ". Use `muster roster submit`.");
     }
   }
 

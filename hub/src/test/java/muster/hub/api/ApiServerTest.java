@@ -439,7 +439,14 @@ class ApiServerTest {
     Map<String, String> served = new HashMap<>();
     List<Route> routes = new ArrayList<>(ApiServer.routes(new StartingHub(), null));
     routes.addAll(
-        new TransferRoutes(() -> null, _ -> new CompletableFuture<>(), _ -> List.of(), () -> { throw new ApiException(503, "starting"); }).routes());
+        new TransferRoutes(
+                () -> null,
+                _ -> new CompletableFuture<>(),
+                _ -> List.of(),
+                () -> {
+                  throw new ApiException(503, "starting");
+                })
+            .routes());
     routes.addAll(new OverviewRoutes(Optional.<Overview>empty()::orElseThrow).routes());
     AttachmentLoop attachments = new AttachmentLoop(() -> new Moment(0, 0), () -> null);
     routes.add(

@@ -1,6 +1,7 @@
 package muster.lab.sim;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import muster.lab.timed.MemoryShareDisk;
 import muster.proof.roster.Roster;
@@ -85,6 +86,11 @@ final class SimShares implements AttachmentHost {
   @Override
   public boolean holds(Attached attached) {
     return true;
+  }
+
+  @Override
+  public int diskLosses() {
+    return Objects.requireNonNull(hub.view()).diskLosses();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package muster.lab.sim;
 
-import muster.proof.roster.RosterChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import muster.lab.lie.Lies;
 import muster.lab.scenario.LieMode;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +45,8 @@ class OrdersToEraseTest {
     cluster.isolate(unit, 0);
     cluster.run(60_000);
     unit.append(List.of(report("gone")));
-    world.authority.changeAt(cluster.hub(0), new RosterChange.ChangeHubs(List.of(), List.of(), 2, 0, false));
+    world.authority.changeAt(
+        cluster.hub(0), new RosterChange.ChangeHubs(List.of(), List.of(), 2, 0, false));
     world.authority.changeAt(cluster.hub(0), SimErasures.orderFor("gone"));
     cluster.until(() -> !unit.roster().orders().isEmpty() && unit.hasWiped());
     world.destroy(cluster.hub(0));

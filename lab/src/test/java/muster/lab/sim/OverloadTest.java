@@ -1,7 +1,5 @@
 package muster.lab.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +13,8 @@ import muster.protocol.wire.Wire;
 import muster.transport.flow.Batching;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A heavy unit and a light one share hub 0, while hubs are too slow to get any receipt out. */
 class OverloadTest {

@@ -1,12 +1,12 @@
 package muster.lab.sim;
 
-import muster.protocol.view.SyncStatus.Reach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
+import muster.protocol.view.SyncStatus.Reach;
 import muster.protocol.view.SyncStatus.Refusing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +67,8 @@ class SharedRoomTest {
     split.world.hubs.forEach(SimHub::restart);
     split.run(30_000);
     assertThat(split.view(0).sync().refusing().units()).containsExactly(split.unit(0).id);
-    assertThat(split.held(0, split.unit(0)) * 10_000).isGreaterThan(DISK_BYTES / 2L * firstSide / hubs);
+    assertThat(split.held(0, split.unit(0)) * 10_000)
+        .isGreaterThan(DISK_BYTES / 2L * firstSide / hubs);
 
     split.world.network.heal();
     split.run(60_000);

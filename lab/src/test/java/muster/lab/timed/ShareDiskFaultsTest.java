@@ -1,12 +1,12 @@
 package muster.lab.timed;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.lab.timed.ShareCluster.Member;
 import muster.proof.claim.ErasureReport;
@@ -80,7 +80,8 @@ class ShareDiskFaultsTest {
     assertThat(cluster.runUntil(() -> hub.node().refillingHubs().isEmpty(), 120)).isTrue();
 
     hub.destroy();
-    assertThat(others.stream().flatMap(other -> other.disk.shares.keySet().stream()).distinct()).hasSize(200);
+    assertThat(others.stream().flatMap(other -> other.disk.shares.keySet().stream()).distinct())
+        .hasSize(200);
   }
 
   @Test

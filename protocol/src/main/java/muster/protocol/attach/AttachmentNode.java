@@ -1,8 +1,8 @@
 package muster.protocol.attach;
 
-import java.util.Set;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -228,7 +228,9 @@ public final class AttachmentNode {
   }
 
   private boolean missesNoShareAt(int hub) {
-    return context.serves(context.self) && context.serves(hub) ? !refills.doubted().contains(hub) : sweep.foundAllSaved();
+    return (context.serves(context.self) && context.serves(hub))
+        ? !refills.doubted().contains(hub)
+        : sweep.foundAllSaved();
   }
 
   /** Hubs that were retired together rebuild from each other what they hand over. */

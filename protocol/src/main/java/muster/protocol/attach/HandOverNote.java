@@ -41,7 +41,10 @@ record HandOverNote(int doneEpoch, int excusedEpoch, int mendedLosses, List<Inte
             .mapToObj(epoch -> ShareName.lineageOf(roster, epoch))
             .toList();
     Encoder out = new Encoder().u8(1).list(lineages, (lineage, to) -> to.i64(lineage));
-    out.varint(doneEpoch).varint(excusedEpoch).varint(mendedLosses).list(owing, (hub, to) -> to.varint(hub));
+    out.varint(doneEpoch)
+        .varint(excusedEpoch)
+        .varint(mendedLosses)
+        .list(owing, (hub, to) -> to.varint(hub));
     return new Encoder().hash(Hash.of(out)).raw(out.toByteArray()).toByteArray();
   }
 
@@ -60,6 +63,7 @@ record HandOverNote(int doneEpoch, int excusedEpoch, int mendedLosses, List<Inte
     int excused = Math.min(shared, in.count(Integer.MAX_VALUE));
     int mended = in.count(Integer.MAX_VALUE);
     List<Integer> owing = in.list(Roster.MAX_HUBS, from -> from.count(Roster.MAX_HUBS));
-    return new HandOverNote(done, excused, mended, shared < roster.lastForcedEpoch() ? List.of() : owing);
+    return new HandOverNote(
+        done, excused, mended, shared < roster.lastForcedEpoch() ? List.of() : owing);
   }
 }

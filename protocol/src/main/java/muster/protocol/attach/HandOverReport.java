@@ -34,7 +34,12 @@ record HandOverReport(Claim claim, Signature signature) {
 
   static HandOverReport read(Decoder in) {
     return new HandOverReport(
-        new Claim(in.count(Integer.MAX_VALUE), in.i64(), in.bool(), in.bool(), in.count(Integer.MAX_VALUE)),
+        new Claim(
+            in.count(Integer.MAX_VALUE),
+            in.i64(),
+            in.bool(),
+            in.bool(),
+            in.count(Integer.MAX_VALUE)),
         Signature.read(in));
   }
 

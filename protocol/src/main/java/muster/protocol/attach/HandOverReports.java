@@ -69,10 +69,13 @@ final class HandOverReports {
     Claim claim = new Claim(context.self, lineage, allSaved, refill.isPending(), notedEpoch);
     HandOverReport known = reports.get(claim);
     HandOverReport report = known != null ? known : claim.sign(key, context.roster);
-    context.answer(hub, request, out -> {
-      report.write(out);
-      out.bool(clearsAsker);
-    });
+    context.answer(
+        hub,
+        request,
+        out -> {
+          report.write(out);
+          out.bool(clearsAsker);
+        });
   }
 
   void relay(int hub, RelayHandOver request) {
@@ -111,7 +114,10 @@ final class HandOverReports {
         hub,
         AskHandOver::new,
         ShareContext.PROMPT_MILLIS,
-        in -> in.remaining() == 0 ? Optional.empty() : Optional.of(new DirectAnswer(HandOverReport.read(in), in.bool())),
+        in ->
+            in.remaining() == 0
+                ? Optional.empty()
+                : Optional.of(new DirectAnswer(HandOverReport.read(in), in.bool())),
         answer -> {
           asked.remove(hub);
           if (answer != null && answer.isEmpty()) {

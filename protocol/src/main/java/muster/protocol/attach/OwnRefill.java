@@ -36,7 +36,9 @@ final class OwnRefill {
     clearedBy.put(peer.hub(), peer.emptied());
   }
 
-  /** Says whether the refill has just ended. Hubs of that epoch and all later ones may have files. */
+  /**
+   * Says whether the refill has just ended. Hubs of that epoch and all later ones may have files.
+   */
   boolean pollEnded(int firstEpoch) {
     int losses = context.host.diskLosses();
     if (losses != seenLosses) {
@@ -56,6 +58,7 @@ final class OwnRefill {
     List<Integer> others = quorum.hubs().stream().filter(hub -> hub != context.self).toList();
     return !quorum.contains(context.self)
         || clearedBy.keySet().containsAll(others)
-        || others.stream().filter(hub -> !clearedBy.getOrDefault(hub, true)).count() >= quorum.witnesses();
+        || others.stream().filter(hub -> !clearedBy.getOrDefault(hub, true)).count()
+            >= quorum.witnesses();
   }
 }

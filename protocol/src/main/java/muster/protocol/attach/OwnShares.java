@@ -192,7 +192,8 @@ final class OwnShares {
 
   private void scrubFrom(ShareName name, int stripe) {
     Header header = header(name);
-    scrubbing = header != null && column(header, stripe) != null && stripe + 1 < header.coding.stripes();
+    scrubbing =
+        header != null && column(header, stripe) != null && stripe + 1 < header.coding.stripes();
     if (scrubbing) {
       context.after(SCRUB_REST_MILLIS, () -> scrubFrom(name, stripe + 1));
     }

@@ -1,6 +1,5 @@
 package muster.protocol.attach;
 
-import muster.protocol.share.Keepers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage.CompareShares;
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>More than {@code f + b} honest hubs of its epoch have a share of a saved file. So once all but
  * {@code f + b} of them say that their files are saved today, every saved file is. The hubs to wait
- * for come from the roster, and one that says nothing has not said yes. Nor does the yes of an emptied hub make up for a silent one.
+ * for come from the roster, and one that says nothing has not said yes. Nor does the yes of an
+ * emptied hub make up for a silent one.
  */
 final class ShareHandOver {
   private static final long ASK_MILLIS = 300;
@@ -102,7 +103,9 @@ final class ShareHandOver {
     followRoster();
     linkedAtMillis = Math.min(linkedAtMillis, context.millis + LINKING_MILLIS);
     judge();
-    if (context.millis >= askAtMillis && (!awaited.isEmpty() || (refill.isPending() && context.roster.allows(ReleaseLevel.V0_4)))) {
+    if (context.millis >= askAtMillis
+        && (!awaited.isEmpty()
+            || (refill.isPending() && context.roster.allows(ReleaseLevel.V0_4)))) {
       askAtMillis = context.millis + ASK_MILLIS;
       if (awaited.stream()
           .anyMatch(
@@ -146,7 +149,8 @@ final class ShareHandOver {
             .sorted()
             .toList();
     doneEpoch = awaited.isEmpty() ? epoch : doneEpoch;
-    HandOverNote note = new HandOverNote(doneEpoch, excusedEpoch, refill.mendedLosses(), List.copyOf(owing));
+    HandOverNote note =
+        new HandOverNote(doneEpoch, excusedEpoch, refill.mendedLosses(), List.copyOf(owing));
     if (!note.equals(written) && context.disk.writeNote(note.toBytes(context.roster))) {
       written = note;
     }
@@ -158,8 +162,11 @@ final class ShareHandOver {
 
   /** Retired hubs that were passed over, and now say that they have more. Some of them may lie. */
   private List<Integer> returned() {
-    List<Integer> all = owing.stream().filter(hub -> context.reaches(hub) && !context.serves(hub)).toList();
-    return all.size() > context.roster.quorum().liars() ? all : all.stream().filter(this::wasForcedOut).toList();
+    List<Integer> all =
+        owing.stream().filter(hub -> context.reaches(hub) && !context.serves(hub)).toList();
+    return all.size() > context.roster.quorum().liars()
+        ? all
+        : all.stream().filter(this::wasForcedOut).toList();
   }
 
   /** The last epoch that more hubs call done than may lie, of those of that or a later epoch. */
@@ -208,7 +215,7 @@ final class ShareHandOver {
 
   private boolean wasForcedOut(int hub) {
     return IntStream.range(0, Math.min(excusedEpoch, reports.epoch))
-            .anyMatch(each -> context.roster.quorum(each).contains(hub));
+        .anyMatch(each -> context.roster.quorum(each).contains(hub));
   }
 
   private boolean mayBeInReach(int hub) {

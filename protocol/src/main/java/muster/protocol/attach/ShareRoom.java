@@ -39,7 +39,8 @@ final class ShareRoom {
   /** All records are counted as this unit's own, so its files stop before any unit's records do. */
   boolean admits(long unit, long bytes) {
     long taken = context.host.recordBytes() + takenByUnit.getOrDefault(unit, 0L) + bytes;
-    return context.host.freeBytes() - bytes >= RESERVED_BYTES + RoomRule.leftBy(taken, context.host.keptBackBytes());
+    return context.host.freeBytes() - bytes
+        >= RESERVED_BYTES + RoomRule.leftBy(taken, context.host.keptBackBytes());
   }
 
   /** What has been saved before is held to no unit's limit, which sinks as the disk fills. */

@@ -484,8 +484,7 @@ public final class HubNode implements Node {
       peers.all().forEach(Peer::restart);
     }
     enrolment.refreshStanding();
-    publisher.survey(
-        puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room);
+    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room);
     intake.room().setSavingStopped(room.haveFilledTogether());
     room.save();
     if (publisher.isStalled()) {

@@ -1,6 +1,5 @@
 package muster.protocol.hub;
 
-import muster.protocol.save.SharedRoom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.prove.Prover;
 import muster.protocol.repair.CatchUpMeter;
+import muster.protocol.save.SharedRoom;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
@@ -56,8 +56,7 @@ final class Publisher {
   }
 
   /** Takes the figures that are too costly to keep up with each event. */
-  void survey(
-      long pulledRecords, boolean crawling, int waitingUnits, SharedRoom room) {
+  void survey(long pulledRecords, boolean crawling, int waitingUnits, SharedRoom room) {
     Holdings held = ledger.stored();
     heard = intake.heard().all();
     stall.check(intake.mark(), ledger.syncedMark(), turn.millis());

@@ -150,7 +150,9 @@ public final class LinkMonitor {
     return thinDownlink.spacingMillis() > 0;
   }
 
-  /** How many slow hubs set no pace: those that saving and proving can do without, or that may lie. */
+  /**
+   * How many slow hubs set no pace: those that saving and proving can do without, or that may lie.
+   */
   public int spareHubs() {
     return spareHubs;
   }

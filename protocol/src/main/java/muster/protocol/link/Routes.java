@@ -54,8 +54,8 @@ public final class Routes {
   private long uselessMillis = USELESS_MILLIS;
 
   /**
-   * When this hub last woke from a pause, or had no peer that echoed it. The fault was then its own,
-   * so every way gets its full time from there.
+   * When this hub last woke from a pause, or had no peer that echoed it. The fault was then its
+   * own, so every way gets its full time from there.
    */
   private long atFaultAtMillis = Long.MIN_VALUE;
 
@@ -231,7 +231,8 @@ public final class Routes {
 
   /** Of the way in use. An echo needs both directions, so both ends come to the same view. */
   private boolean isUseless(Peer peer) {
-    long sinceMillis = Math.max(atFaultAtMillis, Math.max(peer.echoedAtMillis, peer.routedAtMillis));
+    long sinceMillis =
+        Math.max(atFaultAtMillis, Math.max(peer.echoedAtMillis, peer.routedAtMillis));
     return turn.millis() - sinceMillis >= echoPatienceMillis(peer);
   }
 

@@ -66,7 +66,8 @@ final class PeerRoom {
 
   /**
    * What it may have taken from units that this hub has yet to get. That is put at as much as each
-   * hub on this side took meanwhile. Until it lists what was written here, a partition may have begun.
+   * hub on this side took meanwhile. Until it lists what was written here, a partition may have
+   * begun.
    */
   long unseenBytes(long writtenBytes) {
     return away

@@ -1,13 +1,13 @@
 package muster.protocol.save;
 
-import muster.protocol.replica.Replica;
-import muster.proof.codec.Encoder;
-import muster.proof.codec.Decoder;
-import muster.proof.codec.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.protocol.replica.Replica;
 
 /** What {@link SharedRoom} keeps across a restart. */
 record RoomNote(Map<Long, Long> takenByUnit, Map<Integer, PeerRoom.Noted> peers) {
@@ -26,7 +26,8 @@ record RoomNote(Map<Long, Long> takenByUnit, Map<Integer, PeerRoom.Noted> peers)
     // Release 0.4.0 neither writes nor reads the last list.
     Map<Long, Long> unseen = in.remaining() == 0 ? Map.of() : readAmounts(in);
     Map<Integer, PeerRoom.Noted> peers = new HashMap<>();
-    rooms.forEach((hub, room) -> peers.put(hub.intValue(), new PeerRoom.Noted(room, unseen.getOrDefault(hub, 0L))));
+    rooms.forEach((hub, room) ->
+        peers.put(hub.intValue(), new PeerRoom.Noted(room, unseen.getOrDefault(hub, 0L))));
     return new RoomNote(taken, peers);
   }
 

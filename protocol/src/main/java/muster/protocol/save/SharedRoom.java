@@ -1,18 +1,12 @@
 package muster.protocol.save;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
-import muster.proof.codec.Bytes;
-import muster.proof.codec.Decoder;
-import muster.proof.codec.Encoder;
+import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
-import muster.proof.log.UnitId;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.intake.Intake;
@@ -114,7 +108,9 @@ public final class SharedRoom {
   /** Whose records hubs turn away, or are about to. */
   public SyncStatus.Refusing refusing() {
     if (isUnlimited()
-        || allHaveAfter(3L * FieldRecord.MAX_BYTES, 2 * RoomRule.leftBy(logBytes.total()) + keptBackBytes() / 8)) {
+        || allHaveAfter(
+            3L * FieldRecord.MAX_BYTES,
+            2 * RoomRule.leftBy(logBytes.total()) + keptBackBytes() / 8)) {
       return SyncStatus.Refusing.NOBODY;
     }
     long least = roomFor(logBytes.total());
@@ -130,14 +126,17 @@ public final class SharedRoom {
 
   private boolean isAtItsLimit(long unit) {
     long taken = logBytes.takenBy(unit);
-    return isAtItsLimit(unit, roomFor(taken), keptBackAfter(Math.min(taken, FieldRecord.MAX_BYTES)));
+    return isAtItsLimit(
+        unit, roomFor(taken), keptBackAfter(Math.min(taken, FieldRecord.MAX_BYTES)));
   }
 
   /** Hubs know each other's room only roughly, so each says this a little early. */
   private boolean isAtItsLimit(long unit, long roomBytes, long keptBackBytes) {
     long taken = logBytes.takenBy(unit);
     return taken > 0
-        && roomBytes < mustLeave(unit, taken, keptBackBytes) * 9 / 8 + Math.min(taken, 2L * FieldRecord.MAX_BYTES);
+        && roomBytes
+            < mustLeave(unit, taken, keptBackBytes) * 9 / 8
+                + Math.min(taken, 2L * FieldRecord.MAX_BYTES);
   }
 
   public void tick() {
@@ -155,9 +154,13 @@ public final class SharedRoom {
         roomOf(peer).reviewAway(newest, written);
       }
     }
-    List<PeerRoom> serving = servingPeers().map(this::roomOf).sorted(PeerRoom.MOST_AHEAD_FIRST).toList();
+    List<PeerRoom> serving =
+        servingPeers().map(this::roomOf).sorted(PeerRoom.MOST_AHEAD_FIRST).toList();
     for (int place = 0, ahead = 0; place < serving.size(); place++) {
-      ahead = PeerRoom.MOST_AHEAD_FIRST.compare(serving.get(ahead), serving.get(place)) < 0 ? place : ahead;
+      ahead =
+          PeerRoom.MOST_AHEAD_FIRST.compare(serving.get(ahead), serving.get(place)) < 0
+              ? place
+              : ahead;
       serving.get(place).rank(ahead);
     }
     reviewedTotal = written.bytes();
@@ -192,7 +195,8 @@ public final class SharedRoom {
     long total = logBytes.total();
     Map<Integer, PeerRoom.Noted> now = new HashMap<>();
     servingPeers()
-        .forEach(peer -> now.put(peer.hub(), new PeerRoom.Noted(roomAt(peer), roomOf(peer).unseenBytes(total))));
+        .forEach(peer ->
+            now.put(peer.hub(), new PeerRoom.Noted(roomAt(peer), roomOf(peer).unseenBytes(total))));
     long dueBytes = Math.max(leastStepBytes(), Math.min(roomFor(0) / STEPS, MAX_UNNOTED_BYTES));
     if (total - notedTotal > dueBytes
         || now.entrySet().stream().anyMatch(peer -> isNews(peer.getKey(), peer.getValue()))) {
@@ -204,9 +208,11 @@ public final class SharedRoom {
 
   private boolean isNews(int hub, PeerRoom.Noted now) {
     PeerRoom.Noted last = noted.getOrDefault(hub, PeerRoom.Noted.NOTHING);
-    long stepBytes = Math.max(leastStepBytes(), Math.min(now.roomBytes(), replica.roomBytes()) / STEPS);
+    long stepBytes =
+        Math.max(leastStepBytes(), Math.min(now.roomBytes(), replica.roomBytes()) / STEPS);
     return Math.abs(now.roomBytes() - last.roomBytes()) > stepBytes
-        || Math.abs(now.unseenBytes() - last.unseenBytes()) > Math.max(leastStepBytes(), stepBytes / rooms.size());
+        || Math.abs(now.unseenBytes() - last.unseenBytes())
+            > Math.max(leastStepBytes(), stepBytes / rooms.size());
   }
 
   /** The notes themselves must take little of the room. */
@@ -263,7 +269,8 @@ public final class SharedRoom {
             .toArray();
     return all.length == 0
         ? 0
-        : RoomRule.roomOf(all, ledger.roster().quorum(), Math.max(takenBytes, logBytes.total() / ALIKE_PART));
+        : RoomRule.roomOf(
+            all, ledger.roster().quorum(), Math.max(takenBytes, logBytes.total() / ALIKE_PART));
   }
 
   private long roomAt(Peer peer) {

@@ -1,7 +1,5 @@
 package muster.protocol.save;
 
-import muster.proof.codec.MalformedException;
-import muster.proof.roster.RosterChange;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -17,12 +15,14 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
@@ -302,7 +302,8 @@ public final class UnitService {
    * hubs or a release, each of which can stop all saving.
    */
   private void takeShownRoster(Run run) {
-    if (run.start() == ledger.writtenSize(UnitId.ROSTER) && run.records().stream().allMatch(UnitService::needsNoCheck)) {
+    if (run.start() == ledger.writtenSize(UnitId.ROSTER)
+        && run.records().stream().allMatch(UnitService::needsNoCheck)) {
       intake.pushOld(run);
     }
   }
@@ -310,7 +311,8 @@ public final class UnitService {
   private static boolean needsNoCheck(FieldRecord record) {
     try {
       RosterChange change = RosterChange.from(record);
-      return !(change instanceof RosterChange.ChangeHubs || change instanceof RosterChange.SetRelease);
+      return !(change instanceof RosterChange.ChangeHubs
+          || change instanceof RosterChange.SetRelease);
     } catch (MalformedException _) {
       return false;
     }

@@ -110,4 +110,9 @@ public record HubView(
         && settled != Standing.NO_EPOCH
         && roster().quorum(Math.min(settled, quorum.epoch())).contains(hub);
   }
+
+  /** How often this hub is known to have lost its disk, or gone back to an old one. */
+  public int diskLosses() {
+    return (int) standing.notices().stream().filter(loss -> loss.hub() == hub).count();
+  }
 }

@@ -1,10 +1,8 @@
 package muster.protocol.link;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.proof.roster.Quorum;
@@ -16,6 +14,8 @@ import muster.transport.flow.FeedingChoice;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LinkMonitorTest {
   private final Turn turn = new Turn(new Moment(0, 0));
@@ -41,7 +41,12 @@ class LinkMonitorTest {
     }
     monitor.measured(new LinkState(1e9, LinkState.UNMEASURED.own(), loads));
 
-    monitor.tick(0, 0, new FeedingChoice.Progress(0, 0, true, 0), 0, new Quorum(0, List.of(0, 1, 2, 3, 4), crashes, 0, false));
+    monitor.tick(
+        0,
+        0,
+        new FeedingChoice.Progress(0, 0, true, 0),
+        0,
+        new Quorum(0, List.of(0, 1, 2, 3, 4), crashes, 0, false));
 
     assertThat(monitor.links().paceQueueMillis(monitor.spareHubs())).isEqualTo(paceMillis);
   }

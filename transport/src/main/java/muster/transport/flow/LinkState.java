@@ -53,8 +53,8 @@ public record LinkState(
 
   /**
    * The queue by which records are let in. The slowest three tenths of the hubs do not set the
-   * pace. Hubs that have already been outrun are among those three tenths, so
-   * that leaving some behind does not go on to leave the next.
+   * pace. Hubs that have already been outrun are among those three tenths, so that leaving some
+   * behind does not go on to leave the next.
    *
    * @param spareHubs how many of the slowest are ignored in any case
    */
