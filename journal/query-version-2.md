@@ -34,7 +34,7 @@ Upgrade checkers, then hubs, then dispatchers. While only one hub is new, no oth
 "old commands read and check a new hub, but not its decisions" in `history.test.mjs` expected checkers of 0.1 and 0.2 to name version 4 of a decision.
 They stop sooner, at the query. The test demands that refusal, and that they name the decision's version, 5, in a proof of their own query.
 
-## Left as it is: a go past a denied closure
+## A go past a denied closure
 
 A no-go was considered for a denied report that an ended grant would have allowed. An honest unit that was away and a thief whose grant was narrowed write
-the same records. Narrowing exists to take the thief's say away, and the rule would give it back on every key that the unit ever had. So `decide` lists such a report, and it blocks nothing.
+the same records. Narrowing exists to take the thief's say away, and the rule would give it back on every key that the unit ever had. So at first `decide` only listed such a report. [That was the wrong choice](bugs/go-passes-closure-of-away-unit.md), since a revocation silences a thief.

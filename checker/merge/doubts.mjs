@@ -170,6 +170,12 @@ function crossedCount({ records, series, sum }) {
   return sum.added.filter((add) => crosses(add) || cancelsAcross(add));
 }
 
+function lostMoves({ series, sum }) {
+  const named = new Set(sum.winner?.count.records.map(idText));
+  const stands = ({ text }) => series.standing.some((record) => [record.text, record.identity].includes(text));
+  return series.records.filter((record) => named.has(record.text) && sum.isCovered(record) && record.time > sum.winner.time && !stands(record));
+}
+
 function lackedRecords({ records, series, sum }) {
   const lacked = sum.winner?.count.covers.filter((entry) => records.lacks(entry)) ?? [];
   const matters = series.standing.some((record) => records.isWithin(record, lacked)) || sum.added.some(({ name, row }) => name || row);
@@ -295,7 +301,7 @@ export const CAUSES = [
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],
   ['rival_counts', rivalCounts],
-  ['crossed_count', either(crossedCount, fromVersion2(notPlainlyNew))],
+  ['crossed_count', either(crossedCount, fromVersion2(notPlainlyNew), fromVersion2(lostMoves))],
   ['lacked_records', lackedRecords],
   ['overdrawn', overdrawn],
   ['two_ops', twoOps],

@@ -8,6 +8,6 @@
 
 **Fix.** After a read of over two seconds, such a record refuses the count, unless a later one of its unit is dated before the read. Refusing after every read would let one mistyped year block a key.
 
-**Test.** `CounterTest.norATakeByAFastClock`. `DepotModelTest.aCountThatWaitsForItsHubSwallowsNothing` plays it too.
+**Test.** `CounterTest.norATakeByAWrongClock`. `DepotModelTest.aCountThatWaitsForItsHubSwallowsNothing` plays it too.
 
-**Cost.** On a slow link such a key must be counted from a proof. A quicker read, and an imported row with a future date, are still not judged.
+**Cost.** On a slow link such a key must be counted from a proof. A quicker read, and an imported row with a future date, were still not judged. [The time of arrival](count-swallows-record-of-wrong-clock.md) has since replaced this rule.

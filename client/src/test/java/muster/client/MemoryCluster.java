@@ -93,6 +93,10 @@ public final class MemoryCluster {
     return ++nowMillis;
   }
 
+  long peekMillis() {
+    return nowMillis;
+  }
+
   public void pass(long millis) {
     nowMillis += millis;
   }

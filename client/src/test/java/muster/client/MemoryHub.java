@@ -17,6 +17,7 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.RecentIntake;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
@@ -102,6 +103,9 @@ public final class MemoryHub implements HubReads {
   private final MemoryCluster cluster;
   private final Map<Hash, Proved> proofs = new HashMap<>();
   private final List<Cursor> cursors = new ArrayList<>();
+  private final Map<Reading.Range, Long> arrivals = new HashMap<>();
+  private final List<String> refused = new ArrayList<>();
+  private Label label = Label.COMPLETE;
   private List<WholeLog> branches = List.of();
   private Meanwhile meanwhile = () -> {};
 
@@ -114,7 +118,31 @@ public final class MemoryHub implements HubReads {
   }
 
   public void take(WholeLog branch) {
+    long held =
+        branches.stream()
+            .filter(log -> log.unit() == branch.unit())
+            .mapToLong(WholeLog::size)
+            .max()
+            .orElse(0);
     branches = view().with(branch).branches();
+    if (held < branch.size()) {
+      String unit = new Names(cluster.roster()).unit(branch.unit());
+      arrivals.put(new Reading.Range(unit, held, branch.size()), cluster.peekMillis());
+    }
+  }
+
+  /** Says from now on that the unit has used its share of the disks. */
+  public void refuse(String unit) {
+    refused.add(unit);
+  }
+
+  @Override
+  public RecentIntake intake(Duration within) {
+    long sinceMillis = cluster.peekMillis() - within.toMillis();
+    return new RecentIntake(
+        arrivals.keySet().stream().filter(range -> arrivals.get(range) > sinceMillis).toList(),
+        refused,
+        false);
   }
 
   /** As after a declared loss. */
@@ -123,6 +151,10 @@ public final class MemoryHub implements HubReads {
     branches = List.of();
     held.forEach(
         log -> take(log.unit() == unit ? log.prefix(Math.min(position, log.size())) : log));
+  }
+
+  public void turnProvisional() {
+    label = Label.PROVISIONAL;
   }
 
   public void duringNextRead(Meanwhile events) {
@@ -238,7 +270,7 @@ public final class MemoryHub implements HubReads {
             KEY,
             0,
             at.proof,
-            Label.COMPLETE,
+            label,
             0,
             cluster.nowMillis(),
             Bytes.of(asked),
@@ -260,6 +292,7 @@ public final class MemoryHub implements HubReads {
     ObjectNode json =
         ApiJson.MAPPER.createObjectNode().put("status", Reading.COMPLETE).put("hub", "h0");
     List.of("reasons", "silent", "unoffered").forEach(json::putArray);
+    refused.forEach(unit -> json.withArray("refusals").add(unit));
     json.put("cursor", cursor).set("evidence", ApiJson.MAPPER.valueToTree(evidence));
     return ApiJson.MAPPER.treeToValue(json, Reading.class);
   }

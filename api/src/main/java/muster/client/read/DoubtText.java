@@ -65,7 +65,9 @@ final class DoubtText {
           "%s is a count that may disagree with another, and neither saw the other. %s"
               .formatted(it, settle);
       case CROSSED_COUNT ->
-          "%s came in after a count, which may have included it. %s".formatted(it, settle);
+          subject instanceof Report report && !report.status().stands()
+              ? "%s no longer counts, but was added to a count's amount. %s".formatted(it, settle)
+              : "%s came in after a count, which may have included it. %s".formatted(it, settle);
       case LACKED_RECORDS ->
           "%s is a count that covers records which this answer lacks. Ask again later; if they are lost, count again with `muster count`."
               .formatted(it);

@@ -217,6 +217,13 @@ public final class HubClient implements HubReads {
   }
 
   @Override
+  public RecentIntake intake(Duration within) throws IOException {
+    return json(
+        connection.open("/v1/intake", Map.of("within_ms", within.toMillis()), null, Duration.ZERO),
+        RecentIntake.class);
+  }
+
+  @Override
   public void ping() throws IOException {
     status();
   }

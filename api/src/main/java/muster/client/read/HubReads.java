@@ -23,6 +23,9 @@ public interface HubReads {
   /** The kinds that the token may read. */
   List<String> allKinds(ReadOptions options) throws IOException;
 
+  /** With the records that reached the hub in this time before now, or up to a second earlier. */
+  RecentIntake intake(Duration within) throws IOException;
+
   /** What the token allows, by the authority's word; null if only its hub knows. */
   default @Nullable TokenGrant grant() {
     return null;

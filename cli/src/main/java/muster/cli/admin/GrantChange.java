@@ -129,8 +129,13 @@ final class GrantChange {
           "%s runs release %s, which says only \"saved\" of a record that hubs deny, and can take no stock under a grant. Upgrade it."
               .formatted(unit.name(), PreviousRelease.LEVEL.text()));
     }
-    return new SigningCommand.Draft(
-        own, List.of(new RosterChange.SetGrants(List.of(unit.id()), signed)), notes);
+    List<RosterChange> changes = new ArrayList<>();
+    if (narrows && keep == null && signed.ended().isEmpty() && own.grants(unit.id()) == null) {
+      // No cut-off shows that it was unlimited, and a go must heed what it wrote while away.
+      changes.add(new RosterChange.SetGrants(List.of(unit.id()), before));
+    }
+    changes.add(new RosterChange.SetGrants(List.of(unit.id()), signed));
+    return new SigningCommand.Draft(own, changes, notes);
   }
 
   private static boolean runsPreviousRelease(UnitInfo unit, @Nullable Path hub) throws IOException {

@@ -76,6 +76,11 @@ final class RosterRevoke extends SigningCommand {
                   Math.max(0, keep - LISTED_AROUND),
                   Math.min(keep, Long.MAX_VALUE - LISTED_AROUND) + LISTED_AROUND));
     }
+    UnitInfo successor = own.unitNamed(unit.name());
+    if (unit.cutOff() != null && successor != null && !successor.equals(unit)) {
+      CarriedSheets.requireWhole(
+          records, keep, unit.cutOff().size(), ListedUnit.find(sources, own.cluster(), successor));
+    }
     Entry cutOff = records.cutOff(keep, root);
     List<String> notes = new ArrayList<>(new RevocationPreview(records, unit, cutOff).lines());
     if (keep > 0) {

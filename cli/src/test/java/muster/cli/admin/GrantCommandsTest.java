@@ -88,7 +88,7 @@ class GrantCommandsTest extends OnAFreshCluster {
   }
 
   @Test
-  void aGoListsDeniedReportsOnItsKeys() throws IOException {
+  void aDecisionListsAndHeedsTheDeniedReportsOfAUnitThatWasAway() throws IOException {
     site.add("u0", "60s", 5).exitedWith(0);
     site.append("u0", "60s", ROAD.formatted("open", "")).exitedWith(0);
     site.sign("set", "u1", "--writes=note", "--hub", site.dir("h0")).exitedWith(0);
@@ -99,7 +99,9 @@ class GrantCommandsTest extends OnAFreshCluster {
     site.append("u1", "60s", huge).exitedWith(0);
     site.submit("h0").exitedWith(0);
 
-    assertThat(decide().exitedWith(0).out().lines().filter(line -> line.contains("unit's grant")))
+    String out = decide().exitedWith(1).out();
+    assertThat(out).contains("NO-GO", "u1 #1 is outside", "u1 #2 is outside");
+    assertThat(out.lines().filter(line -> line.contains("its unit's grant")))
         .satisfiesExactly(
             line -> assertThat(line).contains("road R1 set mined, from u1"),
             line -> assertThat(line).contains("road R1 log", "too long to show", "from u1"),

@@ -464,7 +464,7 @@ class SealedKindsTest extends OnAFreshCluster {
   void aGoOpensTheErasableReportsThatItListsAndEraseNamesIt() throws IOException {
     protect("--erasable");
     String line = "{'kind':'casualty','key':'%s','op':'set','value':{'state':'%s'}}";
-    site.sign("set", "u1", "--writes=note", "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("set", "u1", "--writes=note", "--keep=0").exitedWith(0);
     site.append("u1", "60s", line.formatted("C-1", "critical")).exitedWith(0);
     site.submit("h0").exitedWith(0);
     site.append("u0", "60s", REPORT.formatted(""), line.formatted("C-2", "walking")).exitedWith(0);

@@ -67,7 +67,7 @@ class FullDiskTest {
       Path unit = cluster.folder.unit(1);
       var ran =
           muster("decide", unit, "--hub", hub, "--ref=T1", "--require=road:B7:=open", "--wait=1s");
-      assertThat(ran.out()).contains("REFUSING");
+      assertThat(ran.out()).contains("REFUSING", "NO-GO", "rests on the word of u0");
     }
   }
 

@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import muster.api.ApiJson;
@@ -68,6 +69,14 @@ class ReadCommandsTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aHubSaysWhichRecordsHaveJustArrived() throws Exception {
+    assertThat(cluster.client(0).intake(Duration.ofDays(1)).arrived())
+        .anyMatch(range -> range.unit().equals("u1") && range.from() == 0 && range.to() >= LOGGED);
+    RunningCluster.eventually(
+        () -> cluster.client(0).intake(Duration.ZERO), now -> now.arrived().isEmpty());
   }
 
   @Test

@@ -99,6 +99,10 @@ public final class CountBasis {
     return new Count(covers, List.of(), List.of(), checked);
   }
 
+  Roster roster() {
+    return proof.roster();
+  }
+
   public boolean isComplete() {
     return proof.label() == Label.COMPLETE;
   }

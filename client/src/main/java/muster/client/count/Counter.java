@@ -99,8 +99,9 @@ public final class Counter {
     long startMillis = log.nowMillis();
     CheckedRead read = readNow(found.keys(), hub, fresh);
     CountBasis basis = CountBasis.of(read.file(), read.proof());
-    var during = ReadWait.of(startMillis, log.nowMillis(), basis);
-    Stocktake atRead = found.plus(during.moved(historyOf(found, read), found));
+    ReadWait during = ReadWait.since(startMillis, log, hub, basis);
+    ReadWait.Moves moves = during.moves(historyOf(found, read), found);
+    Stocktake atRead = found.plus(moves.total()).including(moves.lastOfEachUnit());
     return write(found, basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 

@@ -9,8 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.client.decision.OwnLog;
+import muster.client.read.HubReads;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report;
@@ -19,51 +22,61 @@ import muster.proof.merge.Report;
  * The time in which a read waited for its hub. A count of the moment when it began will cover the
  * records of that time, although nobody counted them.
  */
-record ReadWait(long fromMillis, long toMillis) {
-  /** A quicker read adds little to the time between counting a shelf and typing the amount. */
-  private static final long SLOW_MILLIS = 2_000;
-
-  /** From times by the unit's clock, which is put forward if the proof shows it to be slow. */
-  static ReadWait of(long startMillis, long endMillis, CountBasis read) {
+record ReadWait(long fromMillis, long toMillis, LateArrivals late) {
+  /**
+   * For a read that has just ended. The unit's clock is put forward if the proof shows it to be
+   * slow.
+   */
+  static ReadWait since(long startMillis, OwnLog log, HubReads hub, CountBasis read)
+      throws IOException {
+    long endMillis = log.nowMillis();
     long slowMillis = Math.max(0, read.asOfMillis() - endMillis);
-    return new ReadWait(startMillis + slowMillis, endMillis + slowMillis);
+    return new ReadWait(
+        startMillis + slowMillis,
+        endMillis + slowMillis,
+        LateArrivals.ofWait(endMillis - startMillis, hub, read.roster(), log.end().unit()));
   }
 
-  /**
-   * The plain takes and deliveries of this time, to be added to what was found. Throws if anything
-   * else may have happened to the sum.
-   */
-  BigInteger moved(SumHistory sum, Stocktake found) throws IOException {
-    boolean slow = toMillis - fromMillis > SLOW_MILLIS;
-    if (!sum.hasChangeBetween(fromMillis, slow ? Long.MAX_VALUE : toMillis)) {
-      return BigInteger.ZERO;
+  /** The plain takes and deliveries of a wait, which are added to what was found. */
+  record Moves(List<Report> records) {
+    BigInteger total() {
+      return records.stream().map(ReadWait::amountOf).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    /** The count names these, and is in doubt if a cut-off takes one away. */
+    List<String> lastOfEachUnit() {
+      Map<Long, String> last = new TreeMap<>();
+      records.forEach(move -> last.put(move.id().unit(), move.id().text()));
+      return List.copyOf(last.values());
+    }
+  }
+
+  /** Throws if anything else may have happened to the sum in this time. */
+  Moves moves(SumHistory sum, Stocktake found) throws IOException {
+    if (late.isEmpty() && !sum.hasChangeBetween(fromMillis, toMillis)) {
+      return new Moves(List.of());
     }
     List<Report> moves = new ArrayList<>();
     Map<Long, Long> lastAhead = new HashMap<>();
-    Set<Long> endingAhead = new HashSet<>();
     Set<Object> counted = new HashSet<>(found.includes());
+    boolean[] unplaced = {false};
     sum.visit(record -> {
-      long unit = record.id().unit();
       if (record.status() == Report.Status.EXCLUDED) {
         return;
       }
       if (record.timeMillis() > toMillis) {
-        lastAhead.merge(unit, record.id().position(), Math::max);
-        if (record.details().row() == null && record.status() == Report.Status.COUNTED) {
-          endingAhead.add(unit);
-        }
+        lastAhead.merge(record.id().unit(), record.id().position(), Math::max);
       } else if (record.timeMillis() > fromMillis) {
         moves.add(record);
-      } else {
-        endingAhead.remove(unit);
-        if (isSecondEntry(record)) {
-          counted.addAll(sameFactBy(record));
-        }
+        return;
+      } else if (isSecondEntry(record)) {
+        counted.addAll(sameFactBy(record));
       }
+      unplaced[0] |= record.status() == Report.Status.COUNTED && late.has(record.id());
     });
-    if (slow && !endingAhead.isEmpty()) {
+    if (unplaced[0]) {
       throw new SumChangedException(
-          "The hub was slow, and a record of the sum is dated in the future, so it may have come meanwhile."
+          "A record of the sum reached the hub while it was read, and is dated at another time, so it may or may not have been counted."
               + " Nothing was written. Try again with what is true now, or count from a proof with --seen.");
     }
     // The earlier records of a unit with a fast clock may be of any age.
@@ -85,12 +98,12 @@ record ReadWait(long fromMillis, long toMillis) {
                 + " Nothing was written. Try again, with what is true now.");
       }
     }
-    return moves.stream()
-        .filter(ReadWait::isPlain)
-        .filter(move -> Collections.disjoint(counted, sameFactBy(move)))
-        .filter(move -> !found.includes().contains(move.requestId()))
-        .map(ReadWait::amountOf)
-        .reduce(BigInteger.ZERO, BigInteger::add);
+    return new Moves(
+        moves.stream()
+            .filter(ReadWait::isPlain)
+            .filter(move -> Collections.disjoint(counted, sameFactBy(move)))
+            .filter(move -> !found.includes().contains(move.requestId()))
+            .toList());
   }
 
   /** A row may be new stock, or another version of one that was counted. */

@@ -13,6 +13,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.api.Names;
 import muster.client.decision.CheckedRead;
+import muster.client.decision.DeniedReports;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
 import muster.client.input.RefusedException;
@@ -27,8 +28,11 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
 
 /**
  * Gives one key a value, and leaves it neither contested nor in doubt. On a sum that is a count.
@@ -65,7 +69,7 @@ public final class Resolver {
       OwnKnowledge known = new OwnKnowledge(log, List.of(keys));
       CheckedRead read = CheckedRead.of(hub, List.of(values(), doubts()), known, fresh);
       CountBasis basis = CountBasis.of(read.file(), read.proof());
-      var during = ReadWait.of(startMillis, log.nowMillis(), basis);
+      ReadWait during = ReadWait.since(startMillis, log, hub, basis);
       List<FieldRecord> records = records(log.folder(), read, basis, during);
       // Only a `set` record would bury what the unit has written meanwhile.
       Outbox.Span span =
@@ -92,7 +96,8 @@ public final class Resolver {
     // A count ends the doubts on a sum. With no sum, they are on repeats, which are superseded.
     boolean hasNoSum = found == null && !has(values, Op.ADD);
     List<Result> targets =
-        Stream.concat(values.stream().filter(row -> isOwn(row, Op.SET)), doubted.stream())
+        Stream.of(values.stream().filter(row -> isOwn(row, Op.SET)), doubted.stream(), denied(read))
+            .<Result>flatMap(rows -> rows)
             .filter(row -> !(keepsSetValue && isOwn(row, Op.SET)))
             .filter(row -> row.series().op() != Op.ADD || (hasNoSum && isOwn(row, Op.ADD)))
             .toList();
@@ -110,19 +115,29 @@ public final class Resolver {
             .toList();
     requireSeen(ended, counted, new Names(read.proof().roster()));
 
+    // What the user has seen is part of the value, whatever its time.
+    BigInteger moved = BigInteger.ZERO;
+    List<String> named = new ArrayList<>();
+    if (found != null && seen.isEmpty()) {
+      for (SumHistory sum : counted) {
+        ReadWait.Moves moves =
+            during.moves(sum, keys.contains(sum.sum()) ? found : noneOf(sum.sum()));
+        moved = moved.add(moves.total());
+        named.addAll(moves.lastOfEachUnit());
+      }
+    }
     List<FieldRecord> records = new ArrayList<>();
     for (List<RecordId> share : shares(ended)) {
       if (found == null) {
         records.add(record(op, json, during.toMillis(), share));
       } else if (records.isEmpty()) {
-        records.add(
-            basis.record(found.plus(moved(counted, during, found)), during.fromMillis(), share));
+        records.add(basis.record(found.plus(moved).including(named), during.fromMillis(), share));
       } else {
         records.add(record(Op.ADD, "0", during.toMillis(), share));
       }
     }
     for (Series other : lookAlikes) {
-      records.add(basis.record(noneOf(other), during.fromMillis(), List.of()));
+      records.add(basis.record(noneOf(other).including(named), during.fromMillis(), List.of()));
     }
     return records;
   }
@@ -138,6 +153,15 @@ public final class Resolver {
           }
         });
     return doubted;
+  }
+
+  /** The denied reports that stand in the way of a go. */
+  private Stream<Report> denied(CheckedRead read) throws IOException {
+    Roster roster = read.proof().roster();
+    Question overruled = Question.of(new Question.OverruledOn(keys.kind(), keys.text()));
+    return roster.allows(ReleaseLevel.V0_4)
+        ? new DeniedReports(read.firstPage(overruled), roster).unsettled()
+        : Stream.empty();
   }
 
   /** Of a key with both a {@code set} value and a sum that matters, a number settles the sum. */
@@ -159,16 +183,6 @@ public final class Resolver {
           "Check the kind and key, or report a first value with `muster append`.");
     }
     return doubted.getFirst().series().op();
-  }
-
-  /** What the user has seen is part of the value, whatever its time. */
-  private BigInteger moved(List<SumHistory> sums, ReadWait during, Stocktake found)
-      throws IOException {
-    BigInteger total = BigInteger.ZERO;
-    for (SumHistory sum : seen.isEmpty() ? sums : List.<SumHistory>of()) {
-      total = total.add(during.moved(sum, keys.contains(sum.sum()) ? found : noneOf(sum.sum())));
-    }
-    return total;
   }
 
   private static Stocktake noneOf(Series lookAlike) {

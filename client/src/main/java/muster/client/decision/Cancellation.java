@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import muster.client.outbox.OutboxInspector;
 import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
+import muster.proof.file.Label;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -53,8 +55,18 @@ public final class Cancellation {
 
   /** Decisions that took stock, and their subtractions. */
   private record Taken(List<Report> decisions, List<Report> takes) {
-    List<Report> counted() {
-      return takes.stream().filter(take -> take.status() == Report.Status.COUNTED).toList();
+    /** Those that count, or would after a carry or under a wider grant. */
+    List<Report> uncancelled() {
+      Set<RecordId> identities = new HashSet<>();
+      return takes.stream()
+          .filter(take ->
+              switch (take.status()) {
+                case COUNTED -> true;
+                case DENIED, EXCLUDED -> !take.superseded();
+                case REPEAT, DUPLICATE, VOID -> false;
+              })
+          .filter(take -> identities.add(take.identity()))
+          .toList();
     }
 
     Taken and(Taken more) {
@@ -109,7 +121,7 @@ public final class Cancellation {
     long nowMillis = log.nowMillis();
     Stream<FieldRecord> records =
         Stream.concat(
-            taken.counted().stream().map(take -> record(take, nowMillis)),
+            taken.uncancelled().stream().map(take -> record(take, nowMillis)),
             taken.decisions.stream()
                 .map(Report::identity)
                 .distinct()
@@ -118,7 +130,7 @@ public final class Cancellation {
     List<String> others =
         standingAt(byUnit).filter(unit -> !takenBy.isEmpty() && !takenBy.contains(unit)).toList();
     return new Cancelled(
-        taken.counted().stream().map(Take::of).toList(), others, span.from(), span.to());
+        taken.uncancelled().stream().map(Take::of).toList(), others, span.from(), span.to());
   }
 
   /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
@@ -154,19 +166,19 @@ public final class Cancellation {
         .filter(unit -> takenBy.isEmpty() || takenBy.contains(unit))
         .map(byUnit::get)
         .reduce(Taken::and)
-        .filter(taken -> !taken.counted().isEmpty())
+        .filter(taken -> !taken.uncancelled().isEmpty())
         .orElseThrow(() ->
             new RefusedException(ref + " has been cancelled already.", "Nothing was written."));
   }
 
   private static Stream<String> standingAt(Map<String, Taken> byUnit) {
     return byUnit.entrySet().stream()
-        .filter(one -> !one.getValue().counted().isEmpty())
+        .filter(one -> !one.getValue().uncancelled().isEmpty())
         .map(Map.Entry::getKey);
   }
 
   private static String describe(Taken taken) {
-    List<String> takes = taken.counted().stream().map(take -> Take.of(take).text()).toList();
+    List<String> takes = taken.uncancelled().stream().map(take -> Take.of(take).text()).toList();
     return takes.isEmpty() ? "cancelled already" : String.join(", ", takes);
   }
 
@@ -249,10 +261,16 @@ public final class Cancellation {
         byUnit.merge(unit, new Taken(List.of(decision), takes), Taken::and);
       }
     }
+    if (read.proof().label() != Label.COMPLETE
+        && (byUnit.isEmpty() || !byUnit.keySet().containsAll(takenBy))) {
+      throw new IOException(
+          "The hub is provisional, and may lack what %s took. Nothing was written. Ask another hub, or try again later."
+              .formatted(ref));
+    }
     return byUnit;
   }
 
-  /** Also repeats and spare copies, since their takes may count. */
+  /** Also repeats, spare copies and denied ones, since their takes may count. */
   private List<Report> takingDecisions(CheckedRead read) throws IOException {
     List<Report> taking = new ArrayList<>();
     read.visit(
@@ -261,7 +279,6 @@ public final class Cancellation {
           if (row instanceof Report one
               && one.op() == Op.LOG
               && one.status() != Report.Status.EXCLUDED
-              && !one.isDenied()
               && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock)) {
             taking.add(one);
           }
@@ -282,11 +299,24 @@ public final class Cancellation {
     List<Report> takes = new ArrayList<>();
     for (String text : Objects.requireNonNull(parsed(decision)).take()) {
       Keys keys = Take.parse(text).item().keys();
+      int found = takes.size();
       for (String unit : holders) {
         read.visit(
             Question.of(
                 new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
             row -> takes.add((Report) row));
+      }
+      if (takes.size() == found) {
+        // Only a history lists one that is denied or excluded.
+        read.visit(
+            Question.historyOf(keys.kind(), keys.text()),
+            row -> {
+              if (row instanceof Report take
+                  && take.id().unit() == writer
+                  && take.requestId().startsWith(Take.subtractionsOf(ref))) {
+                takes.add(take);
+              }
+            });
       }
     }
     takes.removeIf(take -> take.status() == Report.Status.DUPLICATE);

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.Names;
+import muster.api.Words;
 import muster.api.secret.RecordOpener;
 import muster.client.decision.GroundsReader.ForbiddenRead;
 import muster.client.decision.GroundsReader.Read;
@@ -79,7 +80,7 @@ final class Decider {
     }
     try {
       records = hub.opener(known.folder().key());
-      return rule(hub, fresh);
+      return unlessNewsIsRefused(rule(hub, fresh), hub);
     } catch (IdInUseException e) {
       throw e;
     } catch (ForbiddenRead e) {
@@ -90,6 +91,33 @@ final class Decider {
       return unread(
           "The hub's proof is not valid: " + e.getMessage() + ". Ask another hub of this cluster.");
     }
+  }
+
+  /** A unit whose word meets a requirement may be trying to take that back. */
+  private Ruling unlessNewsIsRefused(Ruling ruling, HubReads hub) throws IOException {
+    Decision made = ruling.decision();
+    Grounds grounds = ruling.grounds();
+    if (grounds == null
+        || !made.unmet().isEmpty()
+        || made.unheard() == null
+        || made.unheard().refusals() == null) {
+      return ruling;
+    }
+    List<String> authors =
+        terms.requirements().stream()
+            .flatMap(one -> grounds.contributors(one.item()))
+            .filter(unit -> unit != known.folder().self().id())
+            .distinct()
+            .map(new Names(grounds.verdict().roster())::unit)
+            .toList();
+    List<String> refused = authors.stream().filter(hub.intake(Duration.ZERO)::refuses).toList();
+    return refused.isEmpty()
+        ? ruling
+        : ruling.with(
+            made.withoutRoom(
+                "it rests on the word of %s, whose newer reports hubs would refuse; make room, settle the key with `muster resolve`, or give --override REASON"
+                    .formatted(Words.some(refused)),
+                terms.override()));
   }
 
   /** Reads again, and waits longer each time, for as long as only a confirmation is lacking. */

@@ -54,6 +54,9 @@ public record Decision(
   /** It is named only if nothing else stands in the way. */
   public static final String A_CONFIRMATION = "a confirmation";
 
+  /** Likewise. It is one hub's word, so an auditor cannot work it out. */
+  public static final String ROOM_FOR_NEWS = "room for news";
+
   /** A condition that failed, and why, in words. */
   public record Unmet(String what, String why) {}
 
@@ -103,7 +106,22 @@ public record Decision(
 
   /** Leaves out what an auditor cannot work out, and wording that may change between releases. */
   Decision withoutWords() {
-    List<Unmet> bare = unmet.stream().map(one -> new Unmet(one.what, "")).toList();
+    return with(
+        verdict, unmet.stream().map(one -> new Unmet(one.what, "")).toList(), override, null);
+  }
+
+  /** What a go becomes if it lacks {@link #ROOM_FOR_NEWS}. */
+  Decision withoutRoom(String why, @Nullable String reason) {
+    return with(
+        reason == null ? NO_GO : OVERRIDE, List.of(new Unmet(ROOM_FOR_NEWS, why)), reason, unheard);
+  }
+
+  boolean lacksRoom() {
+    return unmet.stream().anyMatch(one -> ROOM_FOR_NEWS.equals(one.what));
+  }
+
+  private Decision with(
+      String verdict, List<Unmet> unmet, @Nullable String override, @Nullable Unheard unheard) {
     return new Decision(
         verdict,
         ref,
@@ -116,8 +134,8 @@ public record Decision(
         require,
         read,
         take,
-        bare,
+        unmet,
         override,
-        null);
+        unheard);
   }
 }

@@ -151,9 +151,13 @@ public final class DecisionRecord {
       throw new MalformedException("its value is not a decision");
     }
     Ruling again = decideAgain(termsOf(recorded, occasion), occasion, file, checker, opener);
+    Decision expected =
+        recorded.lacksRoom() && again.decision().unmet().isEmpty()
+            ? again.decision().withoutRoom("", recorded.override())
+            : again.decision();
     MalformedException.require(
         record.series().key().equals(recorded.ref())
-            && again.decision().withoutWords().equals(recorded.withoutWords()),
+            && expected.withoutWords().equals(recorded.withoutWords()),
         "it does not follow from its own proof");
     return new Checked(again.with(recorded), signer);
   }

@@ -17,6 +17,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.file.Answers;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Page;
@@ -26,6 +27,7 @@ import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** A proof file that has passed the checker, and on which a decision rests. */
@@ -232,6 +234,13 @@ public final class Grounds {
     return answer(new Query.Overruled(item.keys(), Page.FIRST), item);
   }
 
+  /** Decisions before version 5 heeded none. */
+  DeniedReports denied(Item item, Occasion occasion) {
+    return new DeniedReports(
+        occasion.isBeforeFifthVersion() ? new Answer(List.of(), null) : overruled(item),
+        verdict.roster());
+  }
+
   /** The signed answer to exactly this question, so that a hub cannot answer an easier one. */
   private Answer answer(Query question, Item item) {
     Bytes read = firstPages.get(question);
@@ -244,6 +253,16 @@ public final class Grounds {
   /** The units whose words make up a key's values. */
   Stream<Long> authors(Item item) {
     return authorsIn(values(item));
+  }
+
+  /** Those of them that are in service, and whose part in a sum no count has replaced. */
+  Stream<Long> contributors(Item item) {
+    return values(item).results().stream()
+        .flatMap(row ->
+            row instanceof Result.Sum sum
+                ? sum.parts().stream().filter(part -> part.sum().signum() != 0).map(Part::unit)
+                : row.ids().map(RecordId::unit))
+        .filter(id -> Stream.ofNullable(verdict.roster().unit(id)).noneMatch(UnitInfo::revoked));
   }
 
   private static Stream<Long> authorsIn(Answer answer) {
@@ -268,6 +287,11 @@ public final class Grounds {
         && !occasion.isBeforeFifthVersion()
         && verdict.roster().allows(ReleaseLevel.V0_4)) {
       return "this hub answers by the rules of release 0.4.0, which miss some doubts; upgrade it, or ask another hub";
+    }
+    DeniedReports denied = denied(item, occasion);
+    String uncounted = denied.changeSum() ? denied.objectionToSum(counts(item)) : null;
+    if (uncounted != null) {
+      return uncounted;
     }
     // A thief may also have brought a look-alike sum to zero.
     Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);

@@ -260,6 +260,10 @@ final class GroundsReader {
           && terms.judged().contains(item)
           && Grounds.needsLastChange(reading.evidence().decoded())) {
         questions.put(Question.of(new Question.NewestOn(kind, key, Long.MAX_VALUE, true)), item);
+      } else if (asked.getKey().subject() instanceof Question.OverruledOn(String kind, String key)
+          && terms.judged().contains(item)
+          && DeniedReports.needsCounts(reading.evidence().decoded())) {
+        questions.put(Question.of(new Question.CountsOn(kind, key)), item);
       }
     }
     return readings;

@@ -139,7 +139,8 @@ record LaterRecords(List<Later> records) {
     Set<String> requestIds =
         own.stream().map(one -> one.record().requestId()).collect(Collectors.toSet());
     return counts.next() == null
-        && reportsIn(counts)
+        && counts
+            .reports()
             .allMatch(report -> {
               Count count = report.details().count();
               return count != null
@@ -154,7 +155,7 @@ record LaterRecords(List<Later> records) {
 
   private static boolean haveUnusedNames(List<Later> own, Answer history) {
     Set<String> names = new HashSet<>();
-    for (Report report : reportsIn(history).filter(one -> !one.isDenied()).toList()) {
+    for (Report report : history.reports().filter(one -> !one.isDenied()).toList()) {
       names.addAll(List.of(report.requestId(), report.details().name()));
       Count count = report.details().count();
       names.addAll(count == null ? List.of() : count.names());
@@ -174,10 +175,6 @@ record LaterRecords(List<Later> records) {
                 .filter(name -> isAddition(record) || !Query.Counts.showsIncludersOf(name))
                 .map(Spelling::foldName)
                 .distinct());
-  }
-
-  private static Stream<Report> reportsIn(Answer answer) {
-    return answer.results().stream().filter(Report.class::isInstance).map(Report.class::cast);
   }
 
   /** A report that is older than the unit's last would put the key in doubt. */

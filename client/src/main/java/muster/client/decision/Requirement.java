@@ -17,6 +17,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Comparison;
 import muster.proof.merge.Match;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -93,6 +94,18 @@ public record Requirement(Item item, Comparison comparison) {
       }
     }
     return objection(new Answer(rows, answer.next()), occasion);
+  }
+
+  /** For a report that does not count. Its age is no matter, and it is not opened. */
+  boolean isSurelyMetBy(Report denied, Occasion occasion) {
+    var alone =
+        new Result.Latest(
+            denied.series(),
+            List.of(new Candidate(denied.id(), denied.timeMillis(), denied.content())));
+    return limitsAge()
+        || (!denied.isPlaceholder()
+            && !needsOpening(alone)
+            && objectionToOne(alone, occasion) == null);
   }
 
   /** An object in the clear may be only part of a field. */

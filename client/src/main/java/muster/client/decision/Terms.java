@@ -169,7 +169,7 @@ public record Terms(
               one.limitsAge(),
               grounds,
               now,
-              answer -> one.objection(answer, now, Objects.requireNonNull(grounds).opened())));
+              answer -> objectionTo(one, answer, Objects.requireNonNull(grounds), now)));
     }
     for (Take one : takes) {
       note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));
@@ -198,6 +198,12 @@ public record Terms(
   /** Hubs of 0.3 give none, and dispatch must go on while they are being upgraded. */
   boolean needsConfirmation(Verdict.Valid proof, Occasion occasion) {
     return !oneHub && !occasion.isBeforeFourthVersion() && proof.roster().allows(ReleaseLevel.V0_4);
+  }
+
+  private static @Nullable String objectionTo(
+      Requirement one, Answer values, Grounds grounds, Occasion now) {
+    String why = one.objection(values, now, grounds.opened());
+    return why != null ? why : grounds.denied(one.item(), now).objectionTo(one, values, now);
   }
 
   private static void note(List<Decision.Unmet> unmet, String what, @Nullable String why) {

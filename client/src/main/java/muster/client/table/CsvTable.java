@@ -207,16 +207,34 @@ public final class CsvTable implements Table {
                     + " heads a table, import each table by itself")
                 .formatted(first.number(), line.number()));
       }
-      if (line.number() < first.number()
-          && cells.size() >= filled(first).size()
-          && wanted.stream()
-              .anyMatch(name -> isAmount(cellAt(line.cells(), header.columns.indexOf(name))))) {
+      if (line.number() < first.number() && mayBeRow(line, top, header, wanted)) {
         throw new MalformedException(
             ("line %d looks like a row, but is above the header; move it below, or give --header %d"
                     + " if it is a title")
                 .formatted(line.number(), first.number()));
       }
     }
+  }
+
+  /** Whether a line is as full as the header and has an amount, or has what the rows below have. */
+  private static boolean mayBeRow(Line line, List<Line> top, Header header, List<String> wanted) {
+    List<Integer> named = wanted.stream().map(header.columns::indexOf).distinct().toList();
+    long headings = header.columns.headings().stream().filter(cell -> !cell.isEmpty()).count();
+    int cells = filled(line).size();
+    if (cells >= headings && named.stream().anyMatch(i -> isAmount(cellAt(line.cells(), i)))) {
+      return true;
+    }
+    return top.stream()
+        .filter(row -> row.number() > header.lastLine)
+        .filter(row -> named.size() > 1 || (cells > 1 && cells >= filled(row).size()))
+        .anyMatch(row ->
+            named.stream().allMatch(i -> isLike(cellAt(line.cells(), i), cellAt(row.cells(), i))));
+  }
+
+  private static boolean isLike(String cell, String below) {
+    return !cell.isEmpty()
+        && !below.isEmpty()
+        && NUMBER.matcher(cell).matches() == NUMBER.matcher(below).matches();
   }
 
   private static List<String> filled(Line line) {

@@ -326,16 +326,32 @@ class CounterTest {
     requireSum(550);
   }
 
-  @Test
-  void norATakeByAFastClock() throws IOException {
-    depot.setClockAhead(2 * MINUTE);
+  @ParameterizedTest
+  @ValueSource(longs = {2 * MINUTE, -2 * MINUTE})
+  void norATakeByAWrongClock(long aheadMillis) throws IOException {
+    depot.setClockAhead(aheadMillis);
     cluster.hub.duringNextRead(() -> {
-      depot.save(ADD.formatted(-400));
+      depot.queue(ADD.formatted(-400));
       cluster.pass(5_000);
+      depot.flush();
     });
+
     assertThatThrownBy(() -> desk.count(WATER, 600)).isInstanceOf(SumChangedException.class);
+    cluster.hub.duringNextRead(() -> cluster.pass(5_000));
     desk.count(WATER, 200);
     requireSum(200);
+  }
+
+  @Test
+  void aThiefsDeliveryOfTheWaitLeavesTheCountInDoubtOnceItIsExcluded() throws IOException {
+    cluster.hub.duringNextRead(() -> depot.save(ADD.formatted(9000)));
+    desk.count(WATER, 600);
+    requireSum(9600);
+
+    cluster.revoke(depot, 1);
+    assertThat(doubts()).containsExactly(Cause.CROSSED_COUNT);
+    desk.count(WATER, 600);
+    requireSum(600);
   }
 
   @Test

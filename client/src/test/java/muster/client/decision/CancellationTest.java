@@ -15,6 +15,8 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
+import muster.proof.roster.KeyArea;
+import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -163,6 +165,26 @@ class CancellationTest {
 
     assertThat(desk.cancel("T2").returned()).hasSize(2);
     requireSums(400, 493);
+  }
+
+  @Test
+  void aTakeIsCancelledThoughItOrItsDecisionIsDenied() throws IOException {
+    List<KeyArea> water = List.of(new KeyArea("supply", "water"));
+    cluster.grant(desk, new WriteGrant(water, List.of(), List.of(), WriteGrant.NO_QUOTA));
+    depot.cancel("T1");
+    cluster.grant(desk, WriteGrant.UNLIMITED);
+
+    requireSums(500, 500);
+  }
+
+  @Test
+  void aProvisionalHubDoesNotShowThatARefTookNothing() throws IOException {
+    desk.takes("T2", WATER, 10);
+    cluster.hub.turnProvisional();
+
+    assertThatThrownBy(() -> depot.cancel("T2"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("provisional");
   }
 
   @Test

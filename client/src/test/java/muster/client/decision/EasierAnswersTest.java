@@ -18,6 +18,7 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.RecentIntake;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofFile;
@@ -63,6 +64,11 @@ class EasierAnswersTest {
     @Override
     public List<String> allKinds(ReadOptions options) {
       return List.of();
+    }
+
+    @Override
+    public RecentIntake intake(Duration within) throws IOException {
+      return honest.intake(within);
     }
 
     @Override

@@ -40,18 +40,27 @@ public final class OverviewRoutes {
   }
 
   public List<Route> routes() {
-    return Stream.of(
-            Route.get("/v1/changes", Role.READ, CHANGES, this::page),
-            Route.post("/v1/changes", Role.READ, CHANGES, this::page),
-            Route.get("/v1/changes/stream", Role.READ, CHANGES, this::stream),
-            Route.post("/v1/changes/stream", Role.READ, CHANGES, this::stream),
-            Route.get(
-                "/v1/kinds",
-                Role.READ,
-                Set.of("cursor", "max_age_ms", "fresh_ms", "proof"),
-                this::kinds))
-        .map(route -> route.disclosing(Disclosure.GRANTED_KINDS))
-        .toList();
+    Route intake =
+        Route.get("/v1/intake", Role.READ, Set.of("within_ms"), this::intake)
+            .disclosing(Disclosure.NO_RECORDS);
+    Stream<Route> ofRecords =
+        Stream.of(
+                Route.get("/v1/changes", Role.READ, CHANGES, this::page),
+                Route.post("/v1/changes", Role.READ, CHANGES, this::page),
+                Route.get("/v1/changes/stream", Role.READ, CHANGES, this::stream),
+                Route.post("/v1/changes/stream", Role.READ, CHANGES, this::stream),
+                Route.get(
+                    "/v1/kinds",
+                    Role.READ,
+                    Set.of("cursor", "max_age_ms", "fresh_ms", "proof"),
+                    this::kinds))
+            .map(route -> route.disclosing(Disclosure.GRANTED_KINDS));
+    return Stream.concat(ofRecords, Stream.of(intake)).toList();
+  }
+
+  private Reply intake(Request request) throws IOException {
+    return Reply.json(
+        overview.get().intake(request.requiredNumber("within_ms", Integer.MAX_VALUE)));
   }
 
   private Reply page(Request request) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Content;
@@ -230,10 +231,24 @@ final class DoubtReader {
     findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(facts, lostRow));
     if (source.version() != QueryVersion.V1) {
       findFirst(Cause.PRESUMED_COUNTED, new FactsAtCount.Presumed(facts));
+      findLostMoves(source.read(count), covers);
     }
     if (covers.lacksAny(source.verdicts())
         && (hasAny(new SumRecordDoubts.MaybeCovered(covers)) || hasNameOrRowOnTop(count))) {
       note(Cause.LACKED_RECORDS, count);
+    }
+  }
+
+  private void findLostMoves(FieldRecord count, ListedLogs covers) {
+    Verdicts verdicts = source.verdicts();
+    for (RecordId id : Objects.requireNonNull(count.details().count()).records()) {
+      Posting move = verdicts.tracer().find(series.key(), id);
+      if (move != null
+          && source.read(move.address()).timeMillis() > count.timeMillis()
+          && !SumRecordDoubts.Crossing.namesStanding(series.key(), id, verdicts)
+          && covers.has(move, verdicts)) {
+        note(Cause.CROSSED_COUNT, move.address());
+      }
     }
   }
 

@@ -208,7 +208,7 @@ final class SumRecordDoubts {
                   .allMatch(id -> namesStanding(record.series(), id, verdicts)));
     }
 
-    private static boolean namesStanding(byte[] series, RecordId id, Verdicts verdicts) {
+    static boolean namesStanding(byte[] series, RecordId id, Verdicts verdicts) {
       Posting listed = verdicts.tracer().find(series, id);
       return (listed != null && verdicts.stands(listed))
           || verdicts.anyCopyOf(series, id, _ -> true);

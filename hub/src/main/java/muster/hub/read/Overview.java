@@ -21,6 +21,7 @@ import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.RecentIntake;
 import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
@@ -32,7 +33,10 @@ import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
-/** What a dashboard asks beside queries: the records since a cursor, and the kinds. Thread-safe. */
+/**
+ * What readers ask beside queries: the records since a cursor, the kinds and the intake.
+ * Thread-safe.
+ */
 public final class Overview implements AutoCloseable {
   /** Where a follower starts. */
   public sealed interface Start {
@@ -88,6 +92,10 @@ public final class Overview implements AutoCloseable {
     Outlines outlines = new Outlines();
     this.pages = new FeedPages(index, outlines, turns, clock);
     this.watch = new FeedWatch(service, index, outlines);
+  }
+
+  public RecentIntake intake(long withinMillis) throws ApiException {
+    return service.intake(withinMillis);
   }
 
   /** Fresh means as of this call, on any page. */

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import muster.api.Names;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -15,6 +16,7 @@ import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.RecentIntake;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.store.DiskTrouble;
@@ -25,11 +27,13 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.protocol.Moment;
 import muster.protocol.confirm.Gathered;
 import muster.protocol.confirm.Wanted;
 import muster.protocol.node.Event;
+import muster.protocol.prove.Reasons;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final LongAdder reads = new LongAdder();
   private final ErasableResults erasable = new ErasableResults();
   private final SentProofs sent = new SentProofs();
+  private final PastSizes pastSizes = new PastSizes();
   private final Supplier<Moment> clock;
   private final SigningKey key;
   private final Moment started;
@@ -104,6 +109,7 @@ public final class ReadService implements Reads, AutoCloseable {
   /** Takes each new view, from one thread. It never blocks. */
   public void publish(HubView view) {
     publishedAtMillis = clock.get().millis();
+    pastSizes.note(publishedAtMillis, view.holdings().sizes());
     desk.publish(view);
   }
 
@@ -207,6 +213,25 @@ public final class ReadService implements Reads, AutoCloseable {
               .formatted(entry.size(), new Names(view.roster()).unit(entry.unit())));
     }
     return branch;
+  }
+
+  RecentIntake intake(long withinMillis) throws ApiException {
+    HubView view = state().view();
+    Names names = new Names(view.roster());
+    Sizes now = view.holdings().sizes();
+    Sizes then = pastSizes.at(clock.get().millis() - withinMillis);
+    List<Reading.Range> arrived =
+        IntStream.range(1, now.count())
+            .mapToObj(unit ->
+                new Reasons.Range(
+                    view.holdings().unitAt(unit),
+                    unit < then.count() ? then.get(unit) : 0,
+                    now.get(unit)))
+            .filter(range -> range.from() < range.to())
+            .map(names::range)
+            .toList();
+    return new RecentIntake(
+        arrived, names.units(view.sync().refusing().units()), Refusals.ofEveryone(view));
   }
 
   /** Reads at a current proof, or as near one as the index has got. */

@@ -16,7 +16,7 @@ final class Refusals {
   /** Null while hubs save every unit's reports. */
   static @Nullable List<String> in(HubView view) {
     SyncStatus.Refusing refusing = view.sync().refusing();
-    if (refusing.everyone() || tooFewDisksWork(view)) {
+    if (ofEveryone(view)) {
       return List.of(
           "Hubs are REFUSING reports, since their disks are full or failing. Any unit may have news that is not here.");
     }
@@ -26,6 +26,10 @@ final class Refusals {
     return List.of(
         "Hubs are REFUSING reports from units that have used their share of the disks, and may have news: "
             + Words.some(new Names(view.roster()).units(refusing.units())));
+  }
+
+  static boolean ofEveryone(HubView view) {
+    return view.sync().refusing().everyone() || tooFewDisksWork(view);
   }
 
   private static boolean tooFewDisksWork(HubView view) {

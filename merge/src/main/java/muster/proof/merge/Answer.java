@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -65,5 +66,10 @@ public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSu
     }
     RowSummary summary = version == VERSION ? null : RowSummary.read(in);
     return new Answer(in.list(Page.MAX_LIMIT, Result::read), in.optional(Place::read), summary);
+  }
+
+  /** The results that are single records. */
+  public Stream<Report> reports() {
+    return results.stream().filter(Report.class::isInstance).map(Report.class::cast);
   }
 }

@@ -63,6 +63,9 @@ public record Report(
   /** Added to the code of the status if details follow. */
   private static final int SECOND_VERSION = 0x80;
 
+  private static final Bytes TOO_LONG =
+      Bytes.of("\"(too long to show)\"".getBytes(StandardCharsets.UTF_8));
+
   public Report {
     listedIds = List.copyOf(listedIds);
   }
@@ -171,14 +174,14 @@ public record Report(
         details);
   }
 
+  /** Whether it stands for a denied record that was too long to show. */
+  public boolean isPlaceholder() {
+    return isDenied() && content.value().equals(TOO_LONG);
+  }
+
   /** Says who wrote it and when, and nothing else. */
   Report asPlaceholder() {
-    Content content =
-        new Content(
-            Bytes.of("\"(too long to show)\"".getBytes(StandardCharsets.UTF_8)),
-            0,
-            Hash.ZERO,
-            null);
+    Content content = new Content(TOO_LONG, 0, Hash.ZERO, null);
     return new Report(series, id, timeMillis, "", List.of(), content, status, superseded);
   }
 

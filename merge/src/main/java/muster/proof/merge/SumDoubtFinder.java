@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ public final class SumDoubtFinder {
       finder.findLackedRecords(coverage);
     }
     if (coverage != null && finder.sum.version() != QueryVersion.V1) {
+      finder.findLostMoves(coverage);
       UnseenAdds unseen = new UnseenAdds(finder.sum, coverage);
       unseen.crossing().forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
       unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one));
@@ -271,6 +273,18 @@ public final class SumDoubtFinder {
                         && !coverage.covers().has(one)
                         && coverage.takesIn(one)))
                 && !counted.has(LookupKey.ofFact(one)));
+  }
+
+  /** Finds the records that were added to the count's amount while it waited, and are now gone. */
+  private void findLostMoves(CountCoverage coverage) {
+    PlacedRecord count = coverage.count();
+    Objects.requireNonNull(count.details().count()).records().stream()
+        .map(records::find)
+        .filter(Objects::nonNull)
+        .filter(one -> one.series().equals(sum.series()) && coverage.covers().has(one))
+        .filter(one -> one.record().timeMillis() > count.record().timeMillis())
+        .filter(one -> !records.namesStanding(one.id(), sum.series()))
+        .forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
   }
 
   private void findLackedRecords(CountCoverage coverage) {
