@@ -39,4 +39,4 @@ Of about 4,900 new stories after those fixes, 24 failed, each with a key left wi
 ## Left
 
 - A protected `set` is compared together with its files. An edit that lacks them writes it again, which can contest the key.
-- A unit with a new key knows only the forms that were carried, and refuses edits of the others.
+- A unit with a new key knows only the forms that were carried whole, and refuses edits of the others until it is sent their earlier versions.

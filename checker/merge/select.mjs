@@ -22,6 +22,7 @@ function verdictsOn(report, { where, near, from, until }, version) {
 }
 
 const isContested = ({ candidates = [] }) => candidates.some((one) => !agree(one, candidates[0]));
+const hasOnlyFiles = ({ requestId }) => requestId.startsWith('phone/') && requestId.endsWith('/files');
 const areOneFact = (a, b) => (a.name && a.name === b.name) || (a.requestId && a.requestId === b.requestId && a.id.unit === b.id.unit);
 
 /** The rows that match, the conditions that each other row lacks, and the keys with a matching record behind a doubt. */
@@ -41,7 +42,7 @@ export function select(records, query) {
   }
   const [rows, lacked] = [[], []];
   for (const row of rowsOf(records, { type: history ? 'history' : 'values', keys }).filter((one) => !filter.contested || isContested(one))) {
-    const reports = row.inLog && row.record.superseded ? [] : ownReports(row, records.version);
+    const reports = row.inLog && (row.record.superseded || (records.version > 1 && hasOnlyFiles(row.record))) ? [] : ownReports(row, records.version);
     const isForEntry = (one) => (records.version === 1 || one.series === row.series) && areOneFact(one.record, row.record);
     const standsForAMatch = doubts.get(row.series.key)?.some((one) => one.series.op === row.series.op && (!row.inLog || isForEntry(one)));
     const matching = reports.some(matches) ? reports.filter(matches) : reports.slice(0, standsForAMatch ? 1 : 0);

@@ -43,7 +43,7 @@ function history(seed) {
   const log = () => any([...story.logs.keys()]);
   const value = () => (seed >= SEEDS ? randomValue(any) : any(['"open"', '"closed"', '5']));
   const amount = () => any([0, 5, 5, 7, -5, -300]);
-  const id = () => maybe(3, () => `id=${any(['1', '2', 'WB1', 'wb1'])}`);
+  const id = () => maybe(3, () => `id=${any(['1', 'phone/2/files', 'WB1', 'wb1'])}`);
   const name = () => maybe(2, () => `name=${any(['WB1', 'WB2', 'WB1', 'WB2', '\uff57b1'])}`);
   const row = () => `row=${any(SHEETS)}/${any(['p', 'q'])}`;
   const supersedes = () => maybe(3, () => `supersedes=${labels()}`);

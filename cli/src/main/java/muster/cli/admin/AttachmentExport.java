@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import muster.api.Names;
 import muster.cli.CommandFailure;
 import muster.cli.NewFile;
 import muster.cli.admin.AttachmentTally.Result;
@@ -14,6 +16,8 @@ import muster.cli.admin.ExportedAttachments.Listed;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
 import muster.io.disk.FolderDisk;
 import muster.proof.codec.MalformedException;
 import muster.proof.roster.Roster;
@@ -52,7 +56,31 @@ record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> 
     return earlier;
   }
 
-  static boolean isOfRevokedUnit(Attached attached, List<Roster> branches) {
+  /** Whether an export with that roster can rightly list it as given up. */
+  static boolean mayBeGivenUp(Attached attached, List<Roster> branches) {
+    Roster roster = Roster.choose(branches);
+    return isOfRevokedUnit(attached, branches) || (roster != null && roster.lastForcedEpoch() > 0);
+  }
+
+  /** Its unit deleted it once it was saved, so it may have been lost with the hubs. */
+  private boolean isFromBeforeALoss(Attached attached) throws IOException {
+    Roster roster = Roster.choose(branches);
+    if (roster == null || roster.lastForcedEpoch() == 0) {
+      return false;
+    }
+    int forcedAt = 1;
+    while (roster.epochAt(forcedAt + 1L) < roster.lastForcedEpoch()) {
+      forcedAt++;
+    }
+    Instant loss = Instant.ofEpochMilli(roster.records().get(forcedAt).timeMillis());
+
+    Question record =
+        Question.ofUnit(new Names(roster).unit(attached.unit()), attached.position()).withLimit(1);
+    return hub.query(record, ReadOptions.RECENT).results().stream()
+        .anyMatch(found -> Instant.parse(found.path("time").asText()).isBefore(loss));
+  }
+
+  private static boolean isOfRevokedUnit(Attached attached, List<Roster> branches) {
     Roster roster = Roster.choose(branches);
     UnitInfo unit = roster == null ? null : roster.unit(attached.unit());
     return unit != null && unit.revoked();
@@ -83,7 +111,8 @@ record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> 
     if (beside.hasSound(attached) || copies(attached)) {
       return Result.DONE;
     }
-    if (!isOfRevokedUnit(attached, branches) || !wouldFindAnySaved()) {
+    if (!(isOfRevokedUnit(attached, branches) || isFromBeforeALoss(attached))
+        || !wouldFindAnySaved()) {
       return Result.ABSENT;
     }
     // Links come and go, so only an answer between two looks at them is evidence.

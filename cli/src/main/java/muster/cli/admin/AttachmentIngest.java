@@ -60,7 +60,7 @@ final class AttachmentIngest {
           if (hub.attachmentStatus(attached.file().hash(), attached.kind()).saved()) {
             return Result.DONE;
           }
-          return givenUp.contains(attached) && AttachmentExport.isOfRevokedUnit(attached, branches)
+          return givenUp.contains(attached) && AttachmentExport.mayBeGivenUp(attached, branches)
               ? Result.GIVEN_UP
               : Result.ABSENT;
         });

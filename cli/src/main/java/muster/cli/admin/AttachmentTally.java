@@ -17,7 +17,7 @@ final class AttachmentTally {
     DONE,
     /** The source has nothing of it. */
     ABSENT,
-    /** No hub has it, and its unit is revoked. */
+    /** No hub has it, and its unit is revoked or its record is older than a declared loss. */
     GIVEN_UP
   }
 
@@ -85,7 +85,7 @@ final class AttachmentTally {
   static String givenUpText(List<String> hashes) {
     return line(
         hashes.size(),
-        "of revoked units GIVEN UP, as never saved or lost with the hubs: %s."
+        "GIVEN UP, as lost with a revoked unit or with the hubs: %s."
             .formatted(Words.some(hashes)));
   }
 

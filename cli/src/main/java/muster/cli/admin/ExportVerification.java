@@ -107,7 +107,7 @@ public final class ExportVerification {
     }
     lacked.removeIf(attached -> folders.stream().anyMatch(other -> other.hasSound(attached)));
     givenUp.removeIf(attached ->
-        !lacked.contains(attached) || !AttachmentExport.isOfRevokedUnit(attached, branches));
+        !lacked.contains(attached) || !AttachmentExport.mayBeGivenUp(attached, branches));
     lacked.removeAll(givenUp);
     return new Lacked(AttachmentTally.hashesOf(lacked), AttachmentTally.hashesOf(givenUp));
   }

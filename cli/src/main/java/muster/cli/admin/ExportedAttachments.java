@@ -30,7 +30,7 @@ public final class ExportedAttachments {
      */
     EARLIER("earlier"),
 
-    /** Those of revoked units that no hub had. */
+    /** Those that no hub had, and that are not expected to come. */
     GIVEN_UP("given-up");
 
     private final String fileName;

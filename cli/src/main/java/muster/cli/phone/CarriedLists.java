@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,11 +70,14 @@ final class CarriedLists implements Closeable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+    return ServedFile.of(() -> open(kind));
+  }
+
+  private InputStream open(String kind) throws IOException {
     Path file = fileOf(kind);
-    return ServedFile.of(() ->
-        Files.exists(file)
-            ? Files.newInputStream(file)
-            : new ByteArrayInputStream(ChoiceList.EMPTY.getBytes(UTF_8)));
+    return Files.notExists(file)
+        ? new ByteArrayInputStream(ChoiceList.EMPTY.getBytes(UTF_8))
+        : Files.newInputStream(file);
   }
 
   @Override
@@ -103,8 +107,9 @@ final class CarriedLists implements Closeable {
       return;
     }
     for (String kind : kinds()) {
-      try (NewFile file = new NewFile(fileOf(kind))) {
-        ChoiceList.write(client.of(hub), kind, file.out());
+      try (NewFile file = new NewFile(fileOf(kind));
+          InputStream earlier = open(kind)) {
+        ChoiceList.write(client.of(hub), kind, earlier, file.out());
         file.commit();
       } catch (IOException | RuntimeException e) {
         log.accept("warning: Phones keep the last list of " + kind + ". " + e.getMessage());

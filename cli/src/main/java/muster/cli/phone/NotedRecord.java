@@ -78,6 +78,12 @@ record NotedRecord(
     return target.kind().equals(SubmissionRecords.UNCHANGED);
   }
 
+  /** Among the records of its version, from 1. */
+  int index() {
+    PhoneRequestId request = PhoneRequestId.parse(requestId);
+    return request == null ? 0 : request.index();
+  }
+
   boolean statesFact() {
     return !requestId.endsWith(PhoneRequestId.CARRIER_ENDING);
   }

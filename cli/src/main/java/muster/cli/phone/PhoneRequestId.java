@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.crypto.Hash;
+import muster.proof.merge.FileCarriers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ record PhoneRequestId(
     int missingFiles,
     int index,
     boolean isCarrier) {
-  static final String CARRIER_ENDING = "/files";
+  static final String CARRIER_ENDING = FileCarriers.ID_ENDING;
 
   private static final Pattern FORM =
       Pattern.compile(

@@ -39,6 +39,10 @@ record SentVersion(Form form, SubmissionNote note, int number, Map<String, Attac
               .reduce(arrivedMillis, Math::max);
     }
 
+    SubmissionNote.Original asOriginal() {
+      return SubmissionNote.Original.of(id, clockMillis(), arrivedMillis);
+    }
+
     List<String> fileNames() {
       return facts.stream().flatMap(fact -> fact.files().stream()).distinct().toList();
     }

@@ -96,6 +96,25 @@ record SubmissionNote(String key, Original original, List<Step> steps) {
     return steps.stream().anyMatch(step -> step.number == number);
   }
 
+  /**
+   * Whether it has a record of every fact, as an edit needs. A unit that was left only the later
+   * records has that once the phone has sent it the first version, and then the newest.
+   */
+  boolean isWhole() {
+    boolean hasFirst = false;
+    int newest = 0;
+    for (Step step : steps) {
+      hasFirst |= step.number == 0;
+      newest = Math.max(newest, step.number);
+      boolean tellsAll =
+          step.records.isEmpty() || (step.number == 0 && step.records.getFirst().index() == 1);
+      if (hasFirst && step.number == newest && tellsAll) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The number of its newest version, or -1 if it has none. */
   int newest() {
     return steps.stream().mapToInt(Step::number).max().orElse(-1);

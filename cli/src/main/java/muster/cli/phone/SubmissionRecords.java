@@ -52,7 +52,8 @@ final class SubmissionRecords {
     this.log = log;
     this.numbers = numbers;
     original = sent.note().original();
-    writtenBefore = sent.note().writtenBy(sent.number(), sent.number()).size();
+    List<NotedRecord> own = sent.note().writtenBy(sent.number(), sent.number());
+    writtenBefore = own.stream().mapToInt(NotedRecord::index).reduce(own.size(), Math::max);
   }
 
   static List<FieldRecord> of(
@@ -205,9 +206,16 @@ final class SubmissionRecords {
     }
   }
 
+  /** Only a {@code set} shows a restored unit the original's clock. With none, an edit's tells. */
+  private boolean isClockAhead() {
+    return original.isAhead()
+        || (sent.note().writtenBy(0, 0).stream().noneMatch(old -> old.target().op() == Op.SET)
+            && sent.form().asOriginal().isAhead());
+  }
+
   private Device deviceOf(Fact fact, @Nullable NotedRecord old) throws IOException {
     SentVersion.Form form = sent.form();
-    int number = numbers.of(form.phone(), original.isAhead());
+    int number = numbers.of(form.phone(), isClockAhead());
     if (form.finishedMillis() == null && fact.time() == null) {
       // It was made at any time up to now, so it ends no report, and only a later one ends it.
       return new Device(number, 0, form.arrivedMillis());

@@ -99,15 +99,17 @@ final class SubmissionWriter {
       return new SentVersion(form, note, known.number(), files);
     }
     if (form.editOf().isEmpty()) {
-      var original =
-          SubmissionNote.Original.of(form.id(), form.clockMillis(), form.arrivedMillis());
+
       List<Step> edits = note == null ? List.of() : note.steps();
       return new SentVersion(
-          form, new SubmissionNote(PhoneRequestId.keyOf(form.id()), original, edits), 0, files);
+          form,
+          new SubmissionNote(PhoneRequestId.keyOf(form.id()), form.asOriginal(), edits),
+          0,
+          files);
     }
     note = notes.ofVersion(form.editOf());
     Step edited = note == null ? null : note.lastStepOf(form.editOf());
-    if (note == null || edited == null || !note.hasVersion(0)) {
+    if (note == null || edited == null || !note.isWhole()) {
       throw new PhoneRefusal(
           409,
           "This edits a submission that this unit lacks. Send it to the unit that took that one, or send the earlier versions here first.");
@@ -145,7 +147,7 @@ final class SubmissionWriter {
     String id = sent.form().id();
     Step step =
         sent.note().nextStep(id, sent.number(), missingFiles, sent.form().rules(), List.of());
-    if (!step.equals(note.lastStepOf(id))) {
+    if (!step.equals(note.lastStepOf(id)) || (!note.isWhole() && note.plus(step).isWhole())) {
       notes.write(note.plus(step), id);
     }
   }

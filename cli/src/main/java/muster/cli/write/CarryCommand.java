@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
 import muster.client.attach.AttachmentFolder;
@@ -14,6 +15,7 @@ import muster.client.carry.SuccessorCarry;
 import muster.client.outbox.Outbox.Span;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
+import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,9 +77,16 @@ public final class CarryCommand implements Callable<Integer> {
               hubFolder == null ? null : () -> Hubs.use(hubFolder, client -> client),
               output::progress);
       Span span = submitter.appendAtOwnUnit(unit -> carrier.carryTo(unit, patience));
-      return submitter
-          .awaitWithAttachments(span.from(), span.to(), 0, delivery.patience())
-          .print(output);
+      for (Hash file : carrier.lackedFiles()) {
+        output.progress(
+            "NOT CARRIED: %s has no sound copy of the attachment %s. Unless `muster fetch` finds it saved, attach that file again."
+                .formatted(oldFolder, file));
+      }
+      int code =
+          submitter
+              .awaitWithAttachments(span.from(), span.to(), 0, delivery.patience())
+              .print(output);
+      return carrier.lackedFiles().isEmpty() ? code : Exit.FAILED;
     }
   }
 }

@@ -81,14 +81,33 @@ class AttachmentsTest extends OnAFreshCluster {
     Path photo = photo("bridge.jpg", 200_000);
     attach("u0", "0s", photo).exitedWith(3);
     muster("backup", site.dir("u0"), "-o", site.dir("copy")).exitedWith(0);
+    enrolSuccessor();
+
+    muster("carry", site.dir("copy"), site.dir("new"), "--wait=60s").exitedWith(0);
+    assertFetched(site.dir("h1"), photo);
+  }
+
+  @Test
+  void aCarryNamesThePhotoThatIsDamagedAndTakesTheRest() throws IOException {
+    Path sound = photo("sound.jpg", 2_000);
+    Path rotten = photo("rotten.jpg", 3_000);
+    attach("u0", "0s", rotten).exitedWith(3);
+    attach("u0", "0s", sound).exitedWith(3);
+    Files.write(site.dir("u0").resolve("attachments/" + hashOf(rotten)), new byte[3_000]);
+    enrolSuccessor();
+
+    assertThat(muster("carry", site.dir("u0"), site.dir("new"), "--wait=60s").exitedWith(1).err())
+        .contains("NOT CARRIED", "" + hashOf(rotten));
+
+    assertFetched(site.dir("h1"), sound);
+  }
+
+  private void enrolSuccessor() throws IOException {
     site.start("h0", "h1", "h2").total("h0");
     site.sign("revoke", "u0", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
     site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
     site.submit("h0").exitedWith(0);
     site.join("new", 0).exitedWith(0);
-
-    muster("carry", site.dir("copy"), site.dir("new"), "--wait=60s").exitedWith(0);
-    assertFetched(site.dir("h1"), photo);
   }
 
   @Test

@@ -161,6 +161,30 @@ class ExportFaultsTest extends OnAFreshCluster {
   }
 
   @Test
+  void soIsOneFromBeforeADeclaredLossButNoLaterOne() throws Exception {
+    saveWithoutItsPhoto("lost");
+    Path last = root.resolve("last");
+    export(last).exitedWith(3);
+    replaceAllHubs(last);
+    site.start("h3", "h4", "h5");
+    muster("ingest", site.dir("h3"), last).exitedWith(3);
+    eventually(() -> site.submit("h3").json(), now -> now.path("handed_over").asBoolean());
+    site.total("h3");
+
+    assertThat(muster("export", site.dir("h3"), "-o", shelf.resolve("next")).exitedWith(0).out())
+        .contains("1 attachment GIVEN UP");
+    verify(shelf).exitedWith(0);
+
+    append("u1", "0s", 3, "on its way");
+    muster("export", site.dir("u1"), "-o", root.resolve("u1.export")).exitedWith(0);
+    muster("ingest", site.dir("h3"), Files.move(root.resolve("u1.export"), root.resolve("bare")))
+        .exitedWith(3);
+    site.total("h3");
+    assertThat(muster("export", site.dir("h3"), "-o", shelf.resolve("next")).exitedWith(3).out())
+        .contains("1 attachment LEFT OUT");
+  }
+
+  @Test
   void anErasablePhotoNeverComesOutAsCiphertextAndLeavesARepeatedExport() throws IOException {
     protectRoads("--erasable");
     save("u0", "bridge");

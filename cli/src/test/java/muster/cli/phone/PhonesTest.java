@@ -15,6 +15,7 @@ import com.google.zxing.qrcode.QRCodeReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
@@ -425,7 +426,7 @@ class PhonesTest {
 
     assertThat(query("road", "R1").toString()).contains(Hash.of(photo(1, 9000)).hex());
     var list = new ByteArrayOutputStream();
-    ChoiceList.write(cluster.client(1), "road", list);
+    ChoiceList.write(cluster.client(1), "road", InputStream.nullInputStream(), list);
     assertThat(list.toString(UTF_8).lines().skip(1))
         .singleElement()
         .asString()
@@ -631,7 +632,7 @@ class PhonesTest {
     assertContested("R1", "open");
     Path hub = cluster.folder.hub(1);
     var list = new ByteArrayOutputStream();
-    ChoiceList.write(HubClient.open(hub), "road", list);
+    ChoiceList.write(HubClient.open(hub), "road", InputStream.nullInputStream(), list);
     assertThat(list.toString(UTF_8)).contains("closed", "(contested)");
     Path dispatcher = cluster.folder.unit(2);
     assertThat(

@@ -191,6 +191,52 @@ class SubmissionsTest {
     assertThat(((Result.Sum) sum).total()).isEqualTo(6);
   }
 
+  @Test
+  void aUnitThatWasLeftOnlyTheEndOfASubmissionTakesNoEditUntilItHasTheRest() throws IOException {
+    Patrol first =
+        Patrol.of("1", "road=R", "remark=mud", "photo=p", "depot=d", "amount=100", "waybill=W1");
+    Patrol second = first.edit("2", "remark=dry");
+    Patrol third = second.edit("3", "waybill=W7");
+    assertThat(gateway.send("a", first.xml(), Map.of())).isEqualTo(422);
+    send(first);
+    send(second);
+    List<ModelUnit.Logged> old = gateway.unit.log;
+
+    for (int cutOff = 1; cutOff < old.size(); cutOff++) {
+      gateway =
+          new ModelGateway(
+              temp, cutOff, Patrol.roster(false), Patrol.serve(temp.resolve("forms")), () -> NOW);
+      gateway.add("a");
+      old.subList(cutOff, old.size())
+          .forEach(each ->
+              gateway.unit.append(each.plain().with(each.plain().details().withOrigin(each.id()))));
+
+      assertThat(gateway.send("a", third.xml(), third.files())).isEqualTo(409);
+      send(first);
+      assertThat(gateway.send("a", third.xml(), third.files())).isEqualTo(409);
+      send(second);
+      send(third);
+
+      assertThat(gateway.unit.log)
+          .filteredOn(each -> each.plain().op() == Op.ADD)
+          .extracting(each -> each.plain().details().name() + "=" + each.plain().valueText())
+          .containsExactly("W1=100", "W7=100", "W1=0");
+    }
+  }
+
+  @Test
+  void aRestoredUnitKnowsAFastClockByAnEditIfTheOriginalHadNoReport() throws IOException {
+    gateway.backUp();
+    Patrol form = Patrol.of("1", "road=R", "remark=mud", finished(24));
+    send(form);
+    gateway.restore(false);
+
+    send(form.edit("2", "state=closed", finished(25)));
+    send(Patrol.of("3", "road=R", "state=open", finished(26)));
+
+    assertThat(heard("R")).containsExactly("open");
+  }
+
   private String writeAsLastRelease(Patrol form, String index, String replaced) throws IOException {
     long millis = NOW.toEpochMilli();
     String requestId = "phone/a/" + form.id() + "/1";

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -272,18 +273,23 @@ public final class Attachments {
     return damaged.stream().findAny().map(NoteName::advice).orElse(trouble);
   }
 
-  /** Takes over the unsaved attachments in the folder of a unit that this one replaces. */
-  public void adopt(Path otherUnitFolder, Entry cutOff) throws IOException {
+  /**
+   * Takes over the unsaved attachments in the folder of a unit that this one replaces, and returns
+   * the hashes of those of which that has no sound copy.
+   */
+  public Set<Hash> adopt(Path otherUnitFolder, Entry cutOff) throws IOException {
     AttachmentFolder other = new AttachmentFolder(otherUnitFolder);
     AttachmentFolder.Unsaved found = other.unsaved();
     if (!found.damaged().isEmpty()) {
       throw new IOException(otherUnitFolder + "/" + found.damaged().getFirst().advice());
     }
+    Set<Hash> lacking = new LinkedHashSet<>();
     for (Attached each : found.files()) {
       // A later record is about to be copied, and its copy then names the file.
       boolean copied = each.unit() == cutOff.unit() && each.position() >= cutOff.size();
-      // A backup may have the note of a file that was saved while it was made.
-      if (!Files.notExists(other.pathOf(each.file()))) {
+      if (!other.hasSound(each.file().hash())) {
+        lacking.add(each.file().hash());
+      } else {
         try (InputStream in = Files.newInputStream(other.pathOf(each.file()))) {
           Attachment _ =
               copied && each.erasable() == null && secrecy.covers(each.kind())
@@ -295,6 +301,7 @@ public final class Attachments {
         boolean _ = note(each);
       }
     }
+    return lacking;
   }
 
   /** Gives up the notes, from that position on, of records that a settled log does not have. */

@@ -2,6 +2,7 @@ package muster.client.carry;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.io.disk.FolderLock;
+import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -37,6 +39,7 @@ public final class SuccessorCarry {
   private final UnitFolder old;
   private final Dispatcher.@Nullable HubOpener hub;
   private final Consumer<String> notes;
+  private final List<Hash> lackedFiles = new ArrayList<>();
 
   /** See {@link Outbox#appendCarried}. */
   public interface Appender {
@@ -76,7 +79,7 @@ public final class SuccessorCarry {
       return carryTo(
           log,
           (after, copies) -> {
-            successor.attachments().adopt(old.path(), cutOff(log.folder()));
+            lackedFiles.addAll(successor.attachments().adopt(old.path(), cutOff(log.folder())));
             return successor.appendCarried(after, copies);
           });
     }
@@ -100,6 +103,11 @@ public final class SuccessorCarry {
               .iterator();
       return out.append(skipCarried(successor, copies), copies);
     }
+  }
+
+  /** The unsent attachments that could not be carried, since the old folder has no sound copy. */
+  public List<Hash> lackedFiles() {
+    return List.copyOf(lackedFiles);
   }
 
   /** Until release 0.4 a copy cannot name its original, so no other record may name that. */

@@ -22,6 +22,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Content;
+import muster.proof.merge.FileCarriers;
 import muster.proof.merge.Keys;
 import muster.proof.merge.RowReport;
 import muster.proof.merge.Series;
@@ -61,6 +62,9 @@ final class KindTable implements ColumnRows {
 
   /** Of a series: see {@link #abridge}. */
   private static final int ABRIDGED = 64;
+
+  /** Of a row: it is one of the {@link FileCarriers}. */
+  private static final int ONLY_FILES = 128;
 
   /** What many rows share. */
   record Origin(long unit, Group group, @Nullable ImportBatch batch) {}
@@ -180,6 +184,9 @@ final class KindTable implements ColumnRows {
   }
 
   void fill(int row, FieldRecord record) {
+    if (record.op() == Op.LOG && FileCarriers.hasId(record.requestId())) {
+      flags.flag(row, ONLY_FILES);
+    }
     fill(row, RowReport.of(record), isSet(row) ? Content.of(record, false) : null);
   }
 
@@ -336,6 +343,10 @@ final class KindTable implements ColumnRows {
 
   boolean isSet(int row) {
     return flags.has(row, IS_SET);
+  }
+
+  boolean hasOnlyFiles(int row) {
+    return flags.has(row, ONLY_FILES);
   }
 
   boolean isFlagged(int row) {

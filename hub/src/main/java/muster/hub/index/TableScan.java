@@ -10,6 +10,7 @@ import muster.hub.index.column.ColumnCounter;
 import muster.hub.index.column.ColumnFilter;
 import muster.proof.log.Op;
 import muster.proof.merge.DoubtedKey;
+import muster.proof.merge.FileCarriers;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Query;
 import muster.proof.merge.RowCounter;
@@ -210,6 +211,9 @@ final class TableScan {
   }
 
   private boolean isRow(int row) {
+    if (table.hasOnlyFiles(row) && !FileCarriers.areRowsOf(query)) {
+      return false;
+    }
     return switch (states.of(row)) {
       case ABSENT -> false;
       case COUNTED -> true;

@@ -25,6 +25,7 @@ import muster.proof.merge.Mention;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.RowGroup;
@@ -144,7 +145,11 @@ final class NaiveSelection {
                   set.contested(),
                   behind));
       case Result.Log log ->
-          log.reports().stream().filter(one -> !one.superseded()).forEach(this::add);
+          log.reports().stream()
+              .filter(one -> !one.superseded())
+              .filter(one ->
+                  query.version() == QueryVersion.V1 || !one.requestId().matches("phone/.*/files"))
+              .forEach(this::add);
       case Report record ->
           rows.add(
               new Row(

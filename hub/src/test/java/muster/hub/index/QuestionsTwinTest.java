@@ -28,7 +28,7 @@ class QuestionsTwinTest {
   @Test
   void theIndexAnswersAsTheMergeDoesAtNewAndOldFrontiers() {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      RandomLogs logs = RandomLogs.withFields(seed);
+      RandomLogs logs = RandomLogs.withPhones(seed);
       RandomQuestions questions = new RandomQuestions(logs.random);
       RandomQuestions more = new RandomQuestions(new Random(seed));
       Roster roster = logs.revocations(Math.max(0, seed % 4 - 1)).getLast();
@@ -60,7 +60,7 @@ class QuestionsTwinTest {
   void savedTablesAnswerAsTheMergeDoesThroughRestartsAndPowerCuts(@TempDir Path folder) {
     Query contested = new Query.Contested(Keys.all(RandomDetails.KIND), Page.FIRST);
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      RandomLogs logs = RandomLogs.withFields(seed);
+      RandomLogs logs = RandomLogs.withPhones(seed);
       RandomQuestions questions = new RandomQuestions(logs.random);
       FlakyHome home = new FlakyHome();
       home.folder = folder;
@@ -85,7 +85,7 @@ class QuestionsTwinTest {
   void theMergeAnswersAsAScriptDoesThatReadsEverything() {
     List<RowSummary> seen = new ArrayList<>();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      RandomLogs logs = RandomLogs.withFields(seed);
+      RandomLogs logs = RandomLogs.withPhones(seed);
       RandomQuestions questions = new RandomQuestions(logs.random);
       for (int i = 0; i < 6; i++) {
         RandomLogs.Cut at = logs.below(logs.all());

@@ -115,6 +115,7 @@ public final class RandomLogs {
   private final List<RecordId> ids = new ArrayList<>();
   private final List<FieldRecord> written = new ArrayList<>();
   private final int keyCount;
+  private final String oddIds;
 
   /** Grants have dice of their own, so a seed draws the same logs with them as without. */
   private final Random grantDice;
@@ -124,20 +125,26 @@ public final class RandomLogs {
   private int leastBlobBytes;
 
   public RandomLogs(long seed) {
-    this(seed, false, false);
+    this(seed, false, false, "request-%d");
   }
 
   /** Logs of {@link RandomDetails}. */
   public static RandomLogs withDetails(long seed) {
-    return new RandomLogs(seed, true, false);
+    return new RandomLogs(seed, true, false, "request-%d");
   }
 
   /** The same on more keys, with the values of {@link RandomQuestions}. */
   static RandomLogs withFields(long seed) {
-    return new RandomLogs(seed, true, true);
+    return new RandomLogs(seed, true, true, "request-%d");
   }
 
-  private RandomLogs(long seed, boolean withDetails, boolean withFields) {
+  /** The same, but half of the plain request ids are those of phones' late files. */
+  static RandomLogs withPhones(long seed) {
+    return new RandomLogs(seed, true, true, "phone/%d/files");
+  }
+
+  private RandomLogs(long seed, boolean withDetails, boolean withFields, String oddIds) {
+    this.oddIds = oddIds;
     random = new Random(new Random(seed).nextLong());
     grantDice = new Random(new Random(~seed).nextLong());
     details = withDetails ? new RandomDetails(random, ids, written, withFields) : null;
@@ -414,7 +421,7 @@ public final class RandomLogs {
     return switch (random.nextInt(5)) {
       case 0 ->
           pick(BATCHES).formatted("%016x%s".formatted(number % 3, pick(List.of("", "ab"))), number);
-      case 1, 2 -> "request-" + number;
+      case 1, 2 -> number % 2 == 0 ? "request-" + number : oddIds.formatted(number);
       default -> "";
     };
   }

@@ -128,7 +128,8 @@ final class SelectedSeries {
   }
 
   private boolean isRow(Report record) {
-    return query.history() || !record.superseded();
+    return (query.history() || !record.superseded())
+        && (FileCarriers.areRowsOf(query) || !FileCarriers.hasId(record.requestId()));
   }
 
   private boolean hasDoubtedMatch() {

@@ -22,6 +22,9 @@ import muster.proof.codec.Encoder;
 public final class ColumnFile {
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** It is mixed into the stamp, so that a table of another release is built again. */
+  private static final long LAYOUT = 1;
+
   private ColumnFile() {}
 
   /** What the parts of a table add themselves to. */
@@ -38,7 +41,7 @@ public final class ColumnFile {
         new DataOutputStream(
             new CheckedOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES), check))) {
-      out.writeLong(stamp);
+      out.writeLong(stamp ^ LAYOUT);
       out.writeInt(parts.head.size());
       out.write(parts.head.toByteArray());
       byte[] buffer = new byte[ColumnChunk.BYTES];
@@ -54,7 +57,7 @@ public final class ColumnFile {
   public static boolean isSound(Path file, long stamp) {
     CRC32C check = new CRC32C();
     try (var in = new DataInputStream(new CheckedInputStream(Files.newInputStream(file), check))) {
-      if (in.readLong() != stamp) {
+      if (in.readLong() != (stamp ^ LAYOUT)) {
         return false;
       }
       byte[] buffer = new byte[BUFFER_BYTES];
