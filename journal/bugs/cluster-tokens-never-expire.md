@@ -7,7 +7,7 @@
 **Cause.** `token add` had no default expiry.
 
 **Fix.** A cluster token lasts 90 days unless told otherwise. A day would bound more, but would stop every reader whose authority is out of reach.
-Every token now depends on hubs' clocks, and a reader took any 401 as final. So a hub names expiry as its reason, and the reader then asks the others.
+Every token now depends on hubs' clocks, so [a reader must leave a hub whose clock is fast](fast-hub-clock-stops-moving-reader.md).
 
 **Test.** `ClusterTokensTest.aTokenExpiresThoughNobodySaidWhen`.
 

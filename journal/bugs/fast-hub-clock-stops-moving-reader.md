@@ -1,13 +1,13 @@
-# One hub's fast clock stops a reader with a cluster token
+# One hub's fast clock stopped its readers
 
-**Found by** a tester's script, `fast-hub-clock-stops-moving-reader`, and by the weighing of [a default expiry](cluster-tokens-never-expire.md).
+**Found by** a test of the real system, with one hub's clock two months fast. Release 0.4.0 has it too.
 
-**How it showed.** A reader was told that its token had expired, though two sound hubs were in reach.
+**How it showed.** A dispatcher whose cluster token had 30 days to run was told that it had expired, and never asked another hub.
 
-**Cause.** It took any hub's 401 as final.
+**Cause.** A client takes a 401 for what every hub would say.
 
-**Fix.** A hub names expiry as its reason, and the reader then asks the others.
+**Fix.** A 401 carries the hub's date. If the token has expired by that and not by the client's own clock, the client moves on. Moving on after every 401 was simpler, but a revoked client would then search out any hub that has yet to hear of it.
 
-**Test.** `HubRaceTest.butOneThatHasExpiredByOneHubsClockIs`.
+**Test.** `MovingReadersTest.aRefusalThatOnlyAHubsClockExplainsIsAReasonToAskElsewhere`.
 
-**Cost.** A token that really has expired is tried at every hub.
+**Cost.** None.

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * {@code NAME.GRANT}. The holder's copy ends in {@code .SECRET}, the seed of the grant's key.
  */
 public record ClusterToken(TokenGrant grant, Signature signature) {
-  /** A refusal that another hub need not share, since this one's clock may be wrong. */
-  public static final String EXPIRED = "The token has expired, by this hub's clock.";
-
   /** Half of what a hub takes as a request's headers. */
   public static final int MAX_LENGTH = 8_000;
 

@@ -13,7 +13,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import muster.api.ClusterToken;
 import muster.api.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +129,6 @@ final class HubRace<T> {
   private static boolean isFinal(@Nullable Throwable failure) {
     return failure instanceof ApiException refusal
         ? refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR
-            && !ClusterToken.EXPIRED.equals(refusal.getMessage())
         : failure instanceof Error;
   }
 

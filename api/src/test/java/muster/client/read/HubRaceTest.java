@@ -12,7 +12,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import muster.api.ClusterToken;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,19 +52,6 @@ class HubRaceTest {
 
     assertThatThrownBy(race::run).hasMessage("revoked");
     assertThat(race.asked()).hasSize(1);
-  }
-
-  @Test
-  void butOneThatHasExpiredByOneHubsClockIs() throws IOException {
-    var race =
-        race(hub -> {
-          if (hub.equals(hubs.getFirst())) {
-            throw new ApiException(401, ClusterToken.EXPIRED);
-          }
-          return "complete";
-        });
-
-    assertThat(race.run().hub()).isNotSameAs(hubs.getFirst());
   }
 
   @Test

@@ -31,7 +31,8 @@ record ErasurePreview(
     long erasedBefore,
     long plain,
     List<String> unseen,
-    List<String> decisions) {
+    List<String> decisions,
+    List<String> corrected) {
   static ErasurePreview of(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
     List<RecordId> ids = new ArrayList<>();
     List<Integer> files = new ArrayList<>();
@@ -56,7 +57,8 @@ record ErasurePreview(
         Collections.frequency(states, RecordKeys.ERASED),
         Collections.frequency(states, RecordKeys.PLAIN),
         unseen,
-        decisionsOn(hub, keys));
+        decisionsOn(hub, keys),
+        correctedKeys(hub, keys));
   }
 
   /**
@@ -118,6 +120,16 @@ record ErasurePreview(
           .forEach(all::add);
     }
     return all;
+  }
+
+  /** Other keys that a correction ties to these, as when a phone's edit has changed a tag. */
+  private static List<String> correctedKeys(HubClient hub, List<KeysToErase.Named> keys)
+      throws IOException {
+    CorrectedKeys ties = new CorrectedKeys();
+    for (String kind : keys.stream().map(KeysToErase.Named::kind).distinct().toList()) {
+      forEach(hub, wholeHistoryOf(kind), ties::note);
+    }
+    return ties.tiedTo(keys).stream().map(KeysToErase.Named::toString).toList();
   }
 
   /** The refs of protected decisions that judged those keys, or are sealed and so may have. */
@@ -182,6 +194,11 @@ record ErasurePreview(
       lines.add(
           "These decisions may quote their hidden fields: %s. Erase those with --kind decision."
               .formatted(Words.some(decisions)));
+    }
+    if (!corrected.isEmpty()) {
+      lines.add(
+          "NOT INCLUDED: corrections have moved records to or from %s. Erase those too, if they are about the same people."
+              .formatted(Words.some(corrected)));
     }
     if (!unseen.isEmpty()) {
       lines.add("It has no record of " + Words.some(unseen) + ".");

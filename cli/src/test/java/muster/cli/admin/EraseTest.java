@@ -267,6 +267,25 @@ class EraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void theKeysThatACorrectedRecordHadBeforeAreNamed() throws IOException {
+    List<RecordId> earlier = List.of();
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      for (String key : List.of("C-71", "C-77", "C-17")) {
+        earlier =
+            List.of(
+                unit.append(KeyedRecords.entry("casualty", key, 1, 40, random).listing(earlier)));
+      }
+      assertThat(unit.flush(Duration.ofMinutes(1)).unsaved()).isZero();
+    }
+    write("C-18", 1);
+    site.total("h0");
+
+    assertThat(order("--kind=casualty", "--key=C-17").exitedWith(0).out())
+        .contains("NOT INCLUDED", "casualty:C-77", "casualty:C-71")
+        .doesNotContain("C-18");
+  }
+
+  @Test
   void aLostHubGivesRawRecordsOnlyToAnAdminWhoSaysThatTheyAreTheLastCopy() throws Exception {
     RecordId id = write("C-1", 1).id();
     site.total("h0");

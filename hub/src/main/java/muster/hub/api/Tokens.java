@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import muster.api.ApiJson;
-import muster.api.ClusterToken;
 import muster.api.TokenGrant;
 import muster.client.read.ApiException;
 import muster.io.disk.FolderDisk;
@@ -213,14 +212,8 @@ public final class Tokens {
   Grant grantOf(String token) throws ApiException {
     if (token.indexOf('.') != token.lastIndexOf('.')) {
       TokenGrant signed = cluster == null ? null : cluster.grantOf(token);
-      if (signed == null || Files.exists(blockOf(signed.id()))) {
-        return Grant.NOTHING;
-      }
-      Grant grant = Grant.of(signed);
-      if (grant.expiredAt(clock.instant())) {
-        throw new ApiException(401, ClusterToken.EXPIRED);
-      }
-      return grant;
+      return unlessExpired(
+          signed == null || Files.exists(blockOf(signed.id())) ? null : Grant.of(signed));
     }
     String name = token.substring(0, Math.max(0, token.indexOf('.')));
     TokenFile file = isName(name) ? read(name) : null;
