@@ -52,7 +52,7 @@ one disk, and a peer behind a bad link looks the same.
 
 ## Simulated for 0.4: it fails again
 
-One run of `muster sim eclipse.json`, on a build shortly before the release's, gave one `refused_in_partition`. Nothing was lost. **This is not mended.**
+One run of `muster sim eclipse.json`, on a build shortly before the release's, gave one `refused_in_partition`. Nothing was lost. It has [since been mended](bugs/mute-hub.md).
 
 A unit moved to a hub that took its bytes and never answered, and it dialled no other for 25 s. Its first batch there had 4,330 bytes. Above 4 kB, `SendWindow` lets the next
 32 kB that move count as that batch's progress, since later batches pass a lost packet. The unit also gathers for longer while answers lag. So its own ever rarer batches

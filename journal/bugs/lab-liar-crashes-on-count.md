@@ -1,11 +1,13 @@
 # The lab's lying hub crashes on a count
 
-Status: open
+Status: fixed
 
 **Found by** the [independent check of the release](../independent-check-of-the-release.md), at seed 23.
 
-**How it shows.** The liar stops when it tries to corrupt a count, which fails the run. Real hubs never load that code.
+**How it showed.** The liar stopped when it tried to corrupt a count, which failed the run. Real hubs never load that code.
 
-**Cause.** `Tampering.flipped` makes the record again without its details.
+**Cause.** `Tampering.flipped` made the record again without its details.
 
-**Test.** None in the repository.
+**Fix.** It keeps the record's version, details and listed ids. That cost nothing.
+
+**Test.** `LiarTest.aCorruptedCountIsStillACount`.

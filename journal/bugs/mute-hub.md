@@ -1,11 +1,16 @@
 # A unit waits at a mute hub
 
-Status: open
+Status: fixed
 
-**Found by** the testing of build `1265a47b`. No record of the run was kept.
+**Found by** the history checker, in [a simulated run of `eclipse.json`](../eclipse.md#simulated-for-04-it-fails-again).
 
-**How it shows.** A unit can wait about 25 s at a hub that takes its bytes and never answers. Its records stay in the outbox.
+**How it showed.** A unit waited 25 s at a hub that took its bytes and never answered, and dialled no other.
 
-**Cause.** Not traced. It may be that of [the link that is never used again](good-link-never-used-again.md).
+**Cause.** A unit is patient while its oldest batch is moving, and the transport only says how many bytes have moved in all. So each later batch passed for progress of the oldest,
+and about doubled the unit's patience. It has nothing to do with the hubs' routes, as was first guessed.
 
-**Test.** None in the repository.
+**Fix.** `SendWindow` counts how much of what it sent has yet to move. A batch that is sent after the oldest has crossed earns the hub no time.
+
+**Cost.** None known.
+
+**Test.** `BadHubsTest.newRecordsThatAMuteHubTakesDoNotPassForASlowLink`. The rig had never reported a message's last packet as moved, which hid the bug.

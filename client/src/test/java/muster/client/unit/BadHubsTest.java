@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No hub keeps a unit from a sound one for long, whatever it says. Times are simulated. */
 class BadHubsTest {
@@ -97,6 +98,20 @@ class BadHubsTest {
       rig.scripts.get(0).dripMillis += 50;
       assertThat(rig.saveOne()).isLessThan(MILLIS_FOR_EACH_BAD_HUB);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 4_330, 20_000})
+  void newRecordsThatAMuteHubTakesDoNotPassForASlowLink(int firstBytes) {
+    Fault.DISCARDS.begin.accept(rig.scripts.get(0));
+    rig.append(Records.of("first", 1, firstBytes));
+    long first = rig.node.progress().queued();
+
+    for (long end = rig.nowMillis + MILLIS_FOR_EACH_BAD_HUB; rig.nowMillis < end; rig.runFor(150)) {
+      rig.append(Records.of("at" + rig.nowMillis, 1, 100));
+    }
+
+    assertThat(rig.node.progress().saved()).isGreaterThanOrEqualTo(first);
   }
 
   @Test

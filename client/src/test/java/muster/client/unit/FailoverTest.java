@@ -238,6 +238,32 @@ class FailoverTest {
   }
 
   @Test
+  void aUnitThatWritesNothingDoesNotLookForItsHome() {
+    rig.kill(0);
+    rig.runFor(1_000);
+    rig.dials.clear();
+
+    rig.runFor(300_000);
+
+    assertThat(rig.dials).isEmpty();
+  }
+
+  @Test
+  void hubsThatAreTooFarBehindToAnswerADialPromptlyAreSeldomDialledOrAskedAgain() {
+    rig.scripts.forEach(script -> script.signers = List.of());
+    rig.scripts.subList(1, 5).forEach(script -> script.lateMillis = 3_000);
+    rig.append(Records.of("a", 1, 0));
+    rig.runFor(20_000);
+    rig.dials.clear();
+    rig.sent.clear();
+
+    rig.runFor(60_000);
+
+    assertThat(rig.dials).isEmpty();
+    assertThat(rig.sent).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
   void aLyingHomeIsVisitedLessAndLessOften() {
     rig.scripts.get(0).signers = List.of();
     int delayed = 0;

@@ -256,6 +256,7 @@ final class UnitRig {
     for (int bytes = PACKET_BYTES; bytes < frame.length; bytes += PACKET_BYTES) {
       move(id, startMillis + bytes / uplinkBytesPerMilli + 2 * oneWayMillis, PACKET_BYTES, 0);
     }
+    move(id, uplinkFreeAtMillis + 2 * oneWayMillis, (frame.length - 1) % PACKET_BYTES + 1, 0);
     at(
         Math.max(uplinkFreeAtMillis, link.readyAtMillis)
             + oneWayMillis

@@ -108,8 +108,9 @@ final class Tampering {
         real.op(),
         real.timeMillis(),
         real.requestId(),
-        real.supersedes(),
+        real.listedIds(),
         real.value(),
-        blob);
+        blob,
+        real.version() == 1 ? null : real.details());
   }
 }

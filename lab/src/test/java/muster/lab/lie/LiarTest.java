@@ -7,6 +7,10 @@ import java.util.List;
 import muster.lab.scenario.Action;
 import muster.lab.scenario.LieMode;
 import muster.proof.claim.Receipt;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.HubMessage;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +91,19 @@ class LiarTest {
     assertThat(hubs.honest.stored(0)).isZero();
     stopLying();
     assertThat(hubs.honest.stored(0)).isOne();
+  }
+
+  @Test
+  void aCorruptedCountIsStillACount() {
+    Details details = Details.NONE.withCount(new Count(List.of(), List.of(), List.of(), List.of()));
+    FieldRecord count =
+        FieldRecord.of(
+            "stock", "rice", Op.COUNT, 1, "", List.of(), new byte[] {'5'}, new byte[0], details);
+
+    FieldRecord flipped = Tampering.flipped(count);
+
+    assertThat(flipped.details()).isEqualTo(details);
+    assertThat(flipped.leafHash()).isNotEqualTo(count.leafHash());
   }
 
   @Test

@@ -248,6 +248,7 @@ public final class HubNode implements Node {
 
   private void linked(int hub, boolean up) {
     peers.linked(hub, up);
+    release.linkChanged(hub);
     if (!up) {
       puller.lostPeer();
     }

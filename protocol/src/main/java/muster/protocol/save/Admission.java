@@ -30,8 +30,8 @@ public final class Admission {
   /** If so much has brought no save, the other hubs have the gap too, and could only drop more. */
   private static final int MAX_PUSHED_BEYOND_GAP_BYTES = 1 << 20;
 
-  /** A hub that reaches too few others for a proof holds a unit back for no longer than this. */
-  private static final long CUT_OFF_PATIENCE_MILLIS = 4_000;
+  /** An uplink with such a queue is as good as cut. One large record may cause a shorter one. */
+  private static final int TRICKLE_WAIT_MILLIS = 20_000;
 
   private static final int SMALL_BACKLOG_BYTES_PER_SECOND = 500;
   private static final long SMALL_BACKLOG_BURST_MILLIS = 30_000;
@@ -55,6 +55,7 @@ public final class Admission {
   private final IntakeControl control;
   private final Placement placement;
   private final TokenBucket smallBacklogs;
+  private final HeldUnits heldUnits = new HeldUnits();
 
   /** For each unit that has had nothing saved since it met a gap here, when that was. */
   private final Map<Long, Long> gapAtMillis = new HashMap<>();
@@ -105,15 +106,17 @@ public final class Admission {
     boolean backlog = session.share.isBacklog(append, turn.millis()) && !passesAsSmall(append);
     boolean unsavable = !canSave || isBehindGap(session);
     boolean paced = !unsavable && allows(session, backlog);
-    boolean overdue = cutOff && session.heldSinceMillis < turn.millis() - CUT_OFF_PATIENCE_MILLIS;
+    int bytes = append.run().byteSize();
+    boolean newest = append.behind() == 0;
     // Promise 5: in a partition or behind a gap, only the disk may hold records back for long.
-    if (intake.room().pressure() > PAUSE_AT_PRESSURE || !(paced || unsavable || overdue)) {
-      session.heldSinceMillis = Math.min(session.heldSinceMillis, turn.millis());
+    if (intake.room().pressure() > PAUSE_AT_PRESSURE
+        || !(paced
+            || unsavable
+            || heldUnits.isOverdue(session.unit, bytes, newest, cutOff, turn.millis()))) {
       heldAtMillis = turn.millis();
       heldLiveAtMillis = backlog ? heldLiveAtMillis : turn.millis();
       return false;
     }
-    int bytes = append.run().byteSize();
     session.share.took(bytes, turn.millis());
     if (!backlog) {
       placement.took(bytes, turn.millis());
@@ -124,8 +127,8 @@ public final class Admission {
             && isBehindGap(session)
             && session.bytesSinceSave > MAX_PUSHED_BEYOND_GAP_BYTES;
     session.pushesNext = paced || (unsavable && !useless && allows(session, false));
-    if (paced && append.behind() == 0 && !session.isKeptWaiting()) {
-      session.heldSinceMillis = Long.MAX_VALUE;
+    if (paced) {
+      heldUnits.paced(session.unit, newest && !session.isKeptWaiting());
     }
     if (session.pushesNext) {
       control.took(bytes, backlog, turn.millis());
@@ -155,16 +158,14 @@ public final class Admission {
     for (UnitSession session : sessions) {
       gapAtMillis.computeIfPresent(
           session.unit, (_, at) -> session.savedAtMillis >= at ? null : at);
-      if (session.isBusy()) {
-        busyUnits++;
-      } else {
-        session.heldSinceMillis = Long.MAX_VALUE;
-      }
+      busyUnits += session.isBusy() ? 1 : 0;
     }
     Quorum quorum = ledger.roster().quorum();
     long reached = peers.all().stream().filter(Peer::reachable).count() + 1;
     canSave = reached >= quorum.receipts();
-    cutOff = reached < quorum.witnesses();
+    cutOff =
+        peers.all().stream().filter(this::answers).count() + 1 < quorum.witnesses()
+            || monitor.links().own().sendWaitMillis() > TRICKLE_WAIT_MILLIS;
     control.review(
         monitor.links(),
         monitor.spareHubs(),
@@ -212,6 +213,11 @@ public final class Admission {
         waitMillis + 4 * monitor.queueMillis(),
         placement.saveMillis(
             monitor.links(), monitor.roundTripMillis(), addedBytesPerSecond, turn.millis()));
+  }
+
+  /** A link outlasts a cut by several seconds. */
+  private boolean answers(Peer peer) {
+    return peer.direct() ? monitor.loadOf(peer) != null : peer.reachable();
   }
 
   /** The first few small backlogs go at once, since only many of them could make a queue. */

@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
@@ -83,6 +85,7 @@ public final class BacklogPush {
   private boolean joined;
   private boolean begun;
   private @Nullable Want fetching;
+  private boolean fetchIsStale;
   private int mostHeard;
   private long gatheredAtMillis;
   private long movedAtMillis;
@@ -93,6 +96,8 @@ public final class BacklogPush {
 
   /** What has been handed to one peer since the last stall. */
   private long handedBytes;
+
+  private final Set<Integer> handedTo = new HashSet<>();
 
   public BacklogPush(
       Ledger ledger,
@@ -133,6 +138,7 @@ public final class BacklogPush {
     }
     if (logs.isEmpty()) {
       unlisted.clear();
+      handedTo.clear();
       begun = false;
       mostHeard = heardBefore;
       movedAtMillis = turn.millis();
@@ -169,10 +175,23 @@ public final class BacklogPush {
     fetch();
   }
 
+  /** A link has come, gone or been replaced, and what was handed to that peer may be lost. */
+  public void linkChanged(int hub) {
+    if (handedTo.remove(hub)) {
+      logs.replaceAll((_, _) -> 0L);
+      unlisted.clear();
+      fetchIsStale = fetching != null;
+    }
+  }
+
   /** Takes the answer to its {@link Effect.Fetch}. */
   public void fetched(List<Run> runs) {
     long size = Objects.requireNonNull(fetching).size();
     fetching = null;
+    if (fetchIsStale) {
+      fetchIsStale = false;
+      return;
+    }
     for (Run run : runs) {
       int ordinal = UnitId.ordinal(run.unit());
       boolean endsLog = run.end() == size;
@@ -195,6 +214,7 @@ public final class BacklogPush {
     Peer one = turn.millis() < restUntilMillis ? nextLevelPeer(UnitId.ordinal(run.unit())) : null;
     if (one != null && one.direct()) {
       peers.send(one, bundle);
+      handedTo.add(one.hub());
       handedBytes += run.byteSize();
     } else {
       fanout.send(bundle, listing.leavesOut(run.head().entry()));

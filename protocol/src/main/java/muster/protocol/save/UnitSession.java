@@ -63,9 +63,6 @@ final class UnitSession {
   /** Whether the run that was last admitted is to go to the other hubs. If not, it goes later. */
   boolean pushesNext;
 
-  /** When its records were first held back, unless it has caught up since. */
-  long heldSinceMillis = Long.MAX_VALUE;
-
   /** What {@link UnitMemory} has set aside for it, and it has yet to use. */
   long reservedBytes;
 

@@ -103,6 +103,10 @@ final class UnitShare {
   /** Sends the unit its credit, if what it was last told is well off. */
   void renew(
       Credit shared, long excessMillis, boolean held, long nowMillis, Consumer<Credit> send) {
+    // Thousands of units may await their saves, and credit is of no use to one that sends nothing.
+    if (!held && given != null && givenAtMillis > tookAtMillis + HELD_PATIENCE_MILLIS) {
+      return;
+    }
     long patienceMillis = Math.max(shared.patienceMillis(), held ? HELD_PATIENCE_MILLIS : 0);
     boolean busy = made.perSecond(nowMillis) >= Hello.BUSY_BYTES_PER_SECOND;
     Credit next =

@@ -36,14 +36,19 @@ final class Failover {
   /** How long past due a link may stay mute before it is dialled afresh, with no other hub near. */
   private static final long MUTE_MILLIS = 10_000;
 
-  /** How long the last hub may still deliver receipts that are already on their way. */
-  private static final long PARTING_MILLIS = 2_000;
-
   /** A unit goes home again unless saves would take this much longer there. */
   private static final long HOME_MARGIN_MILLIS = 20;
 
   /** The longer it has been away, the less often it looks, since each look is a handshake. */
   private static final long MAX_HOME_PAUSE_MILLIS = 300_000;
+
+  /**
+   * After a hub was slow to answer a dial, a unit makes none by choice for this many times as long.
+   */
+  private static final int REST_FOR_A_SLOW_DIAL = 30;
+
+  /** A save passes through a hub's queues about this often, and a dial once. */
+  private static final int WAITS_IN_A_SAVE = 10;
 
   private static final long MAX_PATIENCE_TO_MOVE_MILLIS = 1_000;
 
@@ -71,15 +76,15 @@ final class Failover {
 
   private long formerAtMillis = -NEVER;
   private @Nullable HubSession active;
-  private @Nullable HubSession parting;
+  private @Nullable Parting parting;
 
-  private long partingUntilMillis;
   private long activeSinceMillis;
   private int cursor;
   private int fruitlessDials;
   private int failedLinks;
   private long dialAtMillis = -NEVER;
   private long homeAtMillis = NEVER;
+  private long restUntilMillis = -NEVER;
 
   /** On a thin link, dials that followed each other faster than they finish would fill it. */
   private long dialEveryMillis = DIAL_NEXT_MILLIS;
@@ -141,6 +146,24 @@ final class Failover {
     homeAtMillis = active == null || isHome(active) ? NEVER : now.millis();
   }
 
+  /** Sends what is due on the links that take records, and returns when to call again. */
+  long pump(Moment now) {
+    if (parting != null
+        && parting.takesNewRecords()
+        && active != null
+        && parting.isRelievedBy(active, now.millis())) {
+      parting = Parting.forReceipts(parting.session, now.millis());
+    }
+    long nextMillis = NEVER;
+    boolean onTrial = false;
+    if (parting != null && parting.takesNewRecords()) {
+      nextMillis = parting.session.pumpNewRecords(now);
+      onTrial = now.millis() < parting.trialUntilMillis();
+      nextMillis = Math.min(nextMillis, onTrial ? parting.trialUntilMillis() : NEVER);
+    }
+    return active == null ? nextMillis : Math.min(nextMillis, active.pump(onTrial, now));
+  }
+
   /** Dials and hangs up as needed, and returns when to call again. */
   long advance(Moment now) {
     long nextMillis = Math.min(expire(now.millis()), tendStandby(now));
@@ -155,7 +178,9 @@ final class Failover {
       return Math.min(nextMillis, dialAtMillis);
     }
     if (!mayDialByChoice(now.millis())) {
-      return Math.min(nextMillis, dueMillis);
+      return Math.min(
+          Math.min(nextMillis, dueMillis),
+          now.millis() < restUntilMillis ? restUntilMillis : NEVER);
     }
     if (active != null
         && quotes.isDue(
@@ -163,6 +188,10 @@ final class Failover {
             writing.isBusy(now.millis()),
             now.millis())) {
       askForQuotes(now);
+    }
+    // An idle unit gains nothing at home, and a whole crowd may have been turned away at once.
+    if (active != null && active.window.isUnused()) {
+      return Math.min(nextMillis, dueMillis);
     }
     if (now.millis() >= homeAtMillis) {
       homeAtMillis = backoff.untilMillis(hubs.getFirst(), now.millis());
@@ -187,6 +216,7 @@ final class Failover {
     }
     dialEveryMillis =
         Math.clamp(now.millis() - session.greetedAtMillis, DIAL_NEXT_MILLIS, MAX_DIAL_NEXT_MILLIS);
+    restIfSlow(session, now.millis());
     weighOffer(session, behind, now.millis());
     boolean overdue = now.millis() >= dueMillis(session.hub);
     if (!overdue && (behind || !isBetter(session, now.millis()))) {
@@ -243,11 +273,11 @@ final class Failover {
     }
     if (session == active) {
       noteFailure(session, nowMillis);
-    } else if (isKeptWaiting(nowMillis) && session != parting) {
+    } else if (isKeptWaiting(nowMillis) && !isParting(session)) {
       patience.cannotUse(session.hub, waitingSinceMillis(), nowMillis);
     }
     quotes.askAgainBy(nowMillis + HubBackoff.MIN_MILLIS);
-    if (session != parting && !isAtFormerAddress(session)) {
+    if (!isParting(session) && !isAtFormerAddress(session)) {
       failedLinks++;
       dialAtMillis = nowMillis + pauseMillis();
     }
@@ -267,11 +297,35 @@ final class Failover {
       }
     }
     fruitless.clear();
+    if (parting != null) {
+      parting.saved(nowMillis);
+    }
   }
 
-  /** On a thin link, handshakes crowd out the records and each other. */
+  /** How long a hub has taken over a dial, if that shows it to be behind, or else 0. */
+  private long lateMillis(HubSession dialled, long nowMillis) {
+    long millis = nowMillis - dialled.greetedAtMillis - wayMillis(dialled);
+    boolean ownLinkBusy =
+        dialled.download.wasAnnounced()
+            || writing.isBusy(nowMillis)
+            || (active != null && !active.window.hasRoomToDial(nowMillis));
+    return millis > DIAL_NEXT_MILLIS && !ownLinkBusy ? millis : 0;
+  }
+
+  private void restIfSlow(HubSession dialled, long nowMillis) {
+    long lateMillis = lateMillis(dialled, nowMillis);
+    if (lateMillis > 0) {
+      long restMillis = Math.min(REST_FOR_A_SLOW_DIAL * lateMillis, MAX_HOME_PAUSE_MILLIS);
+      restUntilMillis = Math.max(restUntilMillis, nowMillis + spread(restMillis));
+    }
+  }
+
+  /**
+   * On a thin link, or at hubs that are behind, handshakes crowd out the records and each other.
+   */
   private boolean mayDialByChoice(long nowMillis) {
     return active != null
+        && nowMillis >= restUntilMillis
         && active.window.hasRoomToDial(nowMillis)
         && dialling.stream().filter(HubSession::isReached).count() < QuoteRound.HUBS;
   }
@@ -313,10 +367,12 @@ final class Failover {
       return;
     }
     long sinceMillis = waitingSinceMillis();
+    long offerMillis =
+        Math.max(other.window.offerMillis(), WAITS_IN_A_SAVE * lateMillis(other, nowMillis));
     if (behind && active.window.hasFilledSince(other.greetedAtMillis)) {
       patience.cannotUse(other.hub, sinceMillis, nowMillis);
-    } else if (sinceMillis + other.window.offerMillis() > nowMillis) {
-      patience.offered(other.hub, other.window.offerMillis(), sinceMillis, nowMillis);
+    } else if (sinceMillis + offerMillis > nowMillis) {
+      patience.offered(other.hub, offerMillis, sinceMillis, nowMillis);
     }
     dialAtMillis = nowMillis;
   }
@@ -360,10 +416,10 @@ final class Failover {
   }
 
   private long expire(long nowMillis) {
-    if (parting != null && nowMillis >= partingUntilMillis) {
-      hangUp(parting);
+    if (parting != null && nowMillis >= endMillis(parting)) {
+      hangUp(parting.session);
     }
-    long nextMillis = parting == null ? NEVER : partingUntilMillis;
+    long nextMillis = parting == null ? NEVER : endMillis(parting);
     for (HubSession session : List.copyOf(dialling)) {
       long timeoutMillis = excused(session, dialTimeoutMillis(session));
       if (nowMillis >= timeoutMillis) {
@@ -383,13 +439,21 @@ final class Failover {
     return active == null ? nextMillis : Math.min(nextMillis, muteAtMillis(active));
   }
 
+  private static long endMillis(Parting left) {
+    long unansweredMillis = left.session.window.answerDueMillis() + MUTE_MILLIS;
+    return Math.min(left.untilMillis(), Math.min(unansweredMillis, muteAtMillis(left.session)));
+  }
+
   /** Once the hub's machine has answered, the rest may take as many round trips as it needs. */
   static long dialTimeoutMillis(HubSession session) {
+    return session.greetedAtMillis + DIAL_TIMEOUT_MILLIS + wayMillis(session);
+  }
+
+  /** The most of a dial's time that the distance explains. */
+  private static long wayMillis(HubSession session) {
     long firstTripMillis =
         session.isReached() ? Math.max(0, session.reachedAtMillis - session.greetedAtMillis) : 0;
-    return session.greetedAtMillis
-        + DIAL_TIMEOUT_MILLIS
-        + 2 * HubSession.ROUND_TRIPS_TO_DIAL * firstTripMillis;
+    return 2 * HubSession.ROUND_TRIPS_TO_DIAL * firstTripMillis;
   }
 
   private static long muteAtMillis(HubSession session) {
@@ -444,8 +508,13 @@ final class Failover {
   }
 
   private boolean dial(HubInfo hub, Moment now) {
+    // The unit may go back to a hub that still takes its new records.
+    HubSession accepting = parting != null && parting.takesNewRecords() ? parting.session : null;
     HubSession session =
-        open().stream().filter(each -> each.hub.equals(hub)).findAny().orElse(null);
+        open().stream()
+            .filter(each -> each != accepting && each.hub.equals(hub))
+            .findAny()
+            .orElse(null);
     if (session != null && !isStandby(session)) {
       return false;
     }
@@ -461,7 +530,7 @@ final class Failover {
     boolean calm =
         mayDialByChoice(now.millis())
             && dialling.isEmpty()
-            && now.millis() - activeSinceMillis > PARTING_MILLIS
+            && now.millis() - activeSinceMillis > Parting.RECEIPTS_MILLIS
             && !isKeptWaiting(now.millis());
     standby.follow(writing.isBusy(now.millis()), now.millis());
     HubSession idle = standby.session();
@@ -510,15 +579,27 @@ final class Failover {
       fruitless.add(left.hub);
       noteFailure(left, nowMillis);
     }
-    if (parting != null) {
-      hangUp(parting);
+    if (parting != null
+        && parting.takesNewRecords()
+        && parting.session.accepted() >= left.accepted()) {
+      parting.movedOn();
+      hangUp(left);
+      return;
     }
-    if (mute) {
+    if (parting != null) {
+      hangUp(parting.session);
+    }
+    if (left.holdsUnsaved() && writing.hasBacklog(nowMillis)) {
+      parting = Parting.forNewRecords(left);
+    } else if (mute) {
       hangUp(left);
     } else {
-      parting = left;
-      partingUntilMillis = nowMillis + PARTING_MILLIS;
+      parting = Parting.forReceipts(left, nowMillis);
     }
+  }
+
+  private boolean isParting(HubSession session) {
+    return parting != null && session == parting.session;
   }
 
   private void noteFailure(HubSession left, long nowMillis) {
@@ -545,7 +626,7 @@ final class Failover {
       open.add(active);
     }
     if (parting != null) {
-      open.add(parting);
+      open.add(parting.session);
     }
     HubSession idle = standby.session();
     if (idle != null) {
@@ -558,7 +639,7 @@ final class Failover {
     dialling.remove(session);
     standby.release(session);
     active = session == active ? null : active;
-    parting = session == parting ? null : parting;
+    parting = isParting(session) ? null : parting;
     effects.accept(new UnitEffect.HangUp(session.link));
   }
 }

@@ -79,7 +79,7 @@ final class FailoverTimeouts {
       return MAX_MILLIS;
     }
     long shownMillis = tried.contains(hub) || tried.size() >= ENOUGH_TRIES ? 2 * borneMillis : 0;
-    return Math.min(MAX_MILLIS, Math.max(shownMillis, offer == null ? 0 : offer));
+    return Math.max(Math.min(MAX_MILLIS, shownMillis), offer == null ? 0 : offer);
   }
 
   /** Trouble that outlasts the memory of it is remembered for twice as long. */

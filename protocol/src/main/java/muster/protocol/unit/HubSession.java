@@ -42,6 +42,8 @@ final class HubSession {
 
   private static final long EARLY_MILLIS = 7;
 
+  private static final int TRIAL_BYTES = 4 << 10;
+
   /** One each for TCP, TLS and the hello. */
   static final int ROUND_TRIPS_TO_DIAL = 3;
 
@@ -77,12 +79,17 @@ final class HubSession {
   /** The hub holds, or has been sent, the log up to here. */
   private long sent;
 
+  private long accepted;
+
   /** Where the link's last run ended, or -1 if the next must say what comes before it. */
   private long runEnd = -1;
 
   private long readAtMillis = -NEVER;
   private long gatherSinceMillis = -NEVER;
   private long headAtMillis = -NEVER;
+
+  /** When the hub was first asked to save all that it has been sent. */
+  private long askedSinceMillis = -NEVER;
 
   private long fillAtMillis = -NEVER;
   private long unheardSinceMillis = NEVER;
@@ -129,7 +136,13 @@ final class HubSession {
     if (unansweredHellos == 0 || --unansweredHellos > 0) {
       return false;
     }
-    window.roundTrip((nowMillis - greetedAtMillis) / roundTripsToGreet, nowMillis);
+    // A welcome that came behind a roster tells nothing of the distance.
+    boolean delayed = download.wasAnnounced() && isReached() && reachedAtMillis >= greetedAtMillis;
+    window.roundTrip(
+        delayed
+            ? reachedAtMillis - greetedAtMillis
+            : (nowMillis - greetedAtMillis) / roundTripsToGreet,
+        nowMillis);
     return true;
   }
 
@@ -143,6 +156,20 @@ final class HubSession {
 
   long sent() {
     return sent;
+  }
+
+  /** How much of the log this hub has accepted, or is saved. */
+  long accepted() {
+    return Math.max(accepted, log.saved());
+  }
+
+  boolean holdsUnsaved() {
+    return accepted > log.saved();
+  }
+
+  void answered(long size, long nowMillis) {
+    window.answered(size, nowMillis);
+    accepted = Math.max(accepted, size);
   }
 
   /** When a heartbeat left that nothing has followed. An idle unit has no other sign of a cut. */
@@ -202,6 +229,7 @@ final class HubSession {
   /** Starts sending after {@code held}, which the hub says that it has. */
   void begin(Peaks held, Moment now) {
     sent = held.size();
+    askedSinceMillis = now.millis();
     if (sent > log.saved()) {
       window.sent(sent, 0, now.millis());
       sendHead(held, true, now);
@@ -237,11 +265,19 @@ final class HubSession {
         : Math.max(0, gatherSinceMillis + window.batchMillis() - Batching.UNIT_MILLIS - nowMillis);
   }
 
-  /** Sends whatever is due, and returns when to call again. */
-  long pump(Moment now) {
-    sent = Math.max(sent, log.saved());
-    long nextMillis = Math.min(sendBatches(now), sendFill(now));
+  /**
+   * Sends whatever is due, and returns when to call again.
+   *
+   * @param onTrial whether the hub is to get one small batch, and no more
+   */
+  long pump(boolean onTrial, Moment now) {
+    long nextMillis = Math.min(sendBatches(onTrial, now), sendFill(now));
     return Math.min(nextMillis, sendHeartbeat(now));
+  }
+
+  /** The same with no fills, for a hub that the unit has left. */
+  long pumpNewRecords(Moment now) {
+    return Math.min(sendBatches(false, now), sendHeartbeat(now));
   }
 
   void sendHead(Peaks at, boolean wantsReceipts, Moment now) {
@@ -254,9 +290,10 @@ final class HubSession {
     effects.accept(new UnitEffect.Send(link, message));
   }
 
-  private long sendBatches(Moment now) {
+  private long sendBatches(boolean onTrial, Moment now) {
+    sent = Math.max(sent, log.saved());
     long queued = log.queued().size();
-    while (sent < queued && maySend()) {
+    while (sent < queued && maySend() && (!onTrial || window.isUnused())) {
       long dueMillis =
           queued - sent >= UnitNode.AMPLE_RECORDS
               ? readAtMillis
@@ -264,7 +301,7 @@ final class HubSession {
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
-      Stretch stretch = log.read(sent, queued, window.batchBytes());
+      Stretch stretch = log.read(sent, queued, onTrial ? TRIAL_BYTES : window.batchBytes());
       if (stretch == null) {
         readAtMillis = now.millis() + UNREADABLE_RETRY_MILLIS;
         return readAtMillis;
@@ -319,6 +356,7 @@ final class HubSession {
     sent = Math.max(sent, runEnd);
     window.sent(runEnd, run.byteSize(), now.millis());
     headAtMillis = now.millis();
+    askedSinceMillis = now.millis();
     // A full batch is followed at once. Otherwise records that come soon share a signature.
     gatherSinceMillis = append.behind() > 0 ? -NEVER : now.millis();
   }
@@ -338,14 +376,20 @@ final class HubSession {
     return NEVER;
   }
 
-  /** Receipts can stop counting, after a roster change or a lost disk, so it asks for them anew. */
+  /**
+   * Receipts can stop counting, after a roster change or a lost disk, so it asks for them anew. It
+   * does so ever less often, or the units that wait in an overload would keep it up.
+   */
   private long sendHeartbeat(Moment now) {
     Peaks queued = log.queued();
     if (sent < queued.size() || window.answerDueMillis() != NEVER) {
       return NEVER;
     }
     boolean unsaved = log.saved() < sent;
-    long periodMillis = unsaved ? ASK_AGAIN_MILLIS : HEARTBEAT_MILLIS;
+    long periodMillis =
+        unsaved
+            ? Math.clamp(headAtMillis - askedSinceMillis, ASK_AGAIN_MILLIS, HEARTBEAT_MILLIS)
+            : HEARTBEAT_MILLIS;
     if (now.millis() >= headAtMillis + periodMillis) {
       sendHead(queued, unsaved, now);
       unheardSinceMillis = Math.min(unheardSinceMillis, now.millis());

@@ -41,6 +41,10 @@ final class RosterDownload {
     }
   }
 
+  boolean wasAnnounced() {
+    return run != null;
+  }
+
   boolean isUnderWay(long nowMillis) {
     return unfinished && nowMillis < excusedUntilMillis();
   }

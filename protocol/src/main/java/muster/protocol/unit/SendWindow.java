@@ -74,10 +74,22 @@ final class SendWindow {
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
   private final RateMeter answeredBytes = new RateMeter(SPELL_MILLIS, -NEVER);
+
+  /** What moves beside the batches, which is mostly attachments. */
+  private final RateMeter otherBytes = new RateMeter(SPELL_MILLIS, -NEVER);
+
   private Credit credit = Credit.FIRST;
   private Transfer oldestMoving = new Transfer(-NEVER, 0);
   private boolean crawled;
   private int unansweredBytes;
+  private boolean used;
+
+  /** What the hub's transport has yet to acknowledge of the unanswered batches. */
+  private long unmovedBytes;
+
+  /** How much more may move and be progress of the oldest batch. None sent after it crossed is. */
+  private long excusingBytes;
+
   private long reservedBytes;
   private long reserveAskedAtMillis = NEVER;
   private long backlogEnd;
@@ -109,6 +121,10 @@ final class SendWindow {
 
   boolean hasRoom() {
     return unansweredBytes < credit.bytes() && unanswered.size() < MAX_BATCHES;
+  }
+
+  boolean isUnused() {
+    return !used;
   }
 
   boolean needsReservation(int bytes) {
@@ -191,7 +207,10 @@ final class SendWindow {
 
   /** The hub's transport has acknowledged that many more bytes. */
   void moved(long bytes, long nowMillis) {
-    oldestMoving.moved(bytes, nowMillis);
+    oldestMoving.moved(Math.min(bytes, excusingBytes), nowMillis);
+    excusingBytes = Math.max(0, excusingBytes - bytes);
+    otherBytes.add(Math.max(0, bytes - unmovedBytes), nowMillis);
+    unmovedBytes = Math.max(0, unmovedBytes - bytes);
   }
 
   /** The hub has accepted a run that ends at {@code size}. */
@@ -259,10 +278,12 @@ final class SendWindow {
 
   /**
    * Whether the link has shown that it has room for handshakes: it has lately carried as much in a
-   * second as is now under way.
+   * second as is now under way, and no upload is filling it.
    */
   boolean hasRoomToDial(long nowMillis) {
-    return !isCrowded() && unansweredBytes <= TIMED_BYTES + answeredBytes.perSecond(nowMillis);
+    return !isCrowded()
+        && Math.max(unansweredBytes, otherBytes.perSecond(nowMillis))
+            <= TIMED_BYTES + answeredBytes.perSecond(nowMillis);
   }
 
   /**
@@ -338,14 +359,20 @@ final class SendWindow {
   private void add(Kind kind, long end, int bytes, long nowMillis) {
     unanswered.add(new Batch(kind, end, bytes, nowMillis, unansweredBytes + bytes <= TIMED_BYTES));
     unansweredBytes += bytes;
+    unmovedBytes += bytes;
+    used |= bytes > 0;
     if (unanswered.size() == 1) {
       watchOldest(nowMillis);
+    } else if (unansweredBytes - unmovedBytes >= unanswered.getFirst().bytes) {
+      excusingBytes = Math.min(excusingBytes, unmovedBytes - bytes);
     }
   }
 
   private void watchOldest(long nowMillis) {
     int bytes = unanswered.isEmpty() ? 0 : unanswered.getFirst().bytes;
     crawled = oldestMoving.isCrawling();
+    unmovedBytes = Math.min(unmovedBytes, unansweredBytes);
+    excusingBytes = Long.MAX_VALUE;
     // While a lost packet of it is sent again, it is later batches that move.
     oldestMoving = new Transfer(nowMillis, bytes > TIMED_BYTES ? bytes + Credit.MIN_BYTES : bytes);
   }

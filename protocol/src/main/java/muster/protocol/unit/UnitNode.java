@@ -236,8 +236,7 @@ public final class UnitNode {
       ahead = null;
     }
     long wakeAtMillis = pumpSettling(now);
-    HubSession active = failover.active();
-    wakeAtMillis = Math.min(wakeAtMillis, active == null ? SendWindow.NEVER : active.pump(now));
+    wakeAtMillis = Math.min(wakeAtMillis, failover.pump(now));
     wakeAtMillis = Math.min(wakeAtMillis, failover.advance(now));
     Progress progress = progress();
     if (!progress.equals(reported)) {
@@ -417,7 +416,7 @@ public final class UnitNode {
 
   private void accept(HubSession session, long size, Moment now) {
     if (size <= session.sent()) {
-      session.window.answered(size, now.millis());
+      session.answered(size, now.millis());
       accepted = Math.max(accepted, size);
       acceptedBy = session.hub;
     }

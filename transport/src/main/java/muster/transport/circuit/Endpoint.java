@@ -17,9 +17,23 @@ import org.jspecify.annotations.Nullable;
  * queue forms here, where control can pass records, and not in the link.
  */
 public final class Endpoint {
+  /** How a packet counts against the pace. */
+  enum Charge {
+    PACED,
+    /** It does not wait, and its arrival will not be reported to the {@link UplinkRate}. */
+    UNWATCHED,
+    /** To a unit. It is free, since a crowd's would put the pacer in debt for minutes. */
+    LATE_ANSWER
+  }
 
   /** While bulk waits, it gets one byte for this many of the other classes. */
   private static final int BYTES_FOR_EACH_BULK_BYTE = 5;
+
+  /**
+   * Answers to units go first, until they are this far ahead of what goes to hubs. Only the latter
+   * shows that the link has room, so a crowd that took the whole pace could keep it low for good.
+   */
+  private static final int MAX_ANSWER_LEAD_BYTES = 32 << 10;
 
   /** Parity would only lengthen a queue that has stood for this long. */
   private static final long FULL_MICROS = 100_000;
@@ -37,6 +51,7 @@ public final class Endpoint {
   private final Map<Integer, Circuit> circuits = new HashMap<>();
   private final TurnQueue[] turns =
       TrafficClass.ALL.stream().map(TurnQueue::new).toArray(TurnQueue[]::new);
+  private final TurnQueue answers = TurnQueue.forAnswers();
   private final List<Circuit> stirred = new ArrayList<>();
 
   /** The open circuits that have an alarm, soonest first. */
@@ -51,6 +66,7 @@ public final class Endpoint {
   private long idleAtMicros;
   private long bulkCreditBytes;
   private long urgentBytes;
+  private long answerLeadBytes;
 
   private long status;
   private boolean socketFull;
@@ -229,17 +245,16 @@ public final class Endpoint {
     }
   }
 
-  /**
-   * @param watched whether its arrival will be reported to the {@link UplinkRate}
-   */
-  void sent(int packetBytes, TrafficClass turn, boolean watched) {
+  void sent(int packetBytes, TrafficClass turn, Charge charge) {
     int bytes = packetBytes + Packet.WIRE_HEADER_BYTES;
     uplink.sent(bytes);
-    if (watched) {
-      pacer.sent(bytes);
-    } else {
-      pacer.sentUnpaced(bytes, nowMicros);
-      uplink.delivered(bytes);
+    switch (charge) {
+      case PACED -> pacer.sent(bytes);
+      case UNWATCHED -> {
+        pacer.sentUnpaced(bytes, nowMicros);
+        uplink.delivered(bytes);
+      }
+      case LATE_ANSWER -> {}
     }
     if (turn != TrafficClass.BULK) {
       urgentBytes += bytes;
@@ -259,7 +274,8 @@ public final class Endpoint {
 
   private void schedule(Circuit circuit) {
     for (TurnQueue each : turns) {
-      each.offer(circuit);
+      boolean answering = each.trafficClass == TrafficClass.CONTROL && circuit.sender.isToUnit();
+      (answering ? answers : each).offer(circuit);
     }
   }
 
@@ -276,7 +292,14 @@ public final class Endpoint {
       if (socketFull || !pacer.allows()) {
         return pacer.hold();
       }
+      long beforeBytes = urgentBytes;
       stir(turn.sendPacket(nowMicros));
+      long bytes = urgentBytes - beforeBytes;
+      answerLeadBytes =
+          Math.clamp(
+              answerLeadBytes + (turn.equals(answers) ? bytes : -bytes),
+              0,
+              MAX_ANSWER_LEAD_BYTES + Packet.USUAL_BYTES);
     }
   }
 
@@ -285,12 +308,16 @@ public final class Endpoint {
     if (bulkCreditBytes > 0 && bulk.isWanted()) {
       return bulk;
     }
+    boolean answering = answers.isWanted();
+    if (answering && answerLeadBytes < MAX_ANSWER_LEAD_BYTES) {
+      return answers;
+    }
     for (TurnQueue each : turns) {
-      if (each.isWanted()) {
+      if (each.isWanted() && !(answering && each.equals(bulk))) {
         return each;
       }
     }
-    return null;
+    return answering ? answers : null;
   }
 
   private void setAlarm(Circuit circuit) {

@@ -34,6 +34,11 @@ final class SendQueue {
     return waiting.isEmpty() ? 0 : nowMicros - waiting.getFirst().queuedAtMicros;
   }
 
+  /** Since when its next bytes have waited. Lost ones are long overdue. */
+  long waitingSinceMicros() {
+    return hasLost() || waiting.isEmpty() ? Long.MIN_VALUE : waiting.getFirst().queuedAtMicros;
+  }
+
   /** When the first of its bytes must leave, if unhurried messages may wait that long. */
   long dueAtMicros(long delayMicros) {
     if (bytes == 0) {

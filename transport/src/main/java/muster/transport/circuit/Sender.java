@@ -1,6 +1,7 @@
 package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
+import muster.transport.circuit.Endpoint.Charge;
 import muster.transport.circuit.QueueDelay.RoundTrip;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,12 @@ final class Sender {
 
   private static final int EARNING_SECONDS = 30;
 
+  /**
+   * A hub's pace follows its paths to other hubs, which a unit's may not share. So a unit's answers
+   * wait no longer than this for each packet, whatever the pacer says.
+   */
+  private static final long MAX_ANSWER_WAIT_MICROS = 500_000;
+
   final RttEstimator rtt = new RttEstimator();
   final BulkWindow bulk = new BulkWindow();
   final QueueDelay outward = new QueueDelay();
@@ -69,6 +76,7 @@ final class Sender {
 
   private long lastNumber;
   private long statusAtMicros;
+  private long piecesSentAtMicros;
   private @Nullable Long owedEcho;
 
   Sender(Endpoint endpoint, Circuit.Setup setup, long nowMicros) {
@@ -79,11 +87,16 @@ final class Sender {
     this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
     this.window = new CongestionWindow(nowMicros);
     this.statusAtMicros = nowMicros;
+    this.piecesSentAtMicros = nowMicros;
     this.heardBytes = new RateMeter(1000L * EARNING_SECONDS, nowMicros / 1000);
   }
 
   SendQueue queue(TrafficClass trafficClass) {
     return queues[trafficClass.rank];
+  }
+
+  boolean isToUnit() {
+    return !endpoint.isUnit && !setup.betweenHubs();
   }
 
   int timeouts() {
@@ -156,6 +169,8 @@ final class Sender {
 
   /** Sends one packet. Unless bulk has the turn, all the other classes fill it up. */
   void sendPacket(TrafficClass turn, int flags, long nowMicros) {
+    boolean late = isToUnit() && (flags == Packet.URGENT || nowMicros >= answerDueAtMicros());
+    piecesSentAtMicros = nowMicros;
     ByteBuffer out = begin(flags, nowMicros);
     int from = out.position();
     int end = piecesEnd();
@@ -190,7 +205,7 @@ final class Sender {
     if (parity.hasBegun() || gainsByParity(guarded, turn, nowMicros)) {
       joinGroup(out, from, guarded, nowMicros);
     }
-    int bytes = finish(out, turn, true);
+    int bytes = finish(out, turn, late ? Charge.LATE_ANSWER : Charge.PACED);
     flight.add(lastNumber, bytes, first, nowMicros);
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
@@ -205,7 +220,7 @@ final class Sender {
    * @param takenBytes all that has come from the other end
    */
   void reviewTurn(long takenBytes, long nowMicros) {
-    if (!endpoint.isUnit && !setup.betweenHubs()) {
+    if (isToUnit()) {
       heardBytes.follow(takenBytes, nowMicros / 1000);
       yielding =
           queue(TrafficClass.CONTROL).bytes()
@@ -219,16 +234,28 @@ final class Sender {
       path.timedOut(flight.timeouts(), nowMicros);
       sendPacket(TrafficClass.CONTROL, Packet.URGENT, nowMicros);
     }
+    if (nowMicros >= answerDueAtMicros()) {
+      sendPacket(TrafficClass.CONTROL, 0, nowMicros);
+    }
     if (nowMicros >= path.dueAtMicros()) {
       probe(nowMicros);
     }
   }
 
   long dueAtMicros() {
-    long sendAtMicros = isHolding() ? heldUntilMicros() : Long.MAX_VALUE;
+    long sendAtMicros =
+        Math.min(answerDueAtMicros(), isHolding() ? heldUntilMicros() : Long.MAX_VALUE);
     return Math.min(
         Math.min(sendAtMicros, flight.dueAtMicros()),
         Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+  }
+
+  private long answerDueAtMicros() {
+    if (!isToUnit() || !wants(TrafficClass.CONTROL)) {
+      return Long.MAX_VALUE;
+    }
+    return Math.max(piecesSentAtMicros, queue(TrafficClass.CONTROL).waitingSinceMicros())
+        + MAX_ANSWER_WAIT_MICROS;
   }
 
   /** Sends an acknowledgment by itself, if one is due and no other packet has carried it. */
@@ -241,7 +268,7 @@ final class Sender {
       if (parity.hasBegun()) {
         joinGroup(out, out.position(), false, nowMicros);
       }
-      finish(out, TrafficClass.CONTROL, false);
+      finish(out, TrafficClass.CONTROL, Charge.UNWATCHED);
     }
   }
 
@@ -359,7 +386,8 @@ final class Sender {
         group.writeWeighted(out);
       }
       endpoint.tally.add(
-          Tally.RESENT_BYTES, finish(out, TrafficClass.CONTROL, false) - Packet.MIN_BYTES);
+          Tally.RESENT_BYTES,
+          finish(out, TrafficClass.CONTROL, Charge.UNWATCHED) - Packet.MIN_BYTES);
     }
     parity.clear();
   }
@@ -382,6 +410,9 @@ final class Sender {
   private void settled(Flight.Fate fate, int bytes, long sentAtMicros, @Nullable Piece pieces) {
     if (fate == Flight.Fate.ARRIVED) {
       window.arrived(bytes);
+      if (isToUnit()) {
+        endpoint.uplink.answered(bytes + Packet.WIRE_HEADER_BYTES, endpoint.nowMicros());
+      }
       endpoint.uplink.loss.arrived(bytes + Packet.WIRE_HEADER_BYTES);
       endpoint.uplink.delivered(bytes + Packet.WIRE_HEADER_BYTES);
     }
@@ -435,9 +466,9 @@ final class Sender {
     out.put(Packet.HEADER_BYTES, (byte) (out.get(Packet.HEADER_BYTES) | flags));
   }
 
-  private int finish(ByteBuffer out, TrafficClass turn, boolean watched) {
+  private int finish(ByteBuffer out, TrafficClass turn, Charge charge) {
     int bytes = seal(out);
-    endpoint.sent(bytes, turn, watched);
+    endpoint.sent(bytes, turn, charge);
     path.carrier().carry(out);
     return bytes;
   }

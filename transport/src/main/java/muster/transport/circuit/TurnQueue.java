@@ -18,9 +18,18 @@ final class TurnQueue {
   private final ArrayDeque<Circuit> circuits = new ArrayDeque<>(1);
   private int packetsInTurn;
 
+  /** For what a hub says to its units, which does not queue with what it says to other hubs. */
+  static TurnQueue forAnswers() {
+    return new TurnQueue(TrafficClass.CONTROL, TrafficClass.ALL.size());
+  }
+
   TurnQueue(TrafficClass trafficClass) {
+    this(trafficClass, trafficClass.rank);
+  }
+
+  private TurnQueue(TrafficClass trafficClass, int number) {
     this.trafficClass = trafficClass;
-    this.bit = 1 << trafficClass.rank;
+    this.bit = 1 << number;
     this.mostPackets =
         trafficClass == TrafficClass.LIVE ? PACKETS_IN_A_LIVE_TURN : PACKETS_IN_A_TURN;
   }

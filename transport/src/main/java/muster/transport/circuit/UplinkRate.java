@@ -2,6 +2,7 @@ package muster.transport.circuit;
 
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,8 @@ final class UplinkRate {
   /** Paths that have not answered by this many times the first one's wait are not waited for. */
   private static final int STRAGGLERS_WAITS = 4;
 
+  private static final long ANSWERS_MEMORY_MILLIS = 1_000;
+
   private static final double MIN_DRAIN = 0.1;
   private static final double MAX_DRAIN = 0.5;
   private static final int LEVEL_ROUNDS_FOR_A_LONGER_PATH = 2;
@@ -93,6 +96,7 @@ final class UplinkRate {
   private final Runnable lengthened;
   private final IntSupplier inwardMillis;
   private final SharedQueue queue = new SharedQueue();
+  private final RateMeter answers;
   private double linkBytesPerSecond;
 
   /** The share of the link's rate that is held back, to drain a queue. */
@@ -132,6 +136,7 @@ final class UplinkRate {
     this.inwardMillis = inwardMillis;
     this.roundSinceMicros = nowMicros;
     this.firstBytesPerSecond = firstBytesPerSecond;
+    this.answers = new RateMeter(ANSWERS_MEMORY_MILLIS, nowMicros / 1000);
     this.loss = new UplinkLoss(nowMicros);
   }
 
@@ -168,6 +173,15 @@ final class UplinkRate {
 
   void delivered(int bytes) {
     deliveredBytes += bytes;
+  }
+
+  /**
+   * A unit has acknowledged so much. A hub that is short of CPU times its peers seldom and badly,
+   * but its link is no thinner than what it is seen to carry.
+   */
+  void answered(int bytes, long nowMicros) {
+    answers.add(bytes, nowMicros / 1000);
+    linkBytesPerSecond = Math.max(linkBytesPerSecond, answers.perSecond(nowMicros / 1000));
   }
 
   void sample(Path path, int pathQueueMillis, long sentAtMicros, long nowMicros) {
