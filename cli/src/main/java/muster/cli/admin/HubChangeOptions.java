@@ -50,6 +50,10 @@ final class HubChangeOptions {
     return force;
   }
 
+  boolean givesUp() {
+    return giveUp;
+  }
+
   List<RosterChange> changes(Roster roster, List<NewHub> add, List<String> retire, Sources sources)
       throws IOException {
     if (giveUp && !force) {

@@ -63,6 +63,9 @@ final class RosterResolve extends SigningCommand {
     changes.addAll(new KindChanges(NodeFolder.readKey(dir)).merged(resolution.carrying(), tips));
     if (epoch.given()) {
       changes.addAll(changesOfHubs(resolution));
+      notes.addAll(
+          StrandedHubs.requireExports(
+              Authority.changed(kept, changes), tips, sources, epoch.givesUp()));
     }
     changes.addAll(resolution.choiceInParts());
     notes.add("Sign again whatever of that is still wanted, and is not listed above it.");

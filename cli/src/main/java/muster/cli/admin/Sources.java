@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
@@ -75,17 +77,32 @@ final class Sources {
     if (hub != null) {
       frontiers.add(Hubs.use(hub, client -> Survivors.frontierAt(client, roster)));
     }
+    frontiers.addAll(exports().values());
+    proofs(roster.cluster()).forEach(proof -> frontiers.add(proof.proof().parse().frontier()));
+    return frontiers;
+  }
+
+  /** The branches of the roster in those of the files that are exports. */
+  List<Roster> exportedRosters() throws IOException {
+    List<Roster> branches = new ArrayList<>();
+    for (Path file : exports().keySet()) {
+      TransferFiles.rosters(file).forEach(branch -> branches.add(branch.roster()));
+    }
+    return branches;
+  }
+
+  private Map<Path, Frontier> exports() throws IOException {
+    Map<Path, Frontier> exports = new LinkedHashMap<>();
     for (Path file : seen) {
       if (TransferFiles.isOne(file)) {
         try (TransferReader reader = TransferFiles.open(file)) {
           if (!reader.isChange()) {
-            frontiers.add(reader.frontier());
+            exports.put(file, reader.frontier());
           }
         }
       }
     }
-    proofs(roster.cluster()).forEach(proof -> frontiers.add(proof.proof().parse().frontier()));
-    return frontiers;
+    return exports;
   }
 
   /**

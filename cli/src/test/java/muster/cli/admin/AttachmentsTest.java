@@ -187,6 +187,44 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
+  void hubsThatAForkWouldStrandMustBeExportedFirst() throws Exception {
+    Path photo = photo("bridge.jpg", 1_000);
+    Path rival = root.resolve("rival");
+    muster(
+            "roster",
+            "add",
+            site.copy("authority", "old"),
+            site.csv(List.of("h3", "h4")),
+            "--retire=h0,h1,h2",
+            "-o",
+            rival)
+        .exitedWith(0);
+    for (String node : List.of("h3", "h4", "u0")) {
+      muster("join", site.dir(node), "--trust", site.trust, "--roster", rival).exitedWith(0);
+    }
+    muster("roster", "submit", site.start("h0", "h1", "h2").dir("h0"), rival, "--wait=60s")
+        .exitedWith(0);
+    site.start("h3", "h4");
+    attach("u0", "60s", photo).exitedWith(0);
+    site.sign("add", site.csv(List.of("h5"))).exitedWith(0);
+    String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
+
+    assertThat(
+            site.sign("resolve-fork", "--hub", site.dir("h3"), "--keep", kept, "--force")
+                .exitedWith(2)
+                .err())
+        .contains("Only h3, h4 may have");
+
+    Path export = root.resolve("undone");
+    muster("export", site.dir("h3"), "-o", export).exitedWith(0);
+    site.stop("h3", "h4");
+    site.sign("resolve-fork", "--seen", export, "--keep", kept, "--force").exitedWith(0);
+    muster("ingest", site.dir("h0"), site.change).exitedWith(0);
+    eventually(() -> muster("ingest", site.dir("h0"), export), ran -> ran.exitCode() == 0);
+    assertFetched(site.dir("h0"), photo);
+  }
+
+  @Test
   void theLastHubWithAPhotoIsNotSafeToStopUntilAnotherHasItBack() throws Exception {
     Path photo = photo("bridge.jpg", 1_000_000);
     site.start("h0", "h1");

@@ -1,0 +1,48 @@
+package muster.cli.admin;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import muster.api.Words;
+import muster.cli.CommandFailure;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
+
+/**
+ * The hubs of an abandoned branch whose ids the kept one has given to others. They cannot be
+ * retired, so they hand no shares over.
+ */
+final class StrandedHubs {
+  private StrandedHubs() {}
+
+  /**
+   * Refuses to strand more than {@code f} hubs with no export. It returns notes for the operator.
+   */
+  static List<String> requireExports(
+      Roster next, List<Roster> tips, Sources sources, boolean givesUp) throws IOException {
+    List<String> notes = new ArrayList<>();
+    for (Roster tip : tips) {
+      List<String> stranded =
+          tip.hubs().stream()
+              .filter(hub -> tip.quorum().contains(hub.id()))
+              .filter(hub -> next.hubs().stream().noneMatch(kept -> kept.key().equals(hub.key())))
+              .map(HubInfo::name)
+              .toList();
+      if (givesUp || tip.isAbandonedByAny(tips) || stranded.size() <= tip.quorum().crashes()) {
+        continue;
+      }
+      String danger =
+          "Only %s may have some attachments, and cannot hand them over."
+              .formatted(Words.some(stranded));
+      if (sources.exportedRosters().stream()
+          .noneMatch(exported -> tip.epochAt(tip.sharedSize(exported)) == tip.quorum().epoch())) {
+        throw CommandFailure.badInput(
+            danger + " Nothing was signed.",
+            "Give --seen an export from one of those hubs. If they never ran, or are gone, give --give-up.");
+      }
+      notes.add(
+          danger + " Keep their disks until `muster ingest` of their export has exited with 0.");
+    }
+    return notes;
+  }
+}
