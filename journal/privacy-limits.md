@@ -30,3 +30,8 @@ Three tests search every file for planted secrets, as bytes, in hexadecimal and 
 | `PhonesTest` | A form that comes in parts, and a kill | Its answer, XML and photo, and those hashes |
 
 None searches for the hash of an erased key, which each record states by design. A key is 16 random bytes, so that confirms no guess.
+
+## Seeds
+
+`muster sim --erasing --granting` passed 3,000 new seeds from 9100000 on, 1,500 of them with `--attaching`, and failed none. The aim was 20,000, but the run had the lowest priority on a crowded machine.
+It used a build from before these fixes. The simulator does not run a unit's `Driver`, so it tests neither late protection nor the check of denials.
