@@ -1,6 +1,7 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -317,8 +318,16 @@ final class ImportTurn {
   }
 
   private void readVersions(SavedRecords hub, String kind, String sheet) throws IOException {
+    long saved = OutboxInspector.peek(own.unit().disk(), own.end().unit()).saved();
+    List<KnownImport> candidates = new ArrayList<>();
     hub.visitVersions(
-        kind, sheet, report -> known.addVersion(report.toRecord(), report.id(), 0, false));
+        kind,
+        sheet,
+        report -> {
+          known.addVersion(report.toRecord(), report.id(), 0, false);
+          candidates.add(KnownImport.of(report.toRecord(), report.id(), 0));
+        });
+    known.keepOnly(candidates, saved);
   }
 
   private static Entry peek(UnitFolder folder) throws IOException {

@@ -159,6 +159,22 @@ final class KnownImports {
     }
   }
 
+  /**
+   * Takes the candidates that a hub lists for a sheet. None says that it follows its own version,
+   * so only its absence shows that a saved import of that version has been replaced.
+   */
+  void keepOnly(List<KnownImport> candidates, long saved) {
+    Set<String> listed = candidates.stream().map(KnownImport::identity).collect(Collectors.toSet());
+    Set<String> ids = candidates.stream().map(KnownImport::id).collect(Collectors.toSet());
+    all.replaceAll(known ->
+        known.replacedBy() == null
+                && known.end() <= saved
+                && ids.contains(known.id())
+                && !listed.contains(known.identity())
+            ? known.replaced(known.id())
+            : known);
+  }
+
   void addOld(KnownImport old) {
     if (withId(old.id()) == null) {
       all.add(old);

@@ -288,6 +288,10 @@ final class LedgerStory {
     if (found == imported.size()) {
       gone.forEach(
           old -> excuse(habit.hasWaybills() ? Excuse.REPLACED_LINE : Excuse.MASKED_MEND, old));
+      lines.stream()
+          .filter(line ->
+              habit.hasWaybills() && gone.stream().anyMatch(old -> old.delivery == line.delivery))
+          .forEach(line -> excuse(Excuse.REPLACED_LINE, line));
     }
   }
 

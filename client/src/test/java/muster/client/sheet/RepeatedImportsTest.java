@@ -62,6 +62,18 @@ class RepeatedImportsTest extends OnAnImportSite {
   }
 
   @Test
+  void aLedgerThatComesBackToEarlierAmountsKeepsItsNewRows() throws IOException {
+    String options = "add --sheet s --hub --new-version";
+    u0.load(site.table("k,v,waybill~w,50,WB1"), options);
+    u0.count("w", 1000);
+    u1.load(site.table("k,v,waybill~w,50,WB1~w,50,WB2"), options);
+    u1.load(site.table("k,v,waybill~w,50,WB2"), options);
+    u1.count("w", 2000);
+    u0.load(site.table("k,v,waybill~w,50,WB2~w,7,WB3"), options);
+    assertThat(site.sureValues()).isEqualTo("w=2007");
+  }
+
+  @Test
   void separateLetsNoOldRowWin() throws IOException {
     TableFile found = site.sheet("water,200");
     site.prove();
