@@ -145,7 +145,10 @@ class ExportFaultsTest extends OnAFreshCluster {
     String lost = saveWithoutItsPhoto("lost");
     Path last = shelf.resolve("last");
     export(last).exitedWith(3);
-    site.sign("revoke", "u0", "--keep", 2, "--hub", site.dir("h0")).exitedWith(0);
+    eventually(
+            () -> site.sign("revoke", "u0", "--keep", 2, "--hub", site.dir("h0")),
+            ran -> ran.exitCode() == 0)
+        .exitedWith(0);
     eventually(() -> site.submit("h0").json(), now -> now.path("handed_over").asBoolean());
     site.total("h0");
 

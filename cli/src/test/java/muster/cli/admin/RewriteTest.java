@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import muster.client.input.RecordJson;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import org.junit.jupiter.api.Test;
 
 /** A unit whose log the hubs cannot take saves again under its own key. */
@@ -67,5 +71,30 @@ class RewriteTest extends OnAFreshCluster {
     muster("flush", ninth, "--wait=60s").exitedWith(0);
     assertThat(site.total("h0")).isEqualTo((1 << copies) - 1);
     assertThat(muster("carry", ninth, "--wait=60s").exitedWith(0).out()).contains("no records");
+  }
+
+  @Test
+  void thoughItsGrantDeniesOneOfThemAndItsEarlierIdsStayUsed() throws IOException {
+    String delivery = "{'kind':'supply','key':'water','op':'add','value':%d,'id':'%s'}";
+    site.start("h0", "h1", "h2");
+    site.append("u0", "60s", delivery.formatted(1, "first")).exitedWith(0);
+    Path away = site.copy("u0", "away");
+    site.add("u0", "60s", 20).exitedWith(0);
+    try (Unit unit = Unit.open(away, UnitOptions.defaults().withHubs(List.of()))) {
+      for (String line :
+          List.of(
+              "{'kind':'road','key':'R','op':'set','value':1}", delivery.formatted(300, "next"))) {
+        unit.append(RecordJson.parse(line.replace('\'', '"')));
+      }
+    }
+    site.sign("set", "u0", "--writes=supply", "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    List.of("h0", "h1", "h2").forEach(site::total);
+
+    assertThat(muster("carry", away, "--wait=60s").exitedWith(1).err()).contains("DENIED");
+
+    assertThat(site.total("h0")).isEqualTo(321);
+    assertThat(site.append("away", "60s", delivery.formatted(7, "first")).err()).contains("seq 0");
+    assertThat(site.total("h0")).isEqualTo(321);
   }
 }

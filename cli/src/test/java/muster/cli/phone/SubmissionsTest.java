@@ -237,6 +237,19 @@ class SubmissionsTest {
     assertThat(heard("R")).containsExactly("open");
   }
 
+  @Test
+  void aReportOnAListedKeyThatIsTidiedPutsThatKeyInDoubt() throws IOException {
+    for (String key : List.of("A\u00a0B", "e\u0301")) {
+      gateway.unit.append(
+          FieldRecord.of("road", key, Op.SET, 0, "", List.of(), new byte[] {'1'}, new byte[0]));
+      send(Patrol.of("id" + key.length(), "road=" + key, "state=closed", finished(0)));
+
+      Query doubts = new Query.Doubts(Keys.one("road", key), Page.FIRST);
+      assertThat(PhoneStory.merge(doubts, gateway.unit.roster(), List.of(gateway.unit.log)))
+          .isNotEmpty();
+    }
+  }
+
   private String writeAsLastRelease(Patrol form, String index, String replaced) throws IOException {
     long millis = NOW.toEpochMilli();
     String requestId = "phone/a/" + form.id() + "/1";

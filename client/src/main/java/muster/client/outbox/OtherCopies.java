@@ -23,6 +23,9 @@ public final class OtherCopies {
   static void raise(Disk disk, long end) throws IOException {
     if (end > end(disk)) {
       disk.replace(FILE_NAME, ByteBuffer.allocate(Long.BYTES).putLong(end).array());
+    } else {
+      // The last try may have failed just before this.
+      disk.syncFolder();
     }
   }
 }

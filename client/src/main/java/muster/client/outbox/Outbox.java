@@ -454,8 +454,8 @@ public final class Outbox implements UnitLog, Closeable {
       if (size > OtherCopies.end(disk)) {
         // Without this file, all of the log up to that size would pass for missed.
         noteMissed(missed);
-        OtherCopies.raise(disk, size);
       }
+      OtherCopies.raise(disk, size);
     } catch (IOException diskFull) {
       // A hub shows a branch again at each welcome, and the outbox shows a hole while it keeps it.
     }

@@ -81,9 +81,10 @@ public final class GrantCheck {
   }
 
   /** Takes each record in turn, as it will be signed. */
-  FieldRecord admit(FieldRecord record, Roster roster) {
+  FieldRecord admit(FieldRecord record, Roster roster, boolean isCarried) {
     addedBytes += WriteGrant.bytesOf(record);
-    if (record.kind().equals(PHONE_REVOCATION)) {
+    if (record.kind().equals(PHONE_REVOCATION)
+        || (isCarried && faresAsItsOriginal(record, roster))) {
       return record;
     }
     require(roster, unit, record);
@@ -93,6 +94,17 @@ public final class GrantCheck {
       before.requireRoom(addedBytes, grants.present());
     }
     return record;
+  }
+
+  /** Such a copy may be denied as its original would be, and must not hold back the others. */
+  private boolean faresAsItsOriginal(FieldRecord copy, Roster roster) {
+    RecordId origin = copy.details().origin();
+    if (origin == null) {
+      return false;
+    }
+    Grants earlier = roster.grants(origin.unit());
+    return origin.unit() == unit
+        || (earlier != null && !earlier.present().allows(origin.unit(), copy));
   }
 
   /** For an append that has brought the log to this size. */

@@ -592,7 +592,9 @@ public final class Unit implements Closeable {
                 fitting(records),
                 record ->
                     grants.admit(
-                        lastCheck.apply(protector.protect(record, roster(), copies)), roster())),
+                        lastCheck.apply(protector.protect(record, roster(), copies)),
+                        roster(),
+                        copies)),
             attachments,
             this::entry,
             copies);

@@ -19,11 +19,14 @@ public final class PrivateJson {
    */
   public static void replace(Path file, Object value) throws IOException {
     byte[] json = ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
-    if (holds(file, json)) {
-      return;
-    }
     Path folder = file.toAbsolutePath().resolveSibling("");
     FolderDisk disk = FolderDisk.at(folder);
+    if (holds(file, json)) {
+      // Whoever wrote it may have failed, or been killed, just before this.
+      disk.syncFolder();
+      return;
+    }
+
     // The JDK gives a temporary file mode 0600.
     Path draft = Files.createTempFile(folder, ".", ".draft");
     try {
