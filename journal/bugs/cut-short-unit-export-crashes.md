@@ -7,6 +7,7 @@
 **Cause.** Only the file's header was read before it was taken for whole.
 
 **Fix.** The whole file is read. A damaged one is written again, unless it begins with a record that the unit has since trimmed. A damaged list of attachments is written again too.
+A repeat that finds all in place exits with 0. It used to be refused, just after a failed sync had said to run it again.
 
 **Test.** `ExportFaultsTest.aUnitsExportThatIsCutShortIsWrittenAgain`.
 

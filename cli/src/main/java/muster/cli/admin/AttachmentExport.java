@@ -101,6 +101,7 @@ record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> 
     tally.tryEach(named.kept(branches), this::fetch);
     try {
       beside.write(Listed.GIVEN_UP, tally.givenUp());
+      beside.syncNames();
     } catch (IOException e) {
       tally.fail(e);
     }

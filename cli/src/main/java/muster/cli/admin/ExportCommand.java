@@ -178,11 +178,11 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private int exportUnit(ExportedAttachments beside) throws IOException {
-    boolean resumes = Files.exists(file);
-    boolean mayWrite = since == null && (!resumes || UnitExport.isCurrent(file, hub));
     UnitExport.Remains old =
-        resumes && mayWrite ? UnitExport.Remains.of(file) : UnitExport.Remains.NONE;
-    if (!mayWrite || !(old.isDamaged() || UnitExport.lacksListed(beside))) {
+        Files.notExists(file)
+            ? UnitExport.Remains.NONE
+            : UnitExport.isCurrent(file, hub) ? UnitExport.Remains.of(file) : null;
+    if (since != null || old == null) {
       throw CommandFailure.badInput(
           "A unit's export takes no --since, and replaces no file.",
           "Give only -o, with a new name.");

@@ -96,6 +96,14 @@ public final class ExportedAttachments {
     NewFile.deleteParts(folder, "\\p{XDigit}{64}");
   }
 
+  /** An earlier try may have failed between giving a file its name and syncing that. */
+  void syncNames() throws IOException {
+    FolderDisk.at(folder.toAbsolutePath().resolveSibling("")).syncFolder();
+    if (!Files.notExists(folder)) {
+      FolderDisk.at(folder).syncFolder();
+    }
+  }
+
   /** Reads the whole export. Throws {@link MalformedException} if it or its list is damaged. */
   NamedAttachments named() throws IOException {
     NamedAttachments named = new NamedAttachments();

@@ -33,6 +33,7 @@ import muster.protocol.Moment;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitLog.Stretch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a unit keeps of its log as a transfer file, for when no hub can or will take it from the
@@ -63,15 +64,6 @@ final class UnitExport {
             .equals(Frontier.of(List.of(unit.roster().entry(), end)).root());
   }
 
-  /** Whether the export's list is damaged, or has any file of which it has no sound copy. */
-  static boolean lacksListed(ExportedAttachments beside) throws IOException {
-    try {
-      return !beside.read(Listed.EARLIER).stream().allMatch(beside::hasSound);
-    } catch (MalformedException _) {
-      return true;
-    }
-  }
-
   /**
    * What is left of an export of a unit.
    *
@@ -80,11 +72,18 @@ final class UnitExport {
   record Remains(boolean isDamaged, long from) {
     static final Remains NONE = new Remains(true, Long.MAX_VALUE);
 
-    static Remains of(Path file) throws IOException {
+    /** Null if a hub wrote it. */
+    static @Nullable Remains of(Path file) throws IOException {
       long from = Long.MAX_VALUE;
       try (TransferReader reader = TransferFiles.open(file)) {
         for (Run run = reader.next(); run != null; run = reader.next()) {
-          from = run.unit() == UnitId.ROSTER ? from : Math.min(from, run.start());
+          if (run.unit() != UnitId.ROSTER && from == Long.MAX_VALUE) {
+            // Only a hub's export says what its first run follows.
+            if (run.before() != null) {
+              return null;
+            }
+            from = run.start();
+          }
         }
         return new Remains(false, from);
       } catch (MalformedException _) {
@@ -119,6 +118,7 @@ final class UnitExport {
             return Result.DONE;
           }
         });
+    beside.syncNames();
     return tally;
   }
 

@@ -312,7 +312,7 @@ class ExportFaultsTest extends OnAFreshCluster {
     muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
 
     Files.delete(shelf.resolve("stick.attachments/" + photo));
-    for (int lostBytes : List.of(1, 100)) {
+    for (int lostBytes : List.of(1, 100, 0)) {
       byte[] whole = Files.readAllBytes(stick);
       Files.write(stick, Arrays.copyOf(whole, whole.length - lostBytes));
       muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
