@@ -13,4 +13,4 @@ Found by the independent test of dispatch at f41f734.
 **Test.** `OwnRecordsTest.aReportIsAsOldAsTheLatestWitnessSays`. It fails without the fix. The script
 exits with 0.
 
-**Cost.** A hub whose clock is fast makes reports look older, which can cost a no-go.
+**Cost.** A hub whose clock is fast makes reports look older, which [can cost a no-go](fast-witness-blocks-age.md).

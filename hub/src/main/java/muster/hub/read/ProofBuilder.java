@@ -204,7 +204,7 @@ public final class ProofBuilder {
       if (need.leanAt() != null) {
         offerLean(waiter, need.leanAt(), state);
       } else if (need.challenge() != null) {
-        if (Prover.seemsToAnswer(view, need.challenge())) {
+        if (Prover.seemsToAnswer(view, clock.get(), need.challenge())) {
           offer(waiter, build(need.challenge()));
         }
       } else if (easiest == null

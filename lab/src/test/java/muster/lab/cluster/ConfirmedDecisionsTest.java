@@ -436,7 +436,7 @@ class ConfirmedDecisionsTest {
   }
 
   private void requireCrossedCount(String terms) throws IOException {
-    JsonNode unmet = decide(Exit.FAILED, "--ref=U", terms, "--wait=0", "--fresh=5s").path("unmet");
+    JsonNode unmet = decide(Exit.FAILED, "--ref=U", terms, "--wait=0").path("unmet");
     assertThat(unmet.toString()).contains("came in after a count");
   }
 

@@ -36,7 +36,7 @@ class AskedReportsTest {
     stage.hub(0).post(new Event.FreshRead());
     stage.run(roundTripMillis() + 30);
 
-    assertThat(Prover.seemsToAnswer(stage.view(0), nonce)).isTrue();
+    assertThat(Prover.seemsToAnswer(stage.view(0), stage.hub(0).now(), nonce)).isTrue();
   }
 
   @Test

@@ -37,7 +37,7 @@ class EchoTest {
     Hash challenge = Hash.random(stage.world.random);
 
     stage.hub(0).handle(new Event.Challenge(challenge));
-    stage.until(() -> Prover.seemsToAnswer(stage.view(0), challenge));
+    stage.until(() -> Prover.seemsToAnswer(stage.view(0), stage.hub(0).now(), challenge));
 
     Moment now = stage.hub(0).now();
     Proof proof = new Prover().proveAfter(stage.view(0), now, Long.MAX_VALUE, challenge).proof();
@@ -70,7 +70,7 @@ class EchoTest {
       stage.run(50);
     }
 
-    assertThat(Prover.seemsToAnswer(stage.view(0), nonce)).isTrue();
+    assertThat(Prover.seemsToAnswer(stage.view(0), stage.hub(0).now(), nonce)).isTrue();
   }
 
   @Test

@@ -73,12 +73,12 @@ public final class Prover {
   }
 
   /** As {@link #seemsCurrentSince}, for someone who sent that challenge. */
-  public static boolean seemsToAnswer(HubView view, Hash challenge) {
+  public static boolean seemsToAnswer(HubView view, Moment now, Hash challenge) {
     List<OwnInventory> chain = chainFrom(view, challenge);
     return !chain.isEmpty()
         && Reasons.faultsOf(view).isEmpty()
         && CurrencyEvidence.seemsCovered(
-            view, CurrencyEvidence.following(view.roster(), chain.getFirst()));
+            view, answering(view, chain.getFirst(), now));
   }
 
   /** The freshest proof that there is, at the hub's newest frontier. */
@@ -107,7 +107,7 @@ public final class Prover {
         chain.isEmpty()
             ? null
             : CurrencyEvidence.among(
-                view, CurrencyEvidence.following(view.roster(), chain.getFirst()));
+                view, answering(view, chain.getFirst(), now));
     if (currency == null || now.millisSince(currency.asOf()) > ageMillis) {
       return claim(view, now, ageMillis, null, null, floor);
     }
@@ -130,7 +130,7 @@ public final class Prover {
     Predicate<ReceivedInventory> inTime =
         chain.isEmpty()
             ? CurrencyEvidence.madeSince(view.roster(), since.monotonicNanos())
-            : CurrencyEvidence.following(view.roster(), chain.getFirst());
+            : answering(view, chain.getFirst(), now);
     if (!CurrencyEvidence.seemsCovered(view, inTime)) {
       return null;
     }
@@ -165,6 +165,11 @@ public final class Prover {
                   ? peers.lists(ordinal, entry)
                   : entry.size() <= spread.get(ordinal));
         });
+  }
+
+  /** The witnesses that will do for the challenge which that inventory took in. */
+  private static Predicate<ReceivedInventory> answering(HubView view, OwnInventory own, Moment now) {
+    return CurrencyEvidence.following(view.roster(), own).and(FastClocks.leftOut(view, own.madeAt(), now));
   }
 
   private static Anchor anchor(List<OwnInventory> chain, CurrencyEvidence currency) {

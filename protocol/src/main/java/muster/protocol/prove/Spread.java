@@ -79,6 +79,10 @@ final class Spread {
     return listing >= Math.max(1, enoughOf(reached.size()));
   }
 
+  Stream<WitnessLog> ownAndReached() {
+    return Stream.concat(reached.stream(), Stream.of(view.witnesses().get(view.hub())));
+  }
+
   private int enoughOf(int peers) {
     return Math.min(peers, Math.max(1, 2 * view.roster().quorum().liars()));
   }
@@ -90,8 +94,7 @@ final class Spread {
     }
     Sizes spread = sizesBy(now.millis());
     Set<Integer> ahead = new HashSet<>();
-    for (WitnessLog log :
-        Stream.concat(reached.stream(), Stream.of(view.witnesses().get(view.hub()))).toList()) {
+    for (WitnessLog log : ownAndReached().toList()) {
       ReceivedInventory earlier = log.arrivedBy(now.millis() - BACKLOG_MILLIS);
       if (earlier != null
           && earlier.sizes().above(spread).previousSetBit(spread.count() - 1) >= 0) {
