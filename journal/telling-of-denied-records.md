@@ -24,8 +24,8 @@ It is a third statement of the rule, after the merge and the index, so `DenialTa
 | The hub's HTTP API | Most units have no token |
 | **A question over the unit's link (chosen)** | One more round trip when a limited unit waits for `saved`. Other units, and 0.3, never ask |
 
-The answer has the bytes used, which replaced the listing that `decide` read after a restore. It is one hub's word, which the unit [checks where it can](bugs/liar-calls-counted-take-denied.md). A liar can hide other denials from the writer, but not from other hubs' alerts or from a dispatcher.
-It can also tell a restored unit that its quota is spent, as it could with the listing, until the quota is set again.
+The answer is one hub's word, which the unit [checks where it can](bugs/liar-calls-counted-take-denied.md). A liar can hide other denials from the writer, but not from other hubs' alerts or from a dispatcher.
+A restored unit first took the bytes that it had used from that answer too, and now counts them itself.
 
 ## A denied take
 

@@ -8,6 +8,12 @@
 
 **Fix.** `DenialCheck` holds each answer against the signed grants and the records in the outbox. One that is surely wrong counts as none, so the unit [goes to another hub](limited-unit-stuck-at-catching-up-hub.md).
 
+That first fix passed over records that were saved before the unit opened or that an earlier answer had, and could not tell where a log passed its quota. Now each outcome is checked again for the very records that the writer asks about, and
+the bytes at a record are the log's total less what follows it. A restored unit took that total from its hub, so a liar could spend its quota for good. It now counts the records itself, which the hub must prove.
+
 **Test.** `WrongDenialsTest`.
 
-**Cost.** A limited unit reads its records once more. These are still one hub's word, since the outbox cannot tell or is not read again: a supersession past the grant, a denial for quota at a unit that is restored or over it, and records that were saved before this opening or that an earlier answer had.
+**Cost.** A limited unit reads its records twice more. A restored unit with a quota downloads the records that it skipped, and until it has them each append waits up to 5 s.
+
+These are still one hub's word: a supersession past the grant, a record that the outbox has dropped, the quota of an ended grant if the present one has none, and the count in `status`.
+We weighed having the unit judge everything with the hubs' code, with no question at all. But a supersession is judged by its target's key, which may be another unit's secret, and each change of grants would have the unit download its whole log.

@@ -2,6 +2,11 @@ package muster.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.client.unit.QuotaUse;
+import muster.proof.roster.WriteGrant;
+import muster.proof.roster.Grants;
+import muster.proof.log.FieldRecord;
+import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,27 +33,78 @@ class WrongDenialsTest extends OnAFreshCluster {
     DENIES_NONE
   }
 
+  private static final long FALSE_BYTES = 1L << 40;
+
   private final AtomicReference<String> faulty = new AtomicReference<>();
 
   @ParameterizedTest
   @EnumSource
   void theUnitLearnsTheTruthFromAnother(Fault fault) throws Exception {
+    start(fault, "--writes=road");
+    try (Unit unit = withTwoRecords()) {
+
+      RunningCluster.eventually(() -> stateOf(0, unit), WriteState.SAVED::equals);
+      assertThat(stateOf(1, unit)).isEqualTo(WriteState.DENIED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DENIES_ALL", "DENIES_NONE"})
+  void alsoOfRecordsAroundItsQuotaThatWereSavedBeforeItOpened(Fault fault) throws Exception {
+    faulty.set("nobody");
+    start(fault, "--quota=" + WriteGrant.bytesOf(record("road")));
+    try (Unit unit = withTwoRecords()) {
+      RunningCluster.eventually(() -> stateOf(1, unit), WriteState.DENIED::equals);
+    }
+    faulty.set(null);
+
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      assertThat(unit.settle(Duration.ofSeconds(60))).isNull();
+
+      RunningCluster.eventually(() -> stateOf(0, unit), WriteState.SAVED::equals);
+      RunningCluster.eventually(() -> stateOf(1, unit), WriteState.DENIED::equals);
+    }
+  }
+
+  @Test
+  void aRestoredUnitCountsItsQuotaItself() throws Exception {
+    start(Fault.DENIES_NONE, "--quota=1MB");
+    site.copy("u0", "restored");
+    try (Unit unit = withTwoRecords()) {
+      assertThat(unit.flush(Duration.ofSeconds(60)).saved()).isEqualTo(2);
+    }
+
+    try (Unit unit = Unit.open(site.dir("restored"))) {
+      assertThat(unit.settle(Duration.ofSeconds(60))).isNull();
+
+      long bytes = WriteGrant.bytesOf(record("road")) + WriteGrant.bytesOf(record("stock"));
+      RunningCluster.eventually(
+          () -> QuotaUse.noted(unit.folder(), unit.roster().grants(unit.id())).upTo(unit.end().size(), unit.folder()),
+          QuotaUse.exactly(new Grants.Used(2, bytes))::equals);
+    }
+  }
+
+  private void start(Fault fault, String grant) throws IOException {
     for (String hub : List.of("h0", "h1", "h2")) {
       site.startWithLinks(hub, failing(hub, fault));
     }
     site.total("h0");
-    site.sign("set", "u0", "--writes=road", "--keep=0").exitedWith(0);
+    site.sign("set", "u0", grant, "--keep=0").exitedWith(0);
     site.submit("h0").exitedWith(0);
+  }
 
-    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()))) {
-      for (String kind : List.of("road", "stock")) {
-        String line = "{'kind':'%s','key':'k','op':'set','value':1}".formatted(kind);
-        unit.append(RecordJson.parse(line.replace('\'', '"')));
-      }
-      unit.useHubs(List.of(0, 1, 2));
-      RunningCluster.eventually(() -> stateOf(0, unit), WriteState.SAVED::equals);
-      assertThat(stateOf(1, unit)).isEqualTo(WriteState.DENIED);
-    }
+  /** It has written them before it hears of its grant. */
+  private Unit withTwoRecords() throws IOException {
+    Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()));
+    unit.append(record("road"));
+    unit.append(record("stock"));
+    unit.useHubs(List.of(0, 1, 2));
+    return unit;
+  }
+
+  private static FieldRecord record(String kind) {
+    String line = "{'kind':'%s','key':'k','op':'set','value':1}".formatted(kind);
+    return RecordJson.parse(line.replace('\'', '"'));
   }
 
   private static WriteState stateOf(long position, Unit unit) throws IOException {
@@ -59,16 +115,19 @@ class WrongDenialsTest extends OnAFreshCluster {
     return new LinkHooks() {
       @Override
       public Message outgoing(Remote to, Message message) {
-        if (!(message instanceof TellDenials(long rosterSize, Denials real))
-            || !hub.equals(faulty.updateAndGet(first -> first == null ? hub : first))) {
+        if (!(message instanceof TellDenials(long rosterSize, Denials real))) {
           return message;
+        }
+        if (!hub.equals(faulty.updateAndGet(first -> first == null ? hub : first))) {
+          // No hub's count of bytes is believed.
+          return new TellDenials(rosterSize, new Denials(real.log(), FALSE_BYTES, real.denied(), real.supersedesDenied()));
         }
         long size = real.log().size();
         LogPositions denied =
             fault == Fault.DENIES_ALL
                 ? new LogPositions(size, List.of(new LogPositions.Range(0, size)))
                 : LogPositions.NONE;
-        Denials lie = new Denials(real.log(), real.bytes(), denied, LogPositions.NONE);
+        Denials lie = new Denials(real.log(), FALSE_BYTES, denied, LogPositions.NONE);
         return fault == Fault.IS_SILENT ? null : new TellDenials(rosterSize, lie);
       }
     };

@@ -1,5 +1,6 @@
 package muster.client.unit;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,31 +22,40 @@ final class DenialCheck {
 
   private final long unit;
   private final Outbox outbox;
+
+  /** Of the whole log, or null if the unit has not counted it all. */
+  private final Grants.@Nullable Used used;
+
   private final List<Cover> covers = new ArrayList<>();
 
   DenialCheck(UnitFolder folder, Outbox outbox, Grants grants) throws IOException {
     this.unit = folder.self().id();
     this.outbox = outbox;
-    long mostBytes = mostBytes(folder, outbox.queued().size(), grants);
-    covers.add(
-        new Cover(grants.present(), Long.MAX_VALUE, mostBytes <= grants.present().quotaBytes()));
+    QuotaUse use = grants.present().hasQuota() ? QuotaUse.noted(folder, grants).upTo(outbox.queued().size(), folder) : null;
+    this.used = use != null && use.isExact() ? use.exact() : null;
+    covers.add(new Cover(grants.present(), Long.MAX_VALUE, true));
     for (Grants.Ended one : grants.ended()) {
-      boolean isSure =
-          mostBytes <= one.grant().quotaBytes() && outbox.place(one.cutOff()) == Lineage.ON_LOG;
+      boolean isSure = outbox.place(one.cutOff()) == Lineage.ON_LOG;
       covers.add(new Cover(one.grant(), one.cutOff().size(), isSure));
     }
   }
 
   /** Whether it is surely wrong about one of the kept records in {@code [from, to)}. */
-  boolean refutes(Denials told, long from, long to) {
-    for (long position = Math.max(0, from); position < to; ) {
+  boolean refutes(UnitStatus.Limits told, long from, long to) {
+    long position = outbox.keptFrom(Math.max(0, from));
+    long allBytes = used == null ? WriteGrant.NO_QUOTA : used.bytes();
+    boolean mayPassQuota = covers.stream().anyMatch(one -> allBytes > one.grant.quotaBytes());
+    Long before = position < to && mayPassQuota ? bytesBefore(position) : null;
+    long leastBytes = before == null ? 0 : before;
+    while (position < to) {
       Stretch kept = outbox.read(outbox.keptFrom(position), to, STRETCH_BYTES);
       if (kept == null) {
         return false;
       }
       position = kept.before().size();
       for (FieldRecord record : kept.records()) {
-        if (isWrongAbout(record, position++, told)) {
+        leastBytes += WriteGrant.bytesOf(record);
+        if (isWrongAbout(record, position++, leastBytes, before == null ? allBytes : leastBytes, told)) {
           return true;
         }
       }
@@ -53,25 +63,35 @@ final class DenialCheck {
     return false;
   }
 
-  private boolean isWrongAbout(FieldRecord record, long position, Denials told) {
+  /** The log's bytes, with that record, lie between the two bounds. */
+  private boolean isWrongAbout(FieldRecord record, long position, long leastBytes, long mostBytes, UnitStatus.Limits told) {
     List<Cover> allowing =
         covers.stream()
-            .filter(one -> position < one.size && one.grant.allows(unit, record))
+            .filter(one -> position < one.size && leastBytes <= one.grant.quotaBytes())
+            .filter(one -> one.grant.allows(unit, record))
             .toList();
     if (told.denied().listedIn(position, position + 1) > 0) {
-      return allowing.stream().anyMatch(Cover::isSure);
+      return allowing.stream().anyMatch(one -> one.isSure && mostBytes <= one.grant.quotaBytes());
     }
     return (allowing.isEmpty() && position >= told.denied().listedFrom())
         || (record.supersedes().isEmpty()
             && told.supersedesDenied().listedIn(position, position + 1) > 0);
   }
 
-  /** A restored unit has its count from a hub, so that proves nothing. */
-  private static long mostBytes(UnitFolder folder, long size, Grants grants) throws IOException {
-    if (!grants.present().hasQuota() || OtherCopies.end(folder.disk()) > 0) {
-      return WriteGrant.NO_QUOTA;
+  /** Null unless the whole log is counted, and the rest of it is kept. */
+  private @Nullable Long bytesBefore(long position) {
+    if (used == null || used.records() > outbox.queued().size()) {
+      return null;
     }
-    QuotaUse use = QuotaUse.noted(folder, grants).upTo(size, folder);
-    return use.isExact() ? use.exact().bytes() : WriteGrant.NO_QUOTA;
+    long bytes = used.bytes();
+    for (long next = position; next < used.records(); ) {
+      Stretch kept = outbox.read(next, used.records(), STRETCH_BYTES);
+      if (kept == null) {
+        return null;
+      }
+      bytes -= kept.records().stream().mapToLong(WriteGrant::bytesOf).sum();
+      next += kept.records().size();
+    }
+    return bytes;
   }
 }

@@ -182,15 +182,15 @@ final class Driver implements UploadRunner.RecordSide {
 
   /**
    * Asks the hub in use which of these saved records are denied, unless that is known. It leaves a
-   * hub that is silent or wrong. Returns false if there is no hub, or none has said in time.
+   * hub that is silent or wrong.
    */
-  boolean askDenials(Entry saved, Duration timeout) throws IOException {
+  void askDenials(Entry saved, Duration timeout) throws IOException {
     Deadline deadline = Deadline.after(timeout);
     long rosterSize = roster.size();
     for (boolean hasLeft = false; !denials.covers(saved.size(), rosterSize); ) {
       long link = link();
       if (!takesQuestions(link) || deadline.isOver()) {
-        return false;
+        return;
       }
       Deadline due = denials.dueFrom(link);
       send(link, denials.question(rosterSize, saved));
@@ -207,7 +207,6 @@ final class Driver implements UploadRunner.RecordSide {
         await(now -> now.link() >= 0, deadline.left());
       }
     }
-    return true;
   }
 
   @Override

@@ -116,13 +116,31 @@ final class KnownDenials {
   }
 
   /**
-   * Of the records that an earlier answer had, it reads only the last that is said to be denied.
+   * Whether that word is surely wrong about one of the records {@code [from, to)}. If so, the last
+   * answer is dropped, and the next is held against those records.
    */
-  private boolean isRefuted(Denials said, long size, Grants grants) {
+  synchronized boolean rejects(UnitStatus.Limits said, long from, long to, Grants grants) {
+    if (!refutes(said, from, Math.min(to, Math.min(ownSize, said.judged())), grants)) {
+      return false;
+    }
+    told = null;
+    uncheckedFrom = Math.min(uncheckedFrom, from);
+    return true;
+  }
+
+  /** Of the records that an earlier answer had, it reads only a new last denial. */
+  private boolean isRefuted(Denials answer, long size, Grants grants) {
+    UnitStatus.Limits said = UnitStatus.Limits.of(answer);
+    TellDenials earlier = told;
+    long last = answer.last();
+    return refutes(said, uncheckedFrom, size, grants)
+        || ((earlier == null || earlier.denials().last() != last)
+            && refutes(said, Math.max(0, last), Math.min(size, last + 1), grants));
+  }
+
+  private boolean refutes(UnitStatus.Limits said, long from, long to, Grants grants) {
     try {
-      DenialCheck check = new DenialCheck(folder, outbox, grants);
-      return check.refutes(said, uncheckedFrom, size)
-          || check.refutes(said, said.last(), Math.min(size, said.last() + 1));
+      return from < to && new DenialCheck(folder, outbox, grants).refutes(said, from, to);
     } catch (IOException _) {
       return false;
     }

@@ -1,5 +1,7 @@
 package muster.client.unit;
 
+import muster.proof.roster.WriteGrant;
+import muster.proof.roster.Grants;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +105,20 @@ final class LogReader {
       }
       outbox.noteMissedIds(due.from(), stretch.records());
     }
+  }
+
+  /** Counts a quota's use on toward that size, as far as the records are shown in time. */
+  Grants.Used countOn(Grants.Used before, long size, Deadline deadline) throws IOException {
+    Grants.Used used = before;
+    while (used.records() < size) {
+      Stretch stretch = firstOf(used.records(), size, deadline);
+      if (stretch == null) {
+        break;
+      }
+      long bytes = stretch.records().stream().mapToLong(WriteGrant::bytesOf).sum();
+      used = new Grants.Used(stretch.after().size(), used.bytes() + bytes);
+    }
+    return used;
   }
 
   private @Nullable Stretch firstOf(long from, long to, Deadline deadline) throws IOException {

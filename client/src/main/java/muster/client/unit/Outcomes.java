@@ -1,5 +1,6 @@
 package muster.client.unit;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,11 +101,7 @@ final class Outcomes {
   private Map<Long, UnitStatus> statusesOf(Collection<Long> positions, Deadline writers)
       throws IOException {
     Map<Long, UnitStatus> statuses = new HashMap<>();
-    boolean isFresh = positions.stream().allMatch(position -> hub.hasJudged(position + 1));
-    UnitStatus status = unit.status();
-    if (!isFresh && status.grant() != null && !status.revoked()) {
-      status = status.judgedBy(Denials.ofEmptyLog(unit.id()));
-    }
+    UnitStatus status = checkedStatus(positions);
     Deadline deadline = Deadline.after(writers.left().plus(RULING_WAIT));
     for (long position : new TreeSet<>(positions).reversed()) {
       UnitStatus.Limits grant = status.grant();
@@ -113,11 +110,35 @@ final class Outcomes {
           && !grant.hasJudged(position, position + 1)) {
         Entry upTo = log.entryAt(position + 1, deadline);
         Denials earlier = upTo == null ? null : hub.denialsAt(upTo, deadline);
-        status = earlier == null ? status : status.judgedBy(earlier);
+        if (earlier != null) {
+          UnitStatus then = status.judgedBy(earlier);
+          long from = Math.max(Collections.min(positions), earlier.denied().listedFrom());
+          status = hub.rejects(then, from, position + 1) ? status : then;
+        }
       }
       statuses.put(position, status);
     }
     return statuses;
+  }
+
+  /** With no word on denials that is stale, or that the unit can tell to be wrong about these. */
+  private UnitStatus checkedStatus(Collection<Long> positions) throws IOException {
+    if (positions.isEmpty()) {
+      return unit.status();
+    }
+    long from = Collections.min(positions);
+    long to = Collections.max(positions) + 1;
+    for (boolean askedAgain = false; ; askedAgain = true) {
+      boolean isFresh = hub.hasJudged(to);
+      UnitStatus status = unit.status();
+      if (status.grant() == null || status.revoked() || (isFresh && !hub.rejects(status, from, to))) {
+        return status;
+      }
+      if (!isFresh || askedAgain) {
+        return status.judgedBy(Denials.ofEmptyLog(unit.id()));
+      }
+      unit.awaitSaved(to, LEAST_WAIT);
+    }
   }
 
   private static WriteState worst(Map<Long, UnitStatus> statuses, Map<Long, FileState> files) {

@@ -1,5 +1,6 @@
 package muster.client.unit;
 
+import muster.proof.roster.Grants;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,6 +112,12 @@ final class OwnLogRequests implements LogReader.Hubs {
   /** Whether a hub has judged so many records in this run, and by the unit's newest roster. */
   boolean hasJudged(long size) {
     return driver.denials().covers(size, driver.roster().size());
+  }
+
+  /** See {@link KnownDenials#rejects}. */
+  boolean rejects(UnitStatus status, long from, long to) {
+    Grants grants = driver.roster().grants(unit);
+    return grants != null && status.grant() != null && driver.denials().rejects(status.grant(), from, to, grants);
   }
 
   /** The denials of an earlier state of the saved log, or null if the hub in use does not tell. */

@@ -654,29 +654,29 @@ public final class Unit implements Closeable {
     }
   }
 
-  /** Returns whether the unit is limited, and a hub has judged all that it has saved. */
-  private boolean askDenials() throws IOException {
+  private void askDenials() throws IOException {
     Progress now = progress();
-    return roster().grants(id()) != null
-        && now.saved() > 0
-        && driver.askDenials(new Entry(id(), now.saved(), now.savedRoot()), ASK_HUBS_WAIT);
+    if (roster().grants(id()) != null && now.saved() > 0) {
+      driver.askDenials(new Entry(id(), now.saved(), now.savedRoot()), ASK_HUBS_WAIT);
+    }
   }
 
-  /** A restored unit does not know the sizes of the records that it skipped, but its hub does. */
+  /** A restored unit counts the records that it skipped, as far as a hub proves them in time. */
   private void learnQuotaUse() throws IOException {
     Grants grants = roster().grants(id());
-    if (grants == null
-        || !grants.present().hasQuota()
-        || QuotaUse.noted(folder, grants).upTo(progress().queued(), folder).isExact()
-        || !askDenials()) {
+    if (grants == null || !grants.present().hasQuota()) {
       return;
     }
-    Denials told = driver.denials().latest();
-    Peaks own = outbox.peaksAt(told.log().size());
-    if (own != null && own.root().equals(told.log().root())) {
+    long size = outbox.queued().size();
+    QuotaUse known = QuotaUse.noted(folder, grants).upTo(size, folder);
+    if (known.isExact()) {
+      return;
+    }
+    Grants.Used counted = log.countOn(known.exact(), size, Deadline.after(ASK_HUBS_WAIT));
+    if (!counted.equals(known.exact())) {
       writing.lock();
       try {
-        QuotaUse.exactly(new Grants.Used(own.size(), told.bytes())).note(folder);
+        QuotaUse.exactly(counted).note(folder);
       } finally {
         writing.unlock();
       }
