@@ -10,4 +10,4 @@
 
 **Test.** `EasierAnswersTest.aKeyIsNotResolvedWithTheReportsOfAnother`.
 
-**Cost.** None.
+**Cost.** None. A false answer to the right question is [another bug](liar-forges-row-to-supersede.md).

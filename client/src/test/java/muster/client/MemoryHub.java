@@ -6,11 +6,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.Names;
+import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.HubReads;
@@ -18,6 +22,7 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecentIntake;
+import muster.client.read.ShownRecord;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
@@ -31,7 +36,9 @@ import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.SizedWitness;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
 import muster.proof.log.Sizes;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Cause;
@@ -43,6 +50,7 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
+import muster.proof.tree.HashTree;
 import muster.proof.tree.Merkle;
 
 /** The only hub of a {@link MemoryCluster}. Its answers are those of {@link Merge}, and signed. */
@@ -100,6 +108,7 @@ public final class MemoryHub implements HubReads {
     }
   }
 
+  private BiFunction<Query, Answer, Answer> told = (_, truth) -> truth;
   private final MemoryCluster cluster;
   private final Map<Hash, Proved> proofs = new HashMap<>();
   private final List<Cursor> cursors = new ArrayList<>();
@@ -173,7 +182,8 @@ public final class MemoryHub implements HubReads {
     Query query = queryOf(question.subject(), page, new Names(at.view.roster()));
     // The merge has only today's rules of doubt, so by former ones it finds none.
     boolean former = question.subject() instanceof Question.FormerDoubtsOn;
-    return reading(at, query, former ? new Answer(List.of(), null) : at.view.answer(query));
+    return reading(
+        at, query, former ? new Answer(List.of(), null) : told.apply(query, at.view.answer(query)));
   }
 
   @Override
@@ -184,6 +194,29 @@ public final class MemoryHub implements HubReads {
   @Override
   public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest) {
     return ConfirmationReply.none("There is no other hub.");
+  }
+
+  @Override
+  public List<ShownRecord> records(Hash proof, List<ShownRecord.Sought> asked) throws IOException {
+    for (WholeLog log : proofs.get(proof).view.branches()) {
+      Set<RecordId> ids = new HashSet<>(log.ids());
+      if (ids.contains(asked.getFirst().id())) {
+        HashTree tree = HashTree.of(FieldRecord.leafHashes(log.records()));
+        return asked.stream()
+            .map(ShownRecord.Sought::id)
+            .takeWhile(ids::contains)
+            .map(id ->
+                ShownRecord.of(
+                    log.records().get((int) id.position()), tree, id.position(), log.size()))
+            .toList();
+      }
+    }
+    throw new ApiException(409, "This hub does not hold record " + asked.getFirst().id() + ".");
+  }
+
+  /** From now on it signs these answers in place of the true ones. */
+  public void lie(BiFunction<Query, Answer, Answer> instead) {
+    told = instead;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import muster.client.read.ApiAccess;
 import muster.hub.api.ApiServer;
 import muster.hub.api.ClusterTokens;
 import muster.hub.api.OverviewRoutes;
+import muster.hub.api.RecordsRoute;
 import muster.hub.api.Route;
 import muster.hub.api.SampleRoute;
 import muster.hub.api.Tokens;
@@ -206,6 +208,7 @@ public final class Hub implements AutoCloseable {
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new ErasureRoutes(attachments).routes());
+    more.add(new RecordsRoute(() -> Objects.requireNonNull(view).holdings()).route());
     more.addAll(new OverviewRoutes(reads::overview).routes());
     ApiServer api =
         own(

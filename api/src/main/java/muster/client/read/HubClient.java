@@ -229,6 +229,15 @@ public final class HubClient implements HubReads {
   }
 
   @Override
+  public List<ShownRecord> records(Hash proof, List<ShownRecord.Sought> asked) throws IOException {
+    byte[] body = new Encoder().list(asked, ShownRecord.Sought::write).toByteArray();
+    return Decoder.whole(
+        connection.atMakerOf(
+            proof.hex(), hub -> whole(hub.open("/v1/records", Map.of(), body, Duration.ZERO))),
+        in -> in.list(asked.size(), ShownRecord::read));
+  }
+
+  @Override
   public Reading prove(ReadOptions options) throws IOException {
     return connection.read(options, null, reads::prove);
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import muster.api.TokenGrant;
 import muster.api.secret.RecordOpener;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.ProofFile;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public interface HubReads {
 
   /** See {@link HubClient#confirm}. */
   ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest) throws IOException;
+
+  /** The first few of these records, unchecked, from the hub that made the proof. */
+  List<ShownRecord> records(Hash proof, List<ShownRecord.Sought> asked) throws IOException;
 
   /** The kinds that the token may read. */
   List<String> allKinds(ReadOptions options) throws IOException;

@@ -2,26 +2,26 @@ package muster.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import muster.client.unit.QuotaUse;
-import muster.proof.roster.WriteGrant;
-import muster.proof.roster.Grants;
-import muster.proof.log.FieldRecord;
-import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import muster.cli.read.RunningCluster;
 import muster.client.input.RecordJson;
+import muster.client.unit.QuotaUse;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.WriteState;
 import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.Grants;
+import muster.proof.roster.WriteGrant;
 import muster.protocol.grant.Denials;
 import muster.protocol.grant.LogPositions;
 import muster.protocol.wire.GrantMessage.TellDenials;
 import muster.protocol.wire.Message;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -79,7 +79,9 @@ class WrongDenialsTest extends OnAFreshCluster {
 
       long bytes = WriteGrant.bytesOf(record("road")) + WriteGrant.bytesOf(record("stock"));
       RunningCluster.eventually(
-          () -> QuotaUse.noted(unit.folder(), unit.roster().grants(unit.id())).upTo(unit.end().size(), unit.folder()),
+          () ->
+              QuotaUse.noted(unit.folder(), unit.roster().grants(unit.id()))
+                  .upTo(unit.end().size(), unit.folder()),
           QuotaUse.exactly(new Grants.Used(2, bytes))::equals);
     }
   }
@@ -120,7 +122,9 @@ class WrongDenialsTest extends OnAFreshCluster {
         }
         if (!hub.equals(faulty.updateAndGet(first -> first == null ? hub : first))) {
           // No hub's count of bytes is believed.
-          return new TellDenials(rosterSize, new Denials(real.log(), FALSE_BYTES, real.denied(), real.supersedesDenied()));
+          return new TellDenials(
+              rosterSize,
+              new Denials(real.log(), FALSE_BYTES, real.denied(), real.supersedesDenied()));
         }
         long size = real.log().size();
         LogPositions denied =

@@ -190,7 +190,7 @@ public final class SuccessorCarry {
           "Nothing was written. Give --hub, so that the rest is read there.");
     }
     CheckedRead read =
-        CheckedRead.of(hub.open(), List.of(), new OwnKnowledge(successor, List.of()), READ_WAIT);
+        CheckedRead.confirmed(hub.open(), new OwnKnowledge(successor, List.of()), READ_WAIT);
     if (read.proof().label() != Label.COMPLETE) {
       throw new IOException(
           "The read was PROVISIONAL, so it may lack some of the old log. Nothing was written."

@@ -76,7 +76,7 @@ public final class Adoption {
           "That proof is not complete.", "Nothing was written. Count the sums.");
     }
     List<Keys> kinds = sums.stream().map(sum -> Keys.all(sum.series().kind())).distinct().toList();
-    CheckedRead now = CheckedRead.of(hub, List.of(), new OwnKnowledge(log, kinds), fresh);
+    CheckedRead now = CheckedRead.confirmed(hub, new OwnKnowledge(log, kinds), fresh);
     List<FieldRecord> counts = new ArrayList<>();
     List<Keys> leftOut = new ArrayList<>();
     for (Result.Sum sum : sums) {

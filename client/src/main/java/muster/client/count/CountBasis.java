@@ -2,6 +2,7 @@ package muster.client.count;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import muster.client.decision.ProvedRows;
 import muster.client.input.RefusedException;
+import muster.client.read.HubReads;
 import muster.client.table.Table;
 import muster.client.unit.GrantCheck;
 import muster.client.unit.UnitFolder;
@@ -45,10 +48,9 @@ public final class CountBasis {
   private final List<Entry> checked;
 
   /** By key, the stocktakes that were written with {@code set}, which a count replaces. */
-  private final Map<Keys, List<RecordId>> setAmounts;
+  private final Map<Keys, Result> setAmounts;
 
-  private CountBasis(
-      Verdict.Valid proof, List<Entry> checked, Map<Keys, List<RecordId>> setAmounts) {
+  private CountBasis(Verdict.Valid proof, List<Entry> checked, Map<Keys, Result> setAmounts) {
     this.proof = proof;
     this.covers =
         proof.frontier().entries().stream()
@@ -58,8 +60,33 @@ public final class CountBasis {
     this.setAmounts = setAmounts;
   }
 
-  /** From the file of any read or proof of this unit's cluster. */
+  /**
+   * From the file of any read or proof of this unit's cluster. If that is one hub's word, a count
+   * from it supersedes nothing.
+   */
   public static CountBasis of(ProofFile file, UnitFolder unit) {
+    return unproved(file, unit).believingOnlyConfirmed();
+  }
+
+  /** The same for a count of one key, whose {@code set} value the hub may prove. */
+  static CountBasis of(ProofFile file, UnitFolder unit, Keys key, HubReads hub) {
+    CountBasis basis = unproved(file, unit);
+    try {
+      if (!ProvedRows.takesHubsWord(basis.proof)) {
+        new ProvedRows(hub, file.proof().hash(), basis.proof).requireSeries(basis.setAmountOf(key));
+      }
+      return basis;
+    } catch (IOException _) {
+      // A count from a proof needs no hub.
+      return basis.believingOnlyConfirmed();
+    }
+  }
+
+  private CountBasis believingOnlyConfirmed() {
+    return ProvedRows.takesHubsWord(proof) ? this : new CountBasis(proof, checked, Map.of());
+  }
+
+  private static CountBasis unproved(ProofFile file, UnitFolder unit) {
     return switch (new Checker(unit.roster().cluster()).check(file)) {
       case Verdict.Valid valid -> of(file, valid);
       case Verdict.Invalid(String reason) ->
@@ -70,14 +97,14 @@ public final class CountBasis {
   }
 
   static CountBasis of(ProofFile file, Verdict.Valid proof) {
-    Map<Keys, List<RecordId>> setAmounts = new HashMap<>();
+    Map<Keys, Result> setAmounts = new HashMap<>();
     for (Attested read : file.reads()) {
       if (read.attestation().hasQuery()
           && Query.decode(read.attestation().query().toArray()) instanceof Query.Values) {
         for (Result row : Answer.decode(read.answer().toArray()).results()) {
           if (row instanceof Result.Latest set
               && set.winner().content().mayBeWholeNumber(QueryVersion.LATEST)) {
-            setAmounts.put(Keys.one(set.series().kind(), set.series().key()), set.ids().toList());
+            setAmounts.put(Keys.one(set.series().kind(), set.series().key()), set);
           }
         }
       }
@@ -149,7 +176,16 @@ public final class CountBasis {
   }
 
   List<RecordId> replacedBy(Stocktake found) {
-    return setAmounts.getOrDefault(found.keys(), List.of());
+    return setAmountIds(found.keys());
+  }
+
+  private List<RecordId> setAmountIds(Keys key) {
+    return setAmountOf(key).stream().flatMap(Result::ids).toList();
+  }
+
+  /** The key's {@code set} value, if a count would replace it. */
+  List<Result> setAmountOf(Keys key) {
+    return Stream.ofNullable(setAmounts.get(key)).toList();
   }
 
   /**
@@ -157,8 +193,8 @@ public final class CountBasis {
    * ends the key's stocktakes written with {@code set}, if it has any.
    */
   public List<FieldRecord> endingSetAmounts(UnitFolder unit, String kind, String key) {
-    List<RecordId> ids = setAmounts.get(Keys.one(kind, key));
-    if (ids == null) {
+    List<RecordId> ids = setAmountIds(Keys.one(kind, key));
+    if (ids.isEmpty()) {
       return List.of();
     }
     requireEnding(unit, new Series(kind, key, Op.SET), ids);

@@ -45,7 +45,10 @@ public final class Counter {
       return countNow(found, required(hub, "A count needs --hub or --seen."), fresh);
     }
     long nowMillis = log.nowMillis();
-    CountBasis seen = CountBasis.of(request.seen(), log.folder());
+    CountBasis seen =
+        hub == null
+            ? CountBasis.of(request.seen(), log.folder())
+            : CountBasis.of(request.seen(), log.folder(), found.keys(), hub);
     Long given = request.timeMillis();
     long timeMillis = given == null ? Math.max(nowMillis, millisAt(hub, fresh)) : given;
     if (timeMillis < seen.asOfMillis() - ROUNDING_MILLIS) {
@@ -102,6 +105,7 @@ public final class Counter {
     ReadWait during = ReadWait.since(startMillis, log, hub, basis);
     ReadWait.Moves moves = during.moves(historyOf(found, read), found);
     Stocktake atRead = found.plus(moves.total()).including(moves.lastOfEachUnit());
+    read.rows().requireSeries(basis.setAmountOf(found.keys()));
     return write(found, basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 

@@ -79,6 +79,7 @@ record ReadWait(long fromMillis, long toMillis, LateArrivals late) {
           "A record of the sum reached the hub while it was read, and is dated at another time, so it may or may not have been counted."
               + " Nothing was written. Try again with what is true now, or count from a proof with --seen.");
     }
+    sum.read().rows().requireReports(moves);
     // The earlier records of a unit with a fast clock may be of any age.
     moves.removeIf(move -> move.id().position() <= lastAhead.getOrDefault(move.id().unit(), -1L));
     Set<List<String>> entered =

@@ -16,6 +16,7 @@ import muster.client.decision.CheckedRead;
 import muster.client.decision.DeniedReports;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
+import muster.client.decision.ProvedRows;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
 import muster.client.read.HubReads;
@@ -26,6 +27,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
@@ -101,6 +103,11 @@ public final class Resolver {
             .filter(row -> !(keepsSetValue && isOwn(row, Op.SET)))
             .filter(row -> row.series().op() != Op.ADD || (hasNoSum && isOwn(row, Op.ADD)))
             .toList();
+    if (!Stream.concat(doubted.stream(), targets.stream())
+        .allMatch(row -> keys.isLike(row.series(), DoubtRules.THIRD))) {
+      throw ProvedRows.falseAnswer("it has a row of another key");
+    }
+    read.rows().requireSeries(targets);
     targets.forEach(row -> basis.requireEnding(unit, row.series(), row.ids().toList()));
     List<RecordId> ended = targets.stream().flatMap(Result::ids).distinct().toList();
     List<Series> lookAlikes =

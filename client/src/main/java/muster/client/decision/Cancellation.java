@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.Names;
 import muster.client.input.RefusedException;
@@ -256,6 +258,7 @@ public final class Cancellation {
     for (Report decision : takingDecisions(read)) {
       List<Report> takes = takesOf(decision, read);
       if (!takes.isEmpty()) {
+        prove(decision, takes, read, own.values());
         String unit =
             Objects.requireNonNull(read.proof().roster().unit(decision.id().unit())).name();
         byUnit.merge(unit, new Taken(List.of(decision), takes), Taken::and);
@@ -321,6 +324,36 @@ public final class Cancellation {
     }
     takes.removeIf(take -> take.status() == Report.Status.DUPLICATE);
     return takes;
+  }
+
+  /** Throws unless these are records of the ref and of one unit. The outbox vouches for its own. */
+  private void prove(Report decision, List<Report> takes, CheckedRead read, Collection<Taken> own)
+      throws IOException {
+    Roster roster = read.proof().roster();
+    long writer = decision.id().unit();
+    Predicate<Report> isItsTake =
+        take ->
+            take.op() == Op.ADD
+                // A take of 0.2 has no request id.
+                && (take.requestId().isEmpty()
+                    ? take.timeMillis() == decision.timeMillis()
+                    : take.requestId().startsWith(Take.subtractionsOf(ref)))
+                && (take.id().unit() == writer
+                    || roster.predecessors(take.id().unit()).contains(writer));
+    List<Report> kept =
+        own.stream()
+            .flatMap(one -> Stream.concat(one.decisions.stream(), one.takes.stream()))
+            .toList();
+    read.rows()
+        .requireReports(
+            Stream.concat(Stream.of(decision), takes.stream())
+                .distinct()
+                .filter(one -> !kept.contains(one.marked(Report.Status.COUNTED, false)))
+                .toList());
+    if (!Keys.one(Decision.KIND, ref).contains(decision.series())
+        || !takes.stream().allMatch(isItsTake)) {
+      throw ProvedRows.falseAnswer("it lists a record of another ref or unit");
+    }
   }
 
   private static @Nullable Decision parsed(Report record) {

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import muster.api.Names;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.HubReads;
 import muster.client.read.Question;
@@ -26,16 +28,30 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
-/** Answers at one frontier, whose proof has been checked and has all that the unit knew. */
+/**
+ * Answers at one frontier, whose proof has been checked and has all that the unit knew. Unless it
+ * is {@link #confirmed}, they are one hub's word, so prove the {@link #rows} that a write rests on.
+ */
 public final class CheckedRead {
   private final HubReads hub;
+  private final Checker checker;
   private final Map<Question, Reading> firstPages;
   private final ProofFile file;
   private final Verdict.Valid proof;
 
+  /** For each answer's confirmations, or null if it needs none. */
+  private final @Nullable Duration confirmWait;
+
   private CheckedRead(
-      HubReads hub, Map<Question, Reading> firstPages, ProofFile file, Verdict.Valid proof) {
+      HubReads hub,
+      Checker checker,
+      Map<Question, Reading> firstPages,
+      ProofFile file,
+      Verdict.Valid proof,
+      @Nullable Duration confirmWait) {
+    this.confirmWait = confirmWait;
     this.hub = hub;
+    this.checker = checker;
     this.firstPages = firstPages;
     this.file = file;
     this.proof = proof;
@@ -45,8 +61,28 @@ public final class CheckedRead {
   public static CheckedRead of(
       HubReads hub, List<Question> questions, OwnKnowledge known, Duration fresh)
       throws IOException {
+    return attempt(known, fresh, options -> read(hub, questions, known, options));
+  }
+
+  /** A read of which other hubs must confirm each answer, within {@code fresh} for each. */
+  public static CheckedRead confirmed(HubReads hub, OwnKnowledge known, Duration fresh)
+      throws IOException {
+    CheckedRead bare =
+        attempt(
+            known, fresh, options -> read(hub, List.of(), known, options.withConfirmable(true)));
+    return new CheckedRead(
+        hub,
+        bare.checker,
+        Map.of(),
+        bare.file,
+        bare.proof,
+        ProvedRows.takesHubsWord(bare.proof) ? null : fresh);
+  }
+
+  private static CheckedRead attempt(
+      OwnKnowledge known, Duration fresh, OwnKnowledge.Read<CheckedRead> read) throws IOException {
     try {
-      return known.read(fresh, options -> read(hub, questions, known, options));
+      return known.read(fresh, read);
     } catch (ApiException e) {
       throw e;
     } catch (IOException e) {
@@ -69,8 +105,9 @@ public final class CheckedRead {
     known.noteShown(signed.stream().map(Evidence::decoded));
     ProofFile file =
         Evidence.toFile(signed.isEmpty() ? List.of(evidenceIn(hub.prove(first))) : signed);
+    Checker checker = new Checker(known.folder().roster().cluster());
     Verdict.Valid proof =
-        switch (new Checker(known.folder().roster().cluster()).check(file)) {
+        switch (checker.check(file)) {
           case Verdict.Valid valid -> valid;
           case Verdict.Invalid(String reason) ->
               throw new IOException(
@@ -82,7 +119,7 @@ public final class CheckedRead {
     } else {
       known.requireOwnRecords(proof.frontier());
     }
-    return new CheckedRead(hub, pages, file, proof);
+    return new CheckedRead(hub, checker, pages, file, proof, null);
   }
 
   public ProofFile file() {
@@ -91,6 +128,10 @@ public final class CheckedRead {
 
   public Verdict.Valid proof() {
     return proof;
+  }
+
+  public ProvedRows rows() {
+    return new ProvedRows(hub, file.proof().hash(), proof);
   }
 
   /** A question that was not among the first is asked now, at the same frontier. */
@@ -121,7 +162,25 @@ public final class CheckedRead {
       return known;
     }
     var queries = new AskedQueries(hub, new Names(proof.roster())::idOf);
-    return ask(queries, question, after, ReadOptions.RECENT.citing(file.proof().hash()));
+    Reading page = ask(queries, question, after, ReadOptions.RECENT.citing(file.proof().hash()));
+    if (confirmWait != null) {
+      requireConfirmed(evidenceIn(page), confirmWait);
+    }
+    return page;
+  }
+
+  private void requireConfirmed(Evidence page, Duration wait) throws IOException {
+    ProofFile one = new ProofFile(file.proof(), List.of(page.attested()));
+    ConfirmationReply reply = hub.confirm(one, wait, false);
+    try {
+      if (checker.check(reply.addTo(one)).orThrow().lacksConfirmation()) {
+        throw new IOException(
+            "Nothing was written, since no other hub confirmed the answer. "
+                + Objects.requireNonNullElse(reply.reason(), "Ask another hub."));
+      }
+    } catch (MalformedException e) {
+      throw ProvedRows.falseAnswer(String.valueOf(e.getMessage()));
+    }
   }
 
   private static Reading ask(

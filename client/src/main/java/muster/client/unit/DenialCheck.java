@@ -1,17 +1,15 @@
 package muster.client.unit;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.outbox.Lineage;
-import muster.client.outbox.OtherCopies;
 import muster.client.outbox.Outbox;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.Grants;
 import muster.proof.roster.WriteGrant;
-import muster.protocol.grant.Denials;
 import muster.protocol.unit.UnitLog.Stretch;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a hub's word on denied records against the signed grants and the outbox. */
 final class DenialCheck {
@@ -31,7 +29,10 @@ final class DenialCheck {
   DenialCheck(UnitFolder folder, Outbox outbox, Grants grants) throws IOException {
     this.unit = folder.self().id();
     this.outbox = outbox;
-    QuotaUse use = grants.present().hasQuota() ? QuotaUse.noted(folder, grants).upTo(outbox.queued().size(), folder) : null;
+    QuotaUse use =
+        grants.present().hasQuota()
+            ? QuotaUse.noted(folder, grants).upTo(outbox.queued().size(), folder)
+            : null;
     this.used = use != null && use.isExact() ? use.exact() : null;
     covers.add(new Cover(grants.present(), Long.MAX_VALUE, true));
     for (Grants.Ended one : grants.ended()) {
@@ -55,7 +56,8 @@ final class DenialCheck {
       position = kept.before().size();
       for (FieldRecord record : kept.records()) {
         leastBytes += WriteGrant.bytesOf(record);
-        if (isWrongAbout(record, position++, leastBytes, before == null ? allBytes : leastBytes, told)) {
+        if (isWrongAbout(
+            record, position++, leastBytes, before == null ? allBytes : leastBytes, told)) {
           return true;
         }
       }
@@ -64,7 +66,8 @@ final class DenialCheck {
   }
 
   /** The log's bytes, with that record, lie between the two bounds. */
-  private boolean isWrongAbout(FieldRecord record, long position, long leastBytes, long mostBytes, UnitStatus.Limits told) {
+  private boolean isWrongAbout(
+      FieldRecord record, long position, long leastBytes, long mostBytes, UnitStatus.Limits told) {
     List<Cover> allowing =
         covers.stream()
             .filter(one -> position < one.size && leastBytes <= one.grant.quotaBytes())

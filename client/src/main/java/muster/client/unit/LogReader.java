@@ -1,7 +1,5 @@
 package muster.client.unit;
 
-import muster.proof.roster.WriteGrant;
-import muster.proof.roster.Grants;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +8,8 @@ import muster.client.outbox.Outbox;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.roster.Grants;
+import muster.proof.roster.WriteGrant;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.OwnLogMessage.AskRecords;

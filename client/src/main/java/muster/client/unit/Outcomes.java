@@ -1,10 +1,10 @@
 package muster.client.unit;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -131,7 +131,9 @@ final class Outcomes {
     for (boolean askedAgain = false; ; askedAgain = true) {
       boolean isFresh = hub.hasJudged(to);
       UnitStatus status = unit.status();
-      if (status.grant() == null || status.revoked() || (isFresh && !hub.rejects(status, from, to))) {
+      if (status.grant() == null
+          || status.revoked()
+          || (isFresh && !hub.rejects(status, from, to))) {
         return status;
       }
       if (!isFresh || askedAgain) {

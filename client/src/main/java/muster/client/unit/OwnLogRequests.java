@@ -1,6 +1,5 @@
 package muster.client.unit;
 
-import muster.proof.roster.Grants;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
+import muster.proof.roster.Grants;
 import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
 import muster.protocol.unit.Progress;
@@ -117,7 +117,9 @@ final class OwnLogRequests implements LogReader.Hubs {
   /** See {@link KnownDenials#rejects}. */
   boolean rejects(UnitStatus status, long from, long to) {
     Grants grants = driver.roster().grants(unit);
-    return grants != null && status.grant() != null && driver.denials().rejects(status.grant(), from, to, grants);
+    return grants != null
+        && status.grant() != null
+        && driver.denials().rejects(status.grant(), from, to, grants);
   }
 
   /** The denials of an earlier state of the saved log, or null if the hub in use does not tell. */

@@ -44,7 +44,6 @@ import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
-import muster.protocol.grant.Denials;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.Signer;

@@ -19,6 +19,8 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecentIntake;
+import muster.client.read.ShownRecord;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofFile;
@@ -53,6 +55,12 @@ class EasierAnswersTest {
     @Override
     public Reading prove(ReadOptions options) throws IOException {
       return honest.prove(options);
+    }
+
+    @Override
+    public List<ShownRecord> records(Hash proof, List<ShownRecord.Sought> asked)
+        throws IOException {
+      return honest.records(proof, asked);
     }
 
     @Override

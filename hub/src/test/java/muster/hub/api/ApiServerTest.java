@@ -454,6 +454,7 @@ class ApiServerTest {
     routes.addAll(new BaseMapRoutes(folder).routes());
     routes.addAll(new AttachmentRoutes(attachments).routes());
     routes.addAll(new ErasureRoutes(attachments).routes());
+    routes.add(new RecordsRoute(() -> null).route());
     for (Route route : routes) {
       if (!route.path().equals("/") && !route.path().startsWith("/console/")) {
         served.put(

@@ -21,7 +21,9 @@ final class FastClocks {
 
   private FastClocks() {}
 
-  /** Admits no inventory that is dated ahead of most hubs', if the others are enough for a proof. */
+  /**
+   * Admits no inventory that is dated ahead of most hubs', if the others are enough for a proof.
+   */
   static Predicate<ReceivedInventory> leftOut(HubView view, Moment asked, Moment now) {
     long[] leads =
         new Spread(view)

@@ -77,8 +77,7 @@ public final class Prover {
     List<OwnInventory> chain = chainFrom(view, challenge);
     return !chain.isEmpty()
         && Reasons.faultsOf(view).isEmpty()
-        && CurrencyEvidence.seemsCovered(
-            view, answering(view, chain.getFirst(), now));
+        && CurrencyEvidence.seemsCovered(view, answering(view, chain.getFirst(), now));
   }
 
   /** The freshest proof that there is, at the hub's newest frontier. */
@@ -106,8 +105,7 @@ public final class Prover {
     CurrencyEvidence currency =
         chain.isEmpty()
             ? null
-            : CurrencyEvidence.among(
-                view, answering(view, chain.getFirst(), now));
+            : CurrencyEvidence.among(view, answering(view, chain.getFirst(), now));
     if (currency == null || now.millisSince(currency.asOf()) > ageMillis) {
       return claim(view, now, ageMillis, null, null, floor);
     }
@@ -168,8 +166,10 @@ public final class Prover {
   }
 
   /** The witnesses that will do for the challenge which that inventory took in. */
-  private static Predicate<ReceivedInventory> answering(HubView view, OwnInventory own, Moment now) {
-    return CurrencyEvidence.following(view.roster(), own).and(FastClocks.leftOut(view, own.madeAt(), now));
+  private static Predicate<ReceivedInventory> answering(
+      HubView view, OwnInventory own, Moment now) {
+    return CurrencyEvidence.following(view.roster(), own)
+        .and(FastClocks.leftOut(view, own.madeAt(), now));
   }
 
   private static Anchor anchor(List<OwnInventory> chain, CurrencyEvidence currency) {
