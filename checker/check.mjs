@@ -2,6 +2,7 @@
 import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, tag, varint } from './codec.mjs';
 import { signedAs } from './ed25519.mjs';
 import { QUERY_TYPES } from './merge/answer.mjs';
+import { hasEveryPage } from './pages.mjs';
 import { MAX_NOTICES, proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
 import { isShort, judgeShort } from './short.mjs';
@@ -30,6 +31,7 @@ const shortVerdict = ({ reads, ...shown }, pin, recompute) => ({
   kind: 'short',
   status: 'complete',
   ...shown,
+  answer_whole: hasEveryPage(reads),
   in_doubt: reads.some(showsDoubt),
   roster_pinned: pin !== null,
   current: true,
@@ -60,6 +62,7 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompu
     status,
     hub: hub.name,
     confirmed_by: confirmers.map(({ name }) => name),
+    answer_whole: hasEveryPage(reads),
     in_doubt: reads.some(showsDoubt),
     signer_retired: retired,
     roster_pinned: pin !== null,

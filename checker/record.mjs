@@ -56,7 +56,7 @@ function attachment(r) {
 }
 
 /** Only their bytes, and the files' sizes, matter to the merge. */
-function attachments(r) {
+export function attachments(r) {
   const { encoded, sizes } = r.keeping(() => ({ sizes: r.list(64, attachment) }));
   demand(sizes.length > 0, 'a list of attachments is empty');
   return { encoded, size: sizes.reduce((sum, size) => sum + size) };
@@ -69,7 +69,7 @@ function device(r) {
 }
 
 /** The merge opens nothing. It needs only these bytes, and the digest that retries share. */
-const protection = (r) => r.keeping(() => {
+export const protection = (r) => r.keeping(() => {
   r.hash();
   r.optional(() => r.raw(8 + 32));
   const retryDigest = r.optional(() => hex(r.raw(8)));
@@ -90,7 +90,7 @@ const FIELDS = [
   ['protection', protection],
 ];
 
-function fieldsOf(r) {
+export function fieldsOf(r) {
   const fields = {};
   for (let last = 0, tag = r.u8(); tag !== 0; last = tag, tag = r.u8()) {
     demand(tag > last && FIELDS[tag], "a record's fields are unknown or out of order");

@@ -39,6 +39,7 @@ function describe(verdict, unanswered) {
   const lackedCutOffs = verdict.lacked_cut_off_count ?? verdict.lacked_cut_offs.length;
   return [
     ...signers(verdict),
+    !verdict.answer_whole && 'Its answer is CUT SHORT: some pages are not in this file.',
     verdict.in_doubt && 'Its answer is IN DOUBT. `muster verify` says why.',
     unanswered && 'COULD NOT CHECK that it is current: it does not answer your challenge.',
     verdict.signer_retired && 'A hub that signed IS RETIRED, and its key can sign any answer.',

@@ -19,6 +19,9 @@ function selectionOf(r) {
   return { history, filter: { where, from, until, near, contested: r.bool() }, grouping: r.optional(() => ({ by: r.list(8, field), sum: r.optional(field) })) };
 }
 
+export const seriesOf = (r) => ({ kind: r.text(128), key: r.text(1024), op: OPS[r.u8()] });
+export const placeOf = (r) => ({ series: r.optional(seriesOf), id: r.optional(recordId) });
+
 function queryOf(r) {
   const version = r.version(2);
   const type = QUERY_TYPES[r.u8()];
@@ -29,8 +32,7 @@ function queryOf(r) {
   if (type === 'select') Object.assign(about, selectionOf(r));
   const [limit, flags] = [r.upTo(10_000), r.u8()];
   demand(limit > 0 && flags <= 3, 'a page has no rows, or unknown flags');
-  const series = () => ({ kind: r.text(128), key: r.text(1024), op: OPS[r.u8()] });
-  const after = r.optional(() => ({ series: r.optional(series), id: r.optional(recordId) }));
+  const after = r.optional(placeOf);
   return { version, type, ...about, limit, blobs: flags % 2 === 1, abridged: flags >= 2, after };
 }
 

@@ -6,8 +6,9 @@ import { availableParallelism, tmpdir } from 'node:os';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { check } from '../check.mjs';
-import { hex, join } from '../codec.mjs';
+import { bytes, hex, i64, join } from '../codec.mjs';
 import { recompute } from '../recompute.mjs';
+import { seriesBytes } from '../record.mjs';
 import { CASES, CHALLENGE, goodProof } from './cases.mjs';
 import { GENESIS, forge } from './forge.mjs';
 import { HANG_GUARD } from './hang.mjs';
@@ -49,6 +50,7 @@ async function assertBothSay(expected, data, trust) {
   if (!our.valid) return assert.match(our.reason, expected);
   assert.equal(our.status, expected);
   for (const field of ['kind', 'signed_by', 'status', 'root', 'confirmed_by', 'forced', 'signer_retired', 'roster_pinned', 'lacked_cut_offs']) assert.deepEqual(our[field], their[field], field);
+  assert.equal(our.answer_whole, their.answer_whole ?? true);
   assert.equal(our.as_of_ms, their.as_of ? Date.parse(their.as_of) : null);
 }
 
@@ -62,13 +64,41 @@ test('made-up proofs', IN_PARALLEL, async (t) => {
   })));
 });
 
+/** A page with one sum of the kind k. */
+function sumPage(after, key, hasNext, prefix = '') {
+  const series = (name) => seriesBytes({ kind: 'k', key: name, op: 'add' });
+  const place = (name) => (name ? join([1, 1], series(name), [0]) : [0]);
+  const part = join(i64(1n << 32n), [1, 5, 1, 0], i64(0));
+  return {
+    label: 2,
+    query: join([1, 0], bytes('k'), bytes(prefix), [0, 1, 0], place(after)),
+    answer: join([1, 1, 0], series(key), [1], part, place(hasNext && key)),
+  };
+}
+
 test('a file that has doubts says so', () => {
   const inDoubt = (type, answer) => {
     const proof = goodProof();
     proof.reads = [{ label: 2, query: Buffer.from(`01${type}016b0000010000`, 'hex'), answer: Buffer.from(answer) }];
     return check(forge(proof), GENESIS.leaf).in_doubt;
   };
-  assert.deepEqual([inDoubt('09', [1, 1, 3]), inDoubt('09', [1, 0, 0]), inDoubt('00', [1, 1, 0])], [true, false, false]);
+  assert.deepEqual([inDoubt('09', [1, 1, 3]), inDoubt('09', [1, 0, 0]), inDoubt('00', sumPage(null, 'a', false).answer)], [true, false, false]);
+});
+
+test('a file that lacks a page says so', IN_PARALLEL, async (t) => {
+  const [first, second, last] = [sumPage(null, 'a', true), sumPage('a', 'b', true), sumPage('b', 'c', false)];
+  await Promise.all(Object.entries({
+    none: [first, second, last],
+    'the first': [second, last],
+    'the second': [first, last],
+    'the last': [first, second],
+    'one that another question stands in for': [first, second, sumPage('b', 'c', false, 'c')],
+  }).map(([lacking, reads]) => t.test(lacking, async () => {
+    const data = forge({ ...goodProof(), reads });
+    await assertBothSay('historical', data, hex(GENESIS.leaf));
+    const { out } = await run(process.execPath, VERIFY, save(data), '--trust', hex(GENESIS.leaf));
+    assert.equal(out.includes('CUT SHORT'), lacking !== 'none', out);
+  })));
 });
 
 test('an answer that the records do not give is invalid', () => {

@@ -6,6 +6,7 @@ import { fileURLToPath } from 'node:url';
 import { bytes, hex, i64, join, list, sha256, varint } from '../codec.mjs';
 import { QUERY_TYPES, answerBytes, pageOf, parseQuery, placeBytes } from '../merge/answer.mjs';
 import { CAUSES } from '../merge/doubts.mjs';
+import { hasEveryPage } from '../pages.mjs';
 import { idText } from '../record.mjs';
 import { EMPTY_ROOT } from '../trees.mjs';
 import { rename, revoke } from './forge.mjs';
@@ -151,4 +152,16 @@ test('both merges give the same bytes', () => {
   );
   assert.deepEqual(differences.sort((a, b) => a.lines.length - b.lines.length).slice(0, 1), []);
   assert.deepEqual(CAUSES.filter((_, cause) => !causes.has(cause)), [], 'causes that never came up');
+});
+
+test('the end of every sort of page is found', () => {
+  for (let seed = 2; seed < 1.5 * SEEDS; seed += 5) {
+    const made = history(seed);
+    const records = made.story.merged(1 + (seed % 2));
+    for (const query of queriesOn(made, records)) {
+      const asked = parseQuery(query);
+      const whole = asked.type === 'doubts' || (!asked.after && !pageOf(records, asked).next);
+      assert.equal(hasEveryPage([{ query, answer: answerBytes(records, asked) }]), whole, `seed ${seed}`);
+    }
+  }
 });
