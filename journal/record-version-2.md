@@ -42,6 +42,7 @@ add, and ended its doubt.
 `ShelfModelTest` tells random stories of one shelf at three units: waybills typed in late and twice, takes, cancels, a ledger with typing
 errors, stale files, undos, counts, slow clocks, restores and carries. It plays them through the real merge, and compares with the true
 shelf. After each, one fresh count must give the true sum and end every doubt, and always did.
+It has 500 seeds. The first 100 are judged after each of 30 steps, and the others midway and at the end, since judging all throughout took 198 s on a loaded machine.
 
 | 10,000 stories each | Right | Right, in doubt | Wrong, in doubt | **Wrong, no doubt** |
 |---|---|---|---|---|

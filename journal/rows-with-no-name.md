@@ -37,6 +37,8 @@ Only a ledger that has purely grown gives all its new rows the file's time.
 
 - Each row's blob has its order as a decimal, and a hash of its cells but the key and amount. An inserted row gets a fraction, so it is the only row written.
 - `LedgerGrowth` lists the ways of growing: at the end, on top, anywhere, and with renumbered lines. Each says whose other cells may have been edited.
+- `LedgerEdits` keeps the rows outside an edit that has 16 unchanged rows on each side, or the file's end below. It gives up if those rows repeat themselves, if an equal row
+  nearby has another time, or if a row may only have moved.
 - Otherwise a row keeps its name and time only if the file has as many exact copies of it. Any other row gets a fresh name, and the oldest time that it could have had.
   The merge's rule for late records then raises the doubt, and only a later count ends it.
 - A row that returns from an older version gets its old time and a fresh name.
@@ -50,6 +52,7 @@ Only a ledger that has purely grown gives all its new rows the file's time.
 | Every fresh row takes the oldest time of all that went | Built. Mending soap put water in doubt if it gained a row in that saving. A row that leaves another with its key and cells now dates only rows with its key or amount |
 | Any row that an older version had is returning | On paper, a 100 that was mended to 50 would put the next true 100 in doubt. The key must also have had more rows with those cells |
 | Rows above the first change keep their names | Not built. It guesses which of two equal rows was mended |
+| Rows repeat themselves if they are the same one edit's length further down | Built. 7 of 3,000 random ledgers were wrong with no doubt, because a removed period slid down into the next edit. With every shorter shift tried too, none of 6,000 is |
 | `List.hashCode` for the cells | Built. Waybill numbers collided with the hashes of 0.4.0, so it is a real hash now |
 | Matching each old row to the first equal new one | Wrong when many equal rows are put on top, so that shape is tried first |
 
@@ -71,7 +74,8 @@ The excuses for a line that gives its place to an equal one were added after suc
 
 ## Tests that changed
 
-- `aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended` now adds waybills before it removes rows. Without them it demanded a guess at which of 500 equal rows went.
+- `aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended` was given waybills for a while, in the belief that it demanded a guess at which of 500 equal rows went.
+  Their neighbours show which, so it is as it was. The form with waybills is `aLongLedgerMayGainWaybills`.
 - `aCorrectionThatIsCutShortAnywhereCountsWholeOrNotAtAll` expects two more records, the rows of 0.
 
 ## What is left

@@ -13,17 +13,17 @@ final class GoneRows {
   private final Map<String, Long> byName = new HashMap<>();
   private long anyMillis = Long.MAX_VALUE;
 
-  /** Notes the time of a row that may have become any other. */
-  void addUntraced(long millis) {
-    anyMillis = Math.min(anyMillis, millis);
-  }
-
-  /** Notes a row that may have become any other with its key, its amount or its name. */
-  void add(TableRow row) {
-    if (byName.size() >= MAX_REMEMBERED
+  /**
+   * Notes a row that may have become any other.
+   *
+   * @param traced whether that can only be one with its key, its amount or its name
+   */
+  void add(TableRow row, boolean traced) {
+    if (!traced
+        || byName.size() >= MAX_REMEMBERED
         || byKey.size() >= MAX_REMEMBERED
         || byAmount.size() >= MAX_REMEMBERED) {
-      addUntraced(row.timeMillis());
+      anyMillis = Math.min(anyMillis, row.timeMillis());
     } else {
       byKey.merge(row.key(), row.timeMillis(), Math::min);
       byAmount.merge(row.value(), row.timeMillis(), Math::min);

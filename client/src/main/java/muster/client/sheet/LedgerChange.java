@@ -6,15 +6,18 @@ import static muster.client.sheet.EarlierRows.IN_LAST_VERSION;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a ledger's file with its last version, and does not guess which row became which.
  *
  * <p>If the ledger has {@linkplain LedgerGrowth only grown}, its old rows keep their names and
- * times. Otherwise a row keeps them only if the file has as many exact copies of it. Every other
- * row may be what has become of a {@linkplain GoneRows row that went}, so it takes the oldest time
- * that it could have had. A later count then finds it late, and is in doubt.
+ * times. Otherwise a row keeps them only if the file has as many exact copies of it, or {@linkplain
+ * LedgerEdits its neighbours show} that it stayed. Every other row may be what has become of a
+ * {@linkplain GoneRows row that went}, so it takes the oldest time that it could have had. A later
+ * count then finds it late, and is in doubt.
  */
 final class LedgerChange {
   /** The tags of the rows that it gives. */
@@ -23,10 +26,15 @@ final class LedgerChange {
   static final int MOVED = 1;
   static final int IN_PLACE = 2;
 
+  /** The tag of a row of which the file has fewer exact copies than the last version. */
+  static final int FEWER_COPIES = 16;
+
+  /** The tag of a row whose key and other cells the file has as often as the last version. */
+  static final int KEY_REMAINS = 32;
+
   private static final Comparator<TableRow> BY_CELLS =
       Comparator.comparingInt(TableRow::otherCells);
-  private static final Comparator<TableRow> BY_CELLS_AND_KEY =
-      BY_CELLS.thenComparing(TableRow::key);
+  static final Comparator<TableRow> BY_CELLS_AND_KEY = BY_CELLS.thenComparing(TableRow::key);
   private static final Comparator<TableRow> BY_CELLS_AND_AMOUNT =
       BY_CELLS.thenComparing(TableRow::value);
   static final Comparator<TableRow> BY_CONTENT = BY_CELLS_AND_KEY.thenComparing(TableRow::value);
@@ -63,9 +71,11 @@ final class LedgerChange {
   void forEach(Consumer<TableRow> action) throws IOException {
     LedgerGrowth growth = LedgerGrowth.of(olds, news);
     if (growth != null) {
-      pairInOrder(growth, olds, new GoneRows(), action);
+      boolean _ = growth.pair(olds, news, inPlace(new GoneRows(), action));
+    } else if (new LedgerEdits(olds, news).pair((_, _) -> {}) instanceof GoneRows edited) {
+      var _ = new LedgerEdits(olds, news).pair(inPlace(edited, action));
     } else if (LedgerGrowth.INSERTED.fits(copied, news)) {
-      pairInOrder(LedgerGrowth.INSERTED, copied, gone, action);
+      boolean _ = LedgerGrowth.INSERTED.pair(copied, news, inPlace(gone, action));
     } else {
       pairMoved(action);
     }
@@ -82,7 +92,7 @@ final class LedgerChange {
       LedgerRowGroup ofKey = byKey.of(row);
       LedgerRowGroup copies = byContent.of(row);
       LedgerRowGroup cells = byCells.of(row);
-      int tag = tagOf(cells, copies);
+      int tag = tagOf(cells, copies) | (ofKey.inFile() >= ofKey.inLast() ? KEY_REMAINS : 0);
       if (row.tag() == IN_FILE) {
         boolean mayReturn =
             copies.gained() > 0 && earlier.hadMoreOf(copies) && earlier.hadMoreOf(ofKey);
@@ -97,10 +107,8 @@ final class LedgerChange {
         olds.add(row.tagged(tag));
         if (copies.gone() == 0) {
           copied.add(row.tagged(LedgerGrowth.LABELLED));
-        } else if (ofKey.inFile() >= ofKey.inLast()) {
-          gone.add(row);
         } else {
-          gone.addUntraced(row.timeMillis());
+          gone.add(row, (tag & KEY_REMAINS) != 0);
         }
       }
     }
@@ -112,20 +120,17 @@ final class LedgerChange {
     return (alone || cells.gone() == 0 ? LedgerGrowth.LABELLED : 0)
         | (cells.inFile() >= cells.inLast() ? LedgerGrowth.CELLS_REMAIN : 0)
         | (relabelled ? LedgerGrowth.RELABELLED : 0)
+        | (copies.gone() > 0 ? FEWER_COPIES : 0)
         | (copies.gained() > 0 ? LedgerSort.GAINED : 0);
   }
 
-  private void pairInOrder(
-      LedgerGrowth growth, SortedRows kept, GoneRows lost, Consumer<TableRow> action) {
-    boolean _ =
-        growth.pair(
-            kept,
-            news,
-            (old, row) ->
-                action.accept(
-                    old == null
-                        ? fresh(row, lost.oldestMillisFor(row))
-                        : sameAs(old, row).at(old.order()).tagged(IN_PLACE)));
+  private BiConsumer<@Nullable TableRow, TableRow> inPlace(
+      GoneRows lost, Consumer<TableRow> action) {
+    return (old, row) ->
+        action.accept(
+            old == null
+                ? fresh(row, lost.oldestMillisFor(row))
+                : sameAs(old, row).at(old.order()).tagged(IN_PLACE));
   }
 
   /**

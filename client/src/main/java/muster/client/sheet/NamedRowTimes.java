@@ -39,7 +39,7 @@ final class NamedRowTimes {
     for (TableRow row : all) {
       LedgerRowGroup fact = facts.of(row);
       if (fact.inLast() > 0 && fact.inFile() == 0) {
-        gone.add(row);
+        gone.add(row, true);
       }
     }
     return gone;

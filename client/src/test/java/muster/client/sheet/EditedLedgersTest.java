@@ -1,6 +1,7 @@
 package muster.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Keys;
@@ -228,8 +231,8 @@ class EditedLedgersTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("w=1180");
   }
 
-  @Test
-  void aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended() throws IOException {
+  /** Its lower half is counted. */
+  private List<String> longLedger() throws IOException {
     Random random = new Random(1);
     List<String> rows = new ArrayList<>();
     for (int row = 0; row < 3000; row++) {
@@ -240,8 +243,73 @@ class EditedLedgersTest extends OnAnImportSite {
     u0.count("r", 1000);
     load(u0, String.join("~", rows), "");
     assertThat(site.doubts()).isEmpty();
+    return rows;
+  }
 
-    // Without waybills, nothing would show which of many equal rows are removed.
+  @Test
+  void aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended() throws IOException {
+    List<String> rows = longLedger();
+    rows.add(rows.set(2000, "w,50"));
+    rows.add(1700, "r,9");
+    rows.subList(100, 140).clear();
+    Imported mended = load(u0, String.join("~", rows), "");
+    assertThat(site.doubts()).containsExactly("w");
+    assertThat(mended.to() - mended.from()).isLessThan(300);
+  }
+
+  /**
+   * With the last two, a whole period goes from rows that repeat themselves, above another edit.
+   */
+  static IntStream seeds() {
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("ledger.seeds", 60)), IntStream.of(301, 679));
+  }
+
+  /** A row that the count has covered changes nothing on the shelf, whatever becomes of it. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void editsAmongEqualRowsLeaveEachSumRightOrInDoubt(int seed) throws IOException {
+    record Line(String key, int amount, boolean counted) {}
+    Function<Stream<Line>, String> text =
+        some -> some.map(line -> line.key + "," + line.amount).collect(joining("~"));
+    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+    boolean repeats = random.nextInt(4) == 0;
+    boolean growsOnTop = random.nextBoolean();
+    List<Line> lines = new ArrayList<>();
+    for (int row = 0; row < 120; row++) {
+      int drawn = repeats ? row % 3 : random.nextInt(4);
+      lines.add(new Line(drawn % 2 == 0 ? "w" : "r", 1 + drawn, (row < 60) != growsOnTop));
+    }
+    load(u0, "s,1~" + text.apply(lines.stream().filter(Line::counted)), "");
+    u0.count("w", 1000);
+    u0.count("r", 1000);
+    lines.add(growsOnTop ? 60 : 0, new Line("s", 1, true));
+    load(u0, text.apply(lines.stream()), "");
+    for (int edit = random.nextInt(3); edit >= 0; edit--) {
+      int at = random.nextInt(lines.size() - 3);
+      Line mended = new Line(lines.get(at).key, 50 + edit, lines.remove(at).counted);
+      switch (random.nextInt(3)) {
+        case 0 -> lines.add(at, mended);
+        case 1 -> lines.add(random.nextInt(lines.size()), mended);
+        default -> lines.subList(at, at + random.nextInt(3)).clear();
+      }
+    }
+    load(u0, text.apply(lines.stream()), "");
+    for (String key : List.of("r", "w")) {
+      int added =
+          lines.stream()
+              .filter(line -> !line.counted && line.key.equals(key))
+              .mapToInt(Line::amount)
+              .sum();
+      if (!site.doubts().contains(key)) {
+        assertThat(site.values()).contains(key + "=" + (1000 + added));
+      }
+    }
+  }
+
+  @Test
+  void aLongLedgerMayGainWaybills() throws IOException {
+    List<String> rows = longLedger();
     rows.add("r,4");
     for (int row = 0; row < rows.size(); row++) {
       rows.set(row, rows.get(row) + ",WB" + row);

@@ -18,8 +18,13 @@ import org.junit.jupiter.params.provider.EnumSource;
  * journal/record-version-2.md.
  */
 class ShelfModelTest {
-  private static final int SEEDS = Integer.getInteger("shelf.seeds", 100);
+  private static final int SEEDS = Integer.getInteger("shelf.seeds", 500);
   private static final int STEPS = 30;
+
+  /**
+   * Each judgement plays its story again, so later stories are judged only midway and at the end.
+   */
+  private static final int SEEDS_JUDGED_THROUGHOUT = Integer.getInteger("shelf.seeds", 100);
 
   private record Outcome(String transcript, boolean right, Set<String> causes, boolean excused) {}
 
@@ -58,10 +63,15 @@ class ShelfModelTest {
     return outcomes(habit, QueryVersion.LATEST);
   }
 
-  /** One for each step of each story. */
+  private static boolean isJudged(int seed, int steps) {
+    return seed < SEEDS_JUDGED_THROUGHOUT || steps == 5 + seed % 25 || steps == STEPS;
+  }
+
+  /** One for each step that is judged. */
   private static List<Outcome> outcomes(Habit habit, QueryVersion version) {
     List<Outcome> outcomes =
         IntStream.range(0, SEEDS * STEPS)
+            .filter(i -> isJudged(i / STEPS, 1 + i % STEPS))
             .mapToObj(i -> play(i / STEPS, habit, 1 + i % STEPS, version))
             .toList();
     if (System.getProperty("shelf.seeds") != null) {
