@@ -1,6 +1,7 @@
 package muster.api;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -117,6 +118,21 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
     }
   }
 
+  /**
+   * The latest that a time can mean, given one that it was not after. Midnight stands for its whole
+   * day, since spreadsheets also write a date alone with 00:00.
+   */
+  public long latestMillis(long millis, long notAfterMillis) {
+    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(millis), zone);
+    return millis == startMillis(day, zone)
+        ? Math.clamp(notAfterMillis, millis, startMillis(day.plusDays(1), zone) - 1)
+        : millis;
+  }
+
+  private static long startMillis(LocalDate day, ZoneId zone) {
+    return day.atStartOfDay(zone).toInstant().toEpochMilli();
+  }
+
   private long usualMillis(String text) {
     LocalDate date =
         inFull(LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10)), text);
@@ -130,7 +146,7 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
 
   private static long millis(LocalDate date, @Nullable LocalTime time, ZoneId zone, String text) {
     if (time == null) {
-      return date.atStartOfDay(zone).toInstant().toEpochMilli();
+      return startMillis(date, zone);
     }
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(date.atTime(time));
     if (offsets.size() != 1) {

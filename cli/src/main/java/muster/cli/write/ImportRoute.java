@@ -72,7 +72,11 @@ final class ImportRoute {
       // Two uploads with no name are not one file.
       TableFile file =
           new TableFile(
-              upload, name == null ? upload.getFileName().toString() : name, savedMillis, true);
+              upload,
+              name == null ? upload.getFileName().toString() : name,
+              savedMillis,
+              true,
+              saved == null);
       MalformedException.require(
           name != null || !isOn(parameters, "separate"),
           "separate needs file, so that a retry counts once");

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.api.Times;
 import muster.api.secret.Encrypter;
 import muster.client.input.InputTooLargeException;
 import muster.client.sheet.ImportRequest.Treatment;
@@ -56,6 +57,7 @@ final class CheckedRows implements Closeable {
   private final TableFile file;
   private final RowMapping mapping;
   private final long untimedMillis;
+  private final long savedByMillis;
   private final SortedRows sorted;
   private final Totals totals = new Totals();
   private final Map<Label, Fingerprint> prints = new EnumMap<>(Label.class);
@@ -91,6 +93,7 @@ final class CheckedRows implements Closeable {
     this.file = file;
     this.mapping = new RowMapping(request, nowMillis);
     this.untimedMillis = Math.min(file.savedMillis(), nowMillis);
+    this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
   }
 
@@ -313,6 +316,11 @@ final class CheckedRows implements Closeable {
     return Hash.of(new Encoder().text(row.key()).text(row.value())).w0();
   }
 
+  /** Whether neither its rows nor its sender say when its reports were true. */
+  boolean areUndatedReports() {
+    return file.undated() && description().reportsAsSaved();
+  }
+
   String path() {
     return file.path();
   }
@@ -326,15 +334,23 @@ final class CheckedRows implements Closeable {
     return request.time == null && row.timeMillis() == 0 ? untimedMillis : row.timeMillis();
   }
 
-  /** A row's record in version 2. A count that is dated before its proof takes its file's time. */
+  /**
+   * A count takes the latest time that it can have, since what is dated after it is added with no
+   * doubt. One that is dated before its proof takes its file's time.
+   */
+  private long countMillis(TableRow row) {
+    return timeOf(row) < request.seenMillis
+        ? Math.max(savedByMillis, request.seenMillis)
+        : mapping.countEndMillis(timeOf(row), savedByMillis);
+  }
+
+  /** A row's record in version 2. */
   FieldRecord record(TableRow row, Details details) {
     return FieldRecord.of(
         request.kind,
         row.key(),
         op,
-        timeOf(row) < request.seenMillis
-            ? Math.max(untimedMillis, request.seenMillis)
-            : timeOf(row),
+        op == Op.COUNT ? countMillis(row) : timeOf(row),
         "",
         List.of(),
         row.value().getBytes(UTF_8),

@@ -163,6 +163,12 @@ final class ImportTurn {
           "This unit was restored or copied, and cannot tell whether its other copy imported a later version of this sheet.",
           "Give --hub once, so that it reads its log there, or --new-version if this file is the newest.");
     }
+    if (!copy && rows.areUndatedReports()) {
+      UndatedRetry.requireNone(rows, known, own);
+    }
+    if (!copy && request.sheet != null && !request.newVersion) {
+      SpoiltKeys.requireNone(rows, known.headsOf(request.kind, request.sheet), own);
+    }
     new AlikeRows(rows, plan.rivals(), request.separate).requireNone(own);
     KnownImport replaced =
         plan.replaced() == null || plan.replaced().undoes() ? null : plan.replaced();

@@ -11,6 +11,7 @@ import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import muster.api.Times;
 import muster.client.table.Numerals;
+import muster.client.table.SpoiltCells;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;
@@ -90,6 +91,13 @@ final class RowMapping {
   }
 
   String key(Row row) {
+    for (String column : request.key) {
+      if (SpoiltCells.isLost(row.text(column))) {
+        throw new MalformedException(
+            "the key (%s) is \"%s\", which a spreadsheet leaves of a long number or a failed formula; enter it again, as text"
+                .formatted(column, row.text(column)));
+      }
+    }
     return joined(row, request.key, "the key");
   }
 
@@ -133,6 +141,11 @@ final class RowMapping {
               .formatted(column, text, Instant.ofEpochMilli(millis)));
     }
     return millis;
+  }
+
+  /** When the counting of a row with that time may have ended. */
+  long countEndMillis(long millis, long savedMillis) {
+    return times.latestMillis(millis, savedMillis);
   }
 
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */

@@ -1,6 +1,12 @@
 package muster.client.sheet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -19,10 +25,12 @@ import muster.client.table.TableBytes;
  *     GeoJSON if this ends in {@code .geojson} or {@code .json}, and otherwise CSV.
  * @param savedMillis when it was last saved, which is the time of rows that have none
  * @param scratch whether {@code content} is one of {@link ScratchFiles}
+ * @param undated whether {@code savedMillis} is only when it came, since its sender gave no time
  */
-public record TableFile(Path content, String path, long savedMillis, boolean scratch) {
+public record TableFile(
+    Path content, String path, long savedMillis, boolean scratch, boolean undated) {
   public TableFile(Path content, String path, long savedMillis) {
-    this(content, path, savedMillis, false);
+    this(content, path, savedMillis, false, false);
   }
 
   public static TableFile of(Path file) throws IOException {
@@ -44,9 +52,32 @@ public record TableFile(Path content, String path, long savedMillis, boolean scr
     ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson);
     ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
     TableBytes bytes = () -> scratch ? ScratchFiles.read(content) : Files.newInputStream(content);
+    if (!request.encoding.equals(UTF_8) && isUtf8BeyondAscii(bytes)) {
+      throw new ImportRefusedException(
+          "%s is UTF-8 text, which --encoding %s would garble.".formatted(path, request.encoding),
+          "Leave out --encoding. If its letters are then wrong, save it as UTF-8.");
+    }
     return geoJson
         ? new GeoJsonTable(bytes, request.encoding)
         : new CsvTable(
-            bytes, request.encoding, request.columns(), request.header, request.multiline);
+            bytes,
+            request.encoding,
+            request.columns(),
+            request.header,
+            request.multiline,
+            request.thousands == null || request.thousands == ',' ? request.value : null);
+  }
+
+  /** An encoding of single bytes reads any file, whereas hardly any other text is valid UTF-8. */
+  private static boolean isUtf8BeyondAscii(TableBytes bytes) throws IOException {
+    boolean beyond = false;
+    try (Reader text = new InputStreamReader(bytes.open(), UTF_8.newDecoder())) {
+      for (CharBuffer piece = CharBuffer.allocate(8192); text.read(piece.clear()) >= 0; ) {
+        beyond = beyond || piece.flip().chars().anyMatch(c -> c > Byte.MAX_VALUE);
+      }
+    } catch (CharacterCodingException _) {
+      return false;
+    }
+    return beyond;
   }
 }

@@ -33,11 +33,11 @@ public final class CsvTable implements Table {
   private static final int MAX_EARLIER_CELLS = 10_000;
   private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
   private static final Pattern DATED = Pattern.compile("\\b(?:19|20)[0-9]{2}\\b|[0-9][-/][0-9]");
-  private static final Pattern SPLIT_NUMBER = Pattern.compile("-?[1-9][0-9]{0,2},[0-9]{3}");
 
   private final CsvLines lines;
   private final Header header;
   private final Map<String, Integer> indexes;
+  private final @Nullable SplitAmounts splitAmounts;
 
   /** The first column of the key. */
   private final int keyIndex;
@@ -63,9 +63,15 @@ public final class CsvTable implements Table {
    *
    * @param headerLine its line, or 0 to look for it
    * @param multiline whether the user has said that no quote is a stray one
+   * @param amounts the wanted column whose numbers may have commas between thousands, if any
    */
   public CsvTable(
-      TableBytes file, Charset encoding, List<String> wanted, long headerLine, boolean multiline)
+      TableBytes file,
+      Charset encoding,
+      List<String> wanted,
+      long headerLine,
+      boolean multiline,
+      @Nullable String amounts)
       throws IOException {
     header = findHeader(file, encoding, wanted, headerLine);
     MalformedException.require(
@@ -79,6 +85,11 @@ public final class CsvTable implements Table {
     indexes = new HashMap<>();
     wanted.forEach(name -> indexes.put(name, header.columns.indexOf(name)));
     keyIndex = header.columns.indexOf(wanted.getFirst());
+    Integer column = amounts == null || header.delimiter != ',' ? null : indexes.get(amounts);
+    splitAmounts =
+        column == null || indexes.containsValue(column + 1)
+            ? null
+            : new SplitAmounts(header.columns, column);
     lines = new CsvLines(file, encoding, header.delimiter, multiline);
   }
 
@@ -89,12 +100,18 @@ public final class CsvTable implements Table {
         firstRow = null;
       } else {
         firstRow = firstRow == null ? line : firstRow;
-        Row row = new CsvRow(line, problemOf(line.cells(), firstRow));
+        CsvRow row = new CsvRow(line, problemOf(line.cells(), firstRow));
         for (int i = 0; i < line.cells().size() && earlierCells.size() < MAX_EARLIER_CELLS; i++) {
           earlierCells.add(Map.entry(i, line.cells().get(i)));
         }
+        if (splitAmounts != null && row.problem == null) {
+          splitAmounts.add(line);
+        }
         return row;
       }
+    }
+    if (splitAmounts != null) {
+      splitAmounts.requireNone();
     }
     return null;
   }
@@ -136,7 +153,7 @@ public final class CsvTable implements Table {
     for (int index : indexes.values()) {
       String joined = cellAt(cells, index) + header.delimiter + cellAt(cells, index + 1);
       if ((width > headings.size() || cellAt(headings, index + 1).isEmpty())
-          && SPLIT_NUMBER.matcher(joined).matches()) {
+          && SplitAmounts.SPLIT.matcher(joined).matches()) {
         return "%s may be one number in two cells; quote it, or give each column a heading"
             .formatted(joined);
       }

@@ -15,7 +15,7 @@ public interface Table extends Closeable {
    */
   Pattern NO_NAME =
       Pattern.compile(
-          "(?i)[^\\p{L}\\p{N}]+|0|#?n/?a|none|null|nil|tb[acd]|unknown|#\\w+[!?]|#DIV/0!|[0-9]([.,][0-9]+)?E\\+[0-9]+");
+          "(?i)[^\\p{L}\\p{N}]+|0|#?n/?a|none|null|nil|tb[acd]|unknown|" + SpoiltCells.LOST);
 
   /**
    * The next row that is not blank, or null at the end.

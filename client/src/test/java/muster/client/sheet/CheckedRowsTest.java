@@ -32,6 +32,10 @@ class CheckedRowsTest {
           k,n,note~A,70,dry~B,1,420,       | add | line 3: it has 4 cells
           k,n,note~B,1,420,~A,70,dry       | add | line 2: 1,420 may be one number
           k,n,note~A,shut,x~B, south,open, | set | line 3: it has 4 cells
+          k,n,remark~A,1,200               | add | line 2: 1,200 may be one number
+          k,n,x~A,70,dry~B,1,200           | add --thousands , | line 3: 1,200 may be one number
+          k,n,x~B,12,000.00~A,70,dry       | set | line 2: 12,000.00 may be one number
+          k,n,u,x~A,70,kg,wet~B,1,200,kg   | add | line 3: 1,200 may be one number
           k,n,~A,70,~B,1,420               | add | line 3: 1,420 may be one number
           k,n,x~A,1,5~k,x,n~B,9,2          | set | lines 1 and 3 could each be the header
           k,n,x~A,1,5~\uFEFFN,K,x~B,9,2    | set | lines 1 and 3 could each be the header
@@ -165,6 +169,10 @@ class CheckedRowsTest {
           k,x,n~A,"sent~1,200 kg~today",1  | add | A=1
           k,n~A,1~B,2~C,3~D,4~E,4~F,5~G,5  | add | A=1 B=2 C=3 D=4 E=4 F=5 G=5
           k,n~A,5~B,0~C,5~D,0~E,7~F,7~G,0~H,0~I,0 | add | A=5 B=0 C=5 D=0 E=7 F=7 G=0 H=0 I=0
+          k,n,m~A,1,420~B,2,               | add | A=1 B=2
+          k,n,m~A,1,420~B,2,35~C,7,n/a     | add | A=1 B=2 C=7
+          k;n;note~A;1;420                 | add | A=1
+          k,n,note~A,1,420                 | add --thousands . | A=1
           k,n,m~A,1,420                    | add | A=1
           k,n~A,1~\uFEFF"K","N"~B,2,       | set | A=1 B=2
           k,n~A,k~B,n                      | set | A="k" B="n"

@@ -3,6 +3,7 @@ package muster.client.sheet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,27 @@ class CountSheetsTest extends OnAnImportSite {
     u0.load("water,200", "add --sheet later");
     u1.load(site.table("k,v,t~water,430,2027-02-01"), COUNT + " --time t --older keep");
     assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-02-02", "2027-02-02 00:00"})
+  void aCountOfADayAfterItsProofMayHaveEndedAtAnyTimeOfThatDay(String date) throws IOException {
+    site.pass(Duration.ofHours(33));
+    u0.load("water,200", "add --sheet morning");
+    site.pass(Duration.ofDays(1));
+    u0.load("rice,5", "add --sheet next-day");
+    u1.load(site.table("k,v,t~water,430,%1$s~rice,60,%1$s".formatted(date)), COUNT + " --time t");
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
+  void butNotAfterItsFileWasSaved() throws IOException {
+    site.pass(Duration.ofHours(33));
+    TableFile found = site.table("k,v,t~water,430,2027-02-02");
+    u0.load("water,200", "add --sheet later");
+    u1.load(found, COUNT + " --time t");
+    assertThat(site.sureValues()).endsWith("water=630");
+    assertThat(u1.load(site.resaved(found), COUNT + " --time t").changed()).isFalse();
   }
 
   @Test

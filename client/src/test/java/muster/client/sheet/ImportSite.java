@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,6 +116,15 @@ final class ImportSite implements SavedRecords {
     proved =
         new Count(branches.keySet().stream().sorted().toList(), List.of(), List.of(), List.of());
     provedMillis = tick();
+  }
+
+  void pass(Duration time) {
+    nowMillis += time.toMillis();
+  }
+
+  /** The file as it comes over HTTP now, with no time of its own. */
+  TableFile uploaded(TableFile file) {
+    return new TableFile(file.content(), file.path(), tick(), false, true);
   }
 
   long tick() {

@@ -33,6 +33,35 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("R1=open R2=007");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "set",
+        "set --sheet s",
+        "set --sheet s --new-version",
+        "set --separate",
+        "set --older keep"
+      })
+  void aRetryWithNoTimeHidesNoLaterReport(String options) throws IOException {
+    TableFile file = site.sheet("R12,open");
+    u0.load(site.uploaded(file), options);
+    u0.report("R9", "closed");
+    u0.load(site.uploaded(file), options);
+    u0.report("R12", "closed");
+    assertThat(u0.refusal(site.uploaded(file), options)).contains("a retry", "give saved");
+    assertThat(site.sureValues()).isEqualTo("R12=closed R9=closed");
+    u0.load(site.resaved(file), options);
+    assertThat(site.sureValues()).isEqualTo("R12=open R9=closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --sheet s"})
+  void norALaterFile(String options) throws IOException {
+    u0.load(site.uploaded(site.sheet("R12,open")), options);
+    u0.load(site.uploaded(site.sheet("R12,closed")), options);
+    assertThat(u0.refusal(site.uploaded(site.sheet("R12,open")), options)).contains("give saved");
+  }
+
   /** It is too long to be sorted in memory. */
   @Test
   void aLongFileKeepsItsOrderOfTimeAndNamesItsBadRowsInOrder() throws IOException {
