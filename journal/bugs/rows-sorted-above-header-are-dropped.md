@@ -8,6 +8,6 @@
 
 **Fix.** A line is also a row if it fills the named columns as some row below does, with numbers where that has numbers.
 
-**Test.** Three cases in `CheckedRowsTest`.
+**Test.** Five cases in `CheckedRowsTest`.
 
 **Cost.** A title that fills those columns needs `--header`.

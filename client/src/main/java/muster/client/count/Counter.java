@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.api.Names;
+import muster.api.Times;
 import muster.client.decision.CheckedRead;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
@@ -62,6 +63,7 @@ public final class Counter {
                   + ", so the count would swallow whatever came between.",
               "Nothing was written. Give a proof from before the counting, or count the shelf again.");
     }
+    timeMillis = Times.ISO_UTC.latestMillis(timeMillis, nowMillis);
     if (request.restLater()) {
       HubReads asked = required(hub, "--rest-later needs --hub, to see what has come.");
       CheckedRead now = readNow(found.keys(), asked, fresh);

@@ -70,9 +70,10 @@ final class LedgerChange {
   /** Gives each row of the file. One that is {@link #IN_PLACE} has its old order. */
   void forEach(Consumer<TableRow> action) throws IOException {
     LedgerGrowth growth = LedgerGrowth.of(olds, news);
+    GoneRows edited = growth == null ? new LedgerEdits(olds, news).pair((_, _) -> {}) : null;
     if (growth != null) {
       boolean _ = growth.pair(olds, news, inPlace(new GoneRows(), action));
-    } else if (new LedgerEdits(olds, news).pair((_, _) -> {}) instanceof GoneRows edited) {
+    } else if (edited != null) {
       var _ = new LedgerEdits(olds, news).pair(inPlace(edited, action));
     } else if (LedgerGrowth.INSERTED.fits(copied, news)) {
       boolean _ = LedgerGrowth.INSERTED.pair(copied, news, inPlace(gone, action));

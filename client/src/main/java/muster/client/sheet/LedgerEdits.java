@@ -111,7 +111,7 @@ final class LedgerEdits {
 
   /** Null is past the end. */
   private static boolean areEqual(@Nullable TableRow one, @Nullable TableRow other) {
-    return one == null || other == null
+    return (one == null || other == null)
         ? one == null && other == null
         : LedgerChange.BY_CONTENT.compare(one, other) == 0;
   }

@@ -243,7 +243,7 @@ public final class CsvTable implements Table {
     }
     return top.stream()
         .filter(row -> row.number() > header.lastLine)
-        .filter(row -> named.size() > 1 || (cells > 1 && cells >= filled(row).size()))
+        .filter(row -> named.size() > 1 || (cells > 1 && 2 * cells >= filled(row).size()))
         .anyMatch(row ->
             named.stream().allMatch(i -> isLike(cellAt(line.cells(), i), cellAt(row.cells(), i))));
   }
@@ -251,7 +251,9 @@ public final class CsvTable implements Table {
   private static boolean isLike(String cell, String below) {
     return !cell.isEmpty()
         && !below.isEmpty()
-        && NUMBER.matcher(cell).matches() == NUMBER.matcher(below).matches();
+        && (NUMBER.matcher(below).matches()
+            ? NUMBER.matcher(cell).lookingAt()
+            : !NUMBER.matcher(cell).matches());
   }
 
   private static List<String> filled(Line line) {

@@ -286,6 +286,16 @@ class CounterTest {
   }
 
   @Test
+  void aDeliveryOnTheDayOfACountThatHasOnlyADateHasCrossedIt() throws IOException {
+    long day = 24 * 60 * MINUTE;
+    ProofFile before = desk.beginCount(WATER);
+    cluster.pass(day);
+    depot.save(ADD.formatted(30));
+    desk.count(new CountRequest(found(WATER, 530), before, false, cluster.nowMillis() / day * day));
+    assertThat(doubts()).containsExactly(Cause.CROSSED_COUNT);
+  }
+
+  @Test
   void aTimeOrAClockThatIsBehindTheProofIsRefused() throws IOException {
     ProofFile before = desk.beginCount(WATER);
     var dated = new CountRequest(found(WATER, 600), before, false, cluster.nowMillis() - MINUTE);

@@ -93,6 +93,8 @@ class CheckedRowsTest {
           k,n,t~A,1,4 Mar 2026             | add --time t | t: "4 Mar 2026" is not a time like 2027-01-05T14:30:00Z, or a date like 2027-01-05; say how it is written, such as --date-format 'd MMM yyyy'
           A,1~k,n~B,2                      | add | line 1 looks like a row, but is above the header
           A,100,~k,n,x~B,2,wet             | add | line 1 looks like a row, but is above the header
+          A,12 kg~k,n~B,2                  | add | line 1 looks like a row, but is above the header
+          A,closed,~k,n,x~B,open,wet       | set --whole-row | line 1 looks like a row, but is above the header
           A,2000~k,n~B,2                   | add | line 1 looks like a row, but is above the header
           A,closed~k,n~B,open              | set | line 1 looks like a row, but is above the header
           k,n~A,1                          | add --header 7 | --header names line 7
