@@ -15,7 +15,8 @@ records, so any rule gives both one answer. A warning to the writer would change
 ## What the same review led to
 
 - Fixed: [denied closures](bugs/go-passes-closure-of-away-unit.md), [refused units](bugs/go-passes-refused-unit.md), [wrong clocks during a count](bugs/count-swallows-record-of-wrong-clock.md),
-  [a lowered cut-off](bugs/lowered-cut-off-splits-carried-sheet.md), [a revoked move](bugs/count-keeps-revoked-move.md), [a quota of another branch](bugs/forked-unit-takes-other-branchs-quota.md) and
-  [a hidden withdrawal](bugs/settled-name-hides-withdrawal.md).
+  [a lowered cut-off](bugs/lowered-cut-off-splits-carried-sheet.md), [a revoked move](bugs/count-keeps-revoked-move.md) and [a quota of another branch](bugs/forked-unit-takes-other-branchs-quota.md).
+- Not reproduced: `still_counted` hidden behind a `name_conflict` that a reader settles. In version 2, protected additions of one amount have no such conflict. A guard
+  in `SharedNames` was taken out again, since `SharedNamesTest` passes without it. `Grounds.doubt` settles nothing.
 - Found closed on reading: `MisleadingCopies` keeps a ninth copy's stale report out, `OutboxFiles.replaceLog` has the ids noted again, `KeptParts` reuses no row outside
   the grant, and a renaming writes an undo under the old name.

@@ -58,17 +58,19 @@ Only a ledger that has purely grown gives all its new rows the file's time.
 
 ## The model
 
-`LedgerModelTest` runs the real importer and merge, and judges both keys after every step. An excuse covers the keys involved, until they are counted.
+`LedgerModelTest` runs the real importer and merge, and judges both keys after every step. An excuse lets a sum be off by just the amounts of its lines, until the key is counted.
 With the first design, 300 stories of each habit had 27 silently wrong `ROUGH` stories, one `MENDED`, and one clean `REMARKED` story in doubt.
 It then found two faults in the new design: a remark that was edited back looked like a returning row, and a second unit knew no version before an undo.
 
-| 2,000 stories each, by their worst step | Right | Right, in doubt | Wrong, in doubt | Wrong, excused | Wrong otherwise |
+| Stories from seed 200,000, by their worst step | Right | Right, in doubt | Wrong, in doubt | Wrong, excused | Wrong otherwise |
 |---|---|---|---|---|---|
-| `APPENDED`, `INSERTED` and `REMARKED`, each | 2,000 | 0 | 0 | 0 | 0 |
-| `MENDED` | 1,156 | 62 | 755 | 27 | 0 |
-| `ROUGH` | 1,086 | 89 | 798 | 25 | 2 |
+| `APPENDED`, `INSERTED`, `REMARKED` and `SORTED`, 5,000 each | 20,000 | 0 | 0 | 0 | 0 |
+| `MENDED`, 10,000 | 5,778 | 245 | 3,779 | 198 | 0 |
+| `ROUGH`, 10,000 | 5,472 | 440 | 4,019 | 69 | 0 |
 
-Of the last two, seed 1809 has a row whose remark changed while it was left out, and whose key was mended later. The other has not been traced.
+No import was refused. So 1.3% of hostile stories have a wrong sum with no doubt, each with [an excuse](#what-is-left): 198 `MASKED_MEND`, 57 `REPLACED_LINE` and 13
+`EDITED_WHILE_LEFT_OUT`. One story has two. An earlier run, from seed 100,000, had five with none. Three were [a bug](bugs/returning-version-takes-old-names.md).
+In two, the model had excused the line that took another's place, and not the line that it displaced.
 
 The excuses for a line that gives its place to an equal one were added after such stories failed. A hash cannot tell a new waybill from an edited remark.
 
@@ -80,11 +82,18 @@ The excuses for a line that gives its place to an equal one were added after suc
 
 ## What is left
 
-These are wrong with no doubt, since another true story gives the same rows and hashes:
+In each of these, two true stories give the same files, and so the same records. The importer takes the first. If the second is true, the sum is wrong with no doubt.
+The key `w` is counted as 1,000 after the first file.
 
-- A mend that gives the very file of an insertion or a sort: `100, 100` becomes `50, 100, 100`.
-- A row that is replaced, on its line, by one with the same key and amount. It is the file of an edited remark.
-- A row that is changed while it is left out. It is the file of a deletion and a new delivery.
-- A row mended in both key and amount, while its old key gains a row with the same other cells. It is the file of a mended amount and a new delivery.
+| Excuse | Files | First story | Second story |
+|---|---|---|---|
+| `MASKED_MEND` | `w 100`, then `w 50, w 100` | A delivery of 50 is put on top: 1,050 | The 100 is mended to 50, and 100 more come: 1,100 |
+| `MASKED_MEND`, by a sort | `r 5, w 100`, then `w 100, r 5, w 50` | The file is sorted, and 50 come: 1,050 | The 100 is mended, and a new 100 is put on top: 1,100 |
+| `REPLACED_LINE` | `w 10 WB1`, then `w 10 WB3` with a new row of `r` | A mistyped waybill or a remark is corrected: 1,000 | WB1 is deleted, and WB3 brings 10: 1,010 |
+| `EDITED_WHILE_LEFT_OUT` | `r 100 WB1`, then no such row, then `r 100 WB1 seen`, then `w 100 WB1 seen` | The row is deleted. More comes on that waybill, and its key is mended: 1,100 | A filter hid the row, which was water all along: 1,000 |
+| None needed in these runs | `r 100 Mon`, then `w 30 Mon, r 5 Mon` | The rice is mended to 5, and 30 of water come: 1,030 | The row is mended in both cells, and 5 of rice come: 1,000 |
+
+To doubt them would doubt every insertion, every edited remark, and every delivery after a deletion. Guessing which column holds waybills was weighed, but a corrected
+waybill is as true a story as a replaced one.
 
 Rows with `--time` keep their old names, since a mended one is late. The manual lists the needless doubts.

@@ -90,14 +90,7 @@ final class SharedNames {
         && byName(history).stream()
             .allMatch(namesakes ->
                 ProtectedJson.agree(namesakes)
-                    && namesakes.stream().noneMatch(SharedNames::isWithdrawnAdd)
                     && namesakes.stream().map(SharedNames::filesOf).distinct().count() == 1);
-  }
-
-  /** A row has only its first cause, so the conflict may hide {@code still_counted}. */
-  private static boolean isWithdrawnAdd(JsonNode record) {
-    return record.path("op").asText().equals(Op.ADD.text())
-        && record.path("superseded").asBoolean();
   }
 
   private static List<String> filesOf(JsonNode record) {
