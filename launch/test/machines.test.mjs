@@ -73,7 +73,7 @@ test("a link in a node's folder wins its owner no file in root's", AS_ROOT, asyn
   execFileSync('chmod', ['755', work]);
 
   const input = '{"kind": "road", "key": "R1", "op": "set", "value": "open"}';
-  assert.match(muster(1, 'append linked/units/u0 --wait 0s', { input }), /denied|permission/i);
+  assert.match(muster(1, 'append linked/units/u0 --wait 0s', { input }), /link ".*data".*(denied|permission)/is);
   assert.deepEqual(readdirSync(`${work}/roots`), []);
 });
 
@@ -82,7 +82,7 @@ test('accents work in the names of files with no locale, or one that is not inst
   writeFileSync(`${work}/pont-été.jpg`, 'a photo');
   const input = '{"kind": "road", "key": "R1", "op": "set", "value": "closed", "attach": ["pont-été.jpg"]}';
 
-  for (const LANG of ['', 'C', 'xx_XX.UTF-8']) {
+  for (const LANG of ['', 'C', 'xx_XX.UTF-8', 'xx_XX']) {
     const env = { ...process.env, LC_ALL: '', LC_CTYPE: '', LANG };
     assert.match(muster(3, 'append accents/units/u0 --wait 0s', { input, env }), /queued/);
   }
@@ -93,4 +93,11 @@ test('keygen runs again after it could not write its key', () => {
   assert.match(limited.stderr, /too large/);
 
   assert.match(muster(0, 'keygen node -o request'), /Made a key/);
+});
+
+test('init runs again after it could write a key but not the roster', async () => {
+  const limited = spawnSync('bash', ['-c', `ulimit -f 1; exec "$0" init half --hubs=1 --units=50 --crashes=0 --liars=0`, MUSTER], { cwd: work, encoding: 'utf8' });
+  assert.match(limited.stderr, /too large/);
+
+  await init('half');
 });

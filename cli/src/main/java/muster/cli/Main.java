@@ -116,7 +116,7 @@ public final class Main implements Callable<Integer> {
     for (PositionalParamSpec given : command.getParseResult().matchedPositionals().reversed()) {
       if (!opensSealed && given.getValue() instanceof Path node && NodeFolder.hasKey(node)) {
         try {
-          Sudo.actForOwnerOf(node);
+          Sudo.actForOwnerOf(node, command.getErr());
         } catch (IOException e) {
           throw new CommandLine.ExecutionException(command, "Cannot read " + node, e);
         }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.lang.foreign.Linker;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -15,6 +16,7 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Set;
 import muster.io.disk.NodeOwner;
+import muster.io.json.CanonicalJson;
 import muster.io.os.Libc;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ public final class Sudo {
   private Sudo() {}
 
   /** Call it before the command starts any thread. It does nothing for other users. */
-  static void actForOwnerOf(Path node) throws IOException {
+  static void actForOwnerOf(Path node, PrintWriter err) throws IOException {
     if (!NodeOwner.IS_ROOT || !"Linux".equals(System.getProperty("os.name"))) {
       return;
     }
@@ -39,7 +41,14 @@ public final class Sudo {
     int user = (int) Files.getAttribute(key, "unix:uid");
     if (user != 0) {
       int group = (int) Files.getAttribute(key, "unix:gid");
-      Identity owner = new Identity(user, group, !leadsElsewhere(node, Files.getOwner(key)));
+      Path link = linkToElsewhere(node, Files.getOwner(key));
+      if (link != null) {
+        err.println(
+            "warning: The link "
+                + CanonicalJson.string(link.toString())
+                + " leads to no folder of the node's owner, so this command has only that user's rights. Remove it if the command needs root's.");
+      }
+      Identity owner = new Identity(user, group, link == null);
       owner.assume();
       chosen = owner;
     }
@@ -59,31 +68,32 @@ public final class Sudo {
   }
 
   /** A link that the owner has planted must not win them a file in someone else's folder. */
-  private static boolean leadsElsewhere(Path node, UserPrincipal owner) throws IOException {
+  private static @Nullable Path linkToElsewhere(Path node, UserPrincipal owner) throws IOException {
     var search =
         new SimpleFileVisitor<Path>() {
-          boolean found;
+          @Nullable Path found;
 
           @Override
           public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes target)
               throws IOException {
-            return note(Files.isSymbolicLink(folder) && !Files.getOwner(folder).equals(owner));
+            return note(
+                folder, Files.isSymbolicLink(folder) && !Files.getOwner(folder).equals(owner));
           }
 
           // Only a link that leads nowhere is seen as a link.
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes target) {
-            return note(target.isSymbolicLink());
+            return note(file, target.isSymbolicLink());
           }
 
           // A node that is running deletes files meanwhile.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException problem) {
-            return note(Files.isSymbolicLink(file));
+            return note(file, Files.isSymbolicLink(file));
           }
 
-          private FileVisitResult note(boolean foreign) {
-            found = foreign;
+          private FileVisitResult note(Path link, boolean foreign) {
+            found = foreign ? link : null;
             return foreign ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
           }
         };

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.ClusterToken;
@@ -316,8 +317,19 @@ public final class HubClient implements HubReads {
 
   /** Whether enough hubs sign, now, for their shares of an attachment of that kind or of any. */
   public AttachmentStatus attachmentStatus(Hash hash, @Nullable String kind) throws IOException {
+    return attachmentStatus(hash, kind, AttachmentStatus::saved);
+  }
+
+  /** It leaves a hub that is cut off from the shares. */
+  private AttachmentStatus statusWhereReadable(Hash hash) throws IOException {
+    return attachmentStatus(
+        hash, null, status -> status.shares() >= Math.max(1, status.neededToRead()));
+  }
+
+  private AttachmentStatus attachmentStatus(
+      Hash hash, @Nullable String kind, Predicate<AttachmentStatus> good) throws IOException {
     return connection.atBest(
-        AttachmentStatus::saved,
+        good,
         hub ->
             json(
                 hub.open(
@@ -334,7 +346,7 @@ public final class HubClient implements HubReads {
    * @throws IOException also if the bytes have another hash, so use none until it has returned
    */
   public long fetch(Hash hash, OutputStream out) throws IOException {
-    AttachmentStatus status = attachmentStatus(hash, null);
+    AttachmentStatus status = statusWhereReadable(hash);
     JsonNode record = status.record();
     HiddenFile hidden =
         record == null || record.isNull() ? null : ProtectedJson.fileIn(record, hash, opener);
@@ -350,8 +362,7 @@ public final class HubClient implements HubReads {
   /** The same, but a protected record's file stays encrypted. */
   public long fetchAsStored(Hash hash, OutputStream out) throws IOException {
     if (moves()) {
-      // That leaves a hub which is cut off from the shares.
-      attachmentStatus(hash, null);
+      statusWhereReadable(hash);
     }
     return fetchChecked(hash, Map.of(), out);
   }

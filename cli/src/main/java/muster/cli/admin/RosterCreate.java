@@ -67,11 +67,16 @@ final class RosterCreate implements Callable<Integer> {
     Roster hubs = genesis(key, nodes.hubs());
     Roster roster = Authority.changed(hubs, nodes.unitChanges(hubs));
     SignedRoster signed = SignedRoster.sign(roster, key, System.currentTimeMillis());
-    try (NewFile change = new NewFile(file)) {
-      NodeFolder.create(dir, key, roster.cluster(), signed.whole());
-      signed.writeTo(change.out());
-      change.commit();
-    }
+    ClusterFolder.fill(
+        dir,
+        () -> {
+          try (NewFile change = new NewFile(file)) {
+            NodeFolder made = NodeFolder.create(dir, key, roster.cluster(), signed.whole());
+            signed.writeTo(change.out());
+            change.commit();
+            return made;
+          }
+        });
     output.result(
         RosterText.listing(roster),
         """

@@ -2,6 +2,7 @@ package muster.cli.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ import muster.proof.log.Run;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IOSupplier;
 
 /**
  * A whole cluster in one folder: {@code trust.json}, {@code authority/}, {@code hubs/}, {@code
@@ -79,7 +82,12 @@ public record ClusterFolder(Path path) {
   private static ClusterFolder create(
       Path path, ClusterPlan plan, Predicate<String> wanted, List<RosterChange> seals)
       throws IOException {
-    requireEmpty(path);
+    return fill(path, () -> writeNodes(path, plan, wanted, seals));
+  }
+
+  private static ClusterFolder writeNodes(
+      Path path, ClusterPlan plan, Predicate<String> wanted, List<RosterChange> seals)
+      throws IOException {
     Run roster = plan.signedRoster(seals);
     if (!seals.isEmpty()) {
       NodeFolder.writeKey(path.resolve(READER), plan.keyOf(READER));
@@ -169,6 +177,28 @@ public record ClusterFolder(Path path) {
           }
         });
     FolderDisk.at(path).replace(TrustFile.NAME, TrustFile.encode(clusterId));
+  }
+
+  /** Fills an empty folder. If that fails, it is emptied again, since nobody has used its keys. */
+  public static <T> T fill(Path path, IOSupplier<T> writing) throws IOException {
+    requireEmpty(path);
+    try {
+      return writing.get();
+    } catch (IOException | UncheckedIOException e) {
+      boolean hasOthersFiles =
+          e instanceof FileAlreadyExistsException
+              || e.getCause() instanceof FileAlreadyExistsException;
+      if (!hasOthersFiles && Files.isDirectory(path)) {
+        try (Stream<Path> made = Files.list(path)) {
+          for (Path entry : made.filter(one -> !one.endsWith("lost+found")).toList()) {
+            PathUtils.delete(entry);
+          }
+        } catch (IOException also) {
+          e.addSuppressed(also);
+        }
+      }
+      throw e;
+    }
   }
 
   /** Refuses a folder with anything in it, since that may be a key. */

@@ -371,7 +371,9 @@ class PhonesTest {
     muster("flush", unit, "--wait", "60s").exitedWith(0);
     start(0);
 
-    stolen.postPastOneHangUp(Phone.body(xml, Map.of())).is(401, "revoked");
+    stolen
+        .postPastOneHangUp(Phone.body(xml.replace(idOf(xml), "uuid:stolen"), Map.of()))
+        .is(401, "revoked");
     phone.send(edit(xml).replace(">100<", ">10<")).is(201, "Saved");
     assertThat(value("supply", "d/rice").asInt()).isEqualTo(10);
   }

@@ -220,6 +220,7 @@ class MovingReadersTest {
     Hash hash = Hash.of(Files.readAllBytes(photo));
 
     assertThat(HubClient.open(desk).attachmentStatus(hash, null).saved()).isTrue();
+    cluster.hub(1).close();
     assertThat(HubClient.open(desk).fetchAsStored(hash, OutputStream.nullOutputStream()))
         .isEqualTo(7);
   }
