@@ -67,7 +67,9 @@ class GivenUpLogTest extends OnAFreshCluster {
       assertThatThrownBy(() -> log.read(1, 2, 1)).isInstanceOf(DamagedException.class);
     }
     site.sign("set", "--force", "--give-up").exitedWith(0);
-    var _ = muster("roster", "submit", site.dir("h0"), site.change, "--wait=0s");
+    eventually(
+        () -> muster("roster", "submit", site.dir("h0"), site.change, "--wait=0s"),
+        ran -> ran.exitCode() != 1);
     long unit = site.view("h0").roster().unitNamed("u0").id();
     for (String hub : HUBS) {
       eventually(() -> Branch.longest(site.view(hub).holdings().branches(unit)), size -> size == 1);

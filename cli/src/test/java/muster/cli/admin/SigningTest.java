@@ -73,7 +73,7 @@ class SigningTest extends OnAFreshCluster {
   @Test
   void aRevocationNeedsOnlyTheRecordsAroundItsCutOff() throws IOException {
     site.start("h0", "h1")
-        .add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray())
+        .add("u0", "20m", IntStream.generate(() -> 1).limit(30_000).toArray())
         .exitedWith(0);
     Path listing = root.resolve("listing");
     var listed =
@@ -102,7 +102,7 @@ class SigningTest extends OnAFreshCluster {
   @Test
   void aRevocationAsksAHubForNoRecordFarBeforeItsCutOff() throws IOException {
     site.start("h0", "h1")
-        .add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray())
+        .add("u0", "20m", IntStream.generate(() -> 1).limit(30_000).toArray())
         .exitedWith(0);
     site.total("h0");
     List<String> queries = new CopyOnWriteArrayList<>();

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import muster.api.ApiJson;
 import muster.io.disk.FolderDisk;
+import muster.io.disk.NodeOwner;
 
 /** Writes JSON files that hold secrets. */
 public final class PrivateJson {
@@ -31,6 +32,7 @@ public final class PrivateJson {
     Path draft = Files.createTempFile(folder, ".", ".draft");
     try {
       Files.write(draft, json, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      NodeOwner.give(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);

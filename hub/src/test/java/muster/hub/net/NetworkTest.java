@@ -299,11 +299,11 @@ class NetworkTest {
 
   @Test
   void aHubThatReleasesAFloodWithOnePacketIsRefused() throws Exception {
+    byte[] squeezed =
+        Compression.squeeze(Wire.encode(new PeerMessage.Explain(Collections.nCopies(60_000, 5L))));
     h0.enrol(roster, 2);
     SSLSocket socket = connect(hubKeys.get(2), Purpose.HUB);
     HandMadePackets packets = new HandMadePackets(Tls.protection(socket.getSession(), true));
-    byte[] squeezed =
-        Compression.squeeze(Wire.encode(new PeerMessage.Explain(Collections.nCopies(60_000, 5L))));
 
     // All of these wait, still compressed, for their last bytes.
     DataOutputStream out = new DataOutputStream(socket.getOutputStream());
