@@ -321,6 +321,20 @@ class ExportFaultsTest extends OnAFreshCluster {
   }
 
   @Test
+  void aPhotoThatCannotBeReadIsNamedAndKeepsNoOtherOutOfABackup() throws IOException {
+    site.stop("h0", "h1", "h2");
+    String lost = append("u0", "0s", 3, "lost");
+    String sound = append("u0", "0s", 3, "sound");
+    Path loop = site.dir("u0").resolve("attachments/" + lost);
+    Files.delete(loop);
+    Files.createSymbolicLink(loop, loop);
+
+    assertThat(muster("backup", site.dir("u0"), "-o", root.resolve("copy")).exitedWith(1).err())
+        .contains("has every record", lost);
+    assertThat(root.resolve("copy/attachments/" + sound)).hasContent("sound");
+  }
+
+  @Test
   void aDamagedNoteCostsNeitherABackupNorAnExportTheirPhoto() throws IOException {
     site.stop("h0", "h1", "h2");
     String photo = append("u0", "0s", 3, "bridge");
