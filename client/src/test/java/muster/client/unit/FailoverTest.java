@@ -238,8 +238,9 @@ class FailoverTest {
   }
 
   @Test
-  void aUnitThatWritesNothingDoesNotLookForItsHome() {
-    rig.kill(0);
+  void aUnitThatWritesNothingDoesNotLookForItsHome() throws IOException {
+    rig = new UnitRig();
+    rig.scripts.get(0).down = true;
     rig.runFor(1_000);
     rig.dials.clear();
 

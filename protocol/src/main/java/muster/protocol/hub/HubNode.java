@@ -109,6 +109,7 @@ public final class HubNode implements Node {
   private final UnitService desk;
   private final Puller puller;
   private final BacklogPush release;
+  private final OverheardHeads heartbeats;
   private final PeerRecords peerRecords;
   private final UnrepairableDamage salvage;
   private final Ingestion ingestion;
@@ -184,7 +185,8 @@ public final class HubNode implements Node {
             turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
     PullServer donations = new PullServer(monitor, release::covers, turn);
-    peerRecords = new PeerRecords(self, ledger, intake, signer, puller, donations);
+    heartbeats = new OverheardHeads(intake, turn);
+    peerRecords = new PeerRecords(self, ledger, intake, heartbeats, signer, puller, donations);
     checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
     salvage = new UnrepairableDamage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
@@ -244,6 +246,7 @@ public final class HubNode implements Node {
       monitor.late(turn.millis() - wakeAtMillis);
     }
     wakeAtMillis = Long.MAX_VALUE;
+    heartbeats.tick();
   }
 
   private void linked(int hub, boolean up) {
@@ -467,7 +470,12 @@ public final class HubNode implements Node {
       slowChoresAtMillis = now + SLOW_CHORES_MILLIS;
       slowChores();
     }
-    boolean busy = now < busyUntilMillis || puller.isBusy() || desk.isHolding() || release.isBusy();
+    boolean busy =
+        now < busyUntilMillis
+            || puller.isBusy()
+            || desk.isHolding()
+            || release.isBusy()
+            || heartbeats.isBusy();
     choresAtMillis = now + (busy ? BUSY_CHORES_MILLIS : IDLE_CHORES_MILLIS);
   }
 

@@ -19,6 +19,7 @@ record PeerRecords(
     int self,
     Ledger ledger,
     Intake intake,
+    OverheardHeads heartbeats,
     ReceiptSigner signer,
     Puller puller,
     PullServer donations) {
@@ -34,7 +35,7 @@ record PeerRecords(
         signer.consider(bundle, share);
         puller.hurry(bundle.asks());
       }
-      offer(bundle.heartbeats(), intake::overhear, share);
+      heartbeats.add(bundle.heartbeats(), share);
     } catch (MalformedException _) {
       // A relay may have spoiled it, so nobody is to blame.
     }

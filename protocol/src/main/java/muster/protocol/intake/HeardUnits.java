@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
+import muster.protocol.Moment;
 import muster.protocol.node.Turn;
 import muster.protocol.view.Heard;
 import org.jspecify.annotations.Nullable;
@@ -50,16 +51,18 @@ public final class HeardUnits {
    * As {@link #hear}, for a head that a peer passes on. It says whether that was of any use: a unit
    * is news only now and then.
    */
-  boolean overhear(Head head) {
+  boolean overhear(Head head, Moment at) {
     Heard last = last(head.unit());
-    boolean due = last == null || turn.now().millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
+    if (last != null && last.at().monotonicNanos() > at.monotonicNanos()) {
+      // Later news has overtaken it here, which is not the peer's fault.
+      return true;
+    }
+    boolean due = last == null || at.millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
     boolean known = last != null && last.head().equals(head);
     boolean news =
-        !known
-            && ledger.roster().signed(head)
-            && (last == null || replays.admit(head, last, turn.now()));
+        !known && ledger.roster().signed(head) && (last == null || replays.admit(head, last, at));
     if (news) {
-      set(head);
+      set(head, at);
     }
     return (known || news) && due;
   }
@@ -67,11 +70,11 @@ public final class HeardUnits {
   /** Takes a checked head that came with a new record. */
   void note(Head head) {
     replays.seenAlive(head.unit());
-    set(head);
+    set(head, turn.now());
   }
 
-  private void set(Head head) {
-    byOrdinal.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
+  private void set(Head head, Moment at) {
+    byOrdinal.put(UnitId.ordinal(head.unit()), new Heard(head, at));
     copy = null;
   }
 }

@@ -12,6 +12,7 @@ import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.proof.roster.ReleaseLevel;
+import muster.protocol.Moment;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -127,13 +128,13 @@ public final class Intake {
     // A run that cannot be taken still shows that its unit is alive.
     Heard last = heard.last(run.unit());
     if (last == null || !last.isRecent(turn.now())) {
-      overhear(run.head());
+      overhear(run.head(), turn.now());
     }
   }
 
-  /** Takes a head that a peer passes on. */
-  public void overhear(Head head) {
-    wastedMicros += heard.overhear(head) ? 0 : Costs.SIGNATURE;
+  /** Takes a head that a peer passed on at that time. */
+  public void overhear(Head head, Moment at) {
+    wastedMicros += heard.overhear(head, at) ? 0 : Costs.SIGNATURE;
   }
 
   /** As {@link #push}, for a run that may be of any age, and so is no news of its unit. */
