@@ -20,7 +20,6 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -291,33 +290,11 @@ class GrantCommandsTest extends OnAFreshCluster {
 
   @Test
   void aHubThatCannotTellOfDenialsIsNotAsked() throws IOException {
-    record OldHub(Connector.Link real, List<Message> sent) implements Connector.Link {
-      @Override
-      public String release() {
-        return "0.4.0";
-      }
-
-      @Override
-      public void send(List<byte[]> frames) throws IOException {
-        frames.forEach(frame -> sent.add(Wire.decode(frame)));
-        real.send(frames);
-      }
-
-      @Override
-      public byte[] receive() throws IOException {
-        return real.receive();
-      }
-
-      @Override
-      public void close() throws IOException {
-        real.close();
-      }
-    }
     grant("u0", "--writes=supply");
     addWhileAway(site.dir("u0"), 1);
     List<Message> sent = new CopyOnWriteArrayList<>();
     Connector old =
-        (hub, address, key) -> new OldHub(new TlsConnector().connect(hub, address, key), sent);
+        (hub, address, key) -> new OldHubLink(new TlsConnector().connect(hub, address, key), sent);
 
     try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withConnector(old))) {
       assertThat(unit.flush(Duration.ofMinutes(1)).saved()).isEqualTo(1);

@@ -407,7 +407,7 @@ class PhonesTest {
     start(0);
     muster("flush", unit, "--wait", "60s").exitedWith(0);
 
-    stolen.post(Phone.body(xml, Map.of())).is(401, "revoked");
+    stolen.postPastOneHangUp(Phone.body(xml, Map.of())).is(401, "revoked");
     Phone again = phone(0, "a");
     again.send(xml).is(201, "Saved");
     again.send(edit(xml).replace(">100<", ">10<")).is(201, "Saved");

@@ -644,7 +644,8 @@ public final class Unit implements Closeable {
 
   private void finishRestoring() throws IOException {
     try {
-      if (isRestored() && forks.find(ASK_HUBS_WAIT) != null) {
+      // A hub of 0.4.0 names the branches only in its welcome, from which they have been noted.
+      if (isRestored() && (driver.ownLog().isAtOldHub() || forks.find(ASK_HUBS_WAIT) != null)) {
         outbox.sync();
         Files.deleteIfExists(folder.path().resolve(UnitBackup.MARK));
       }
