@@ -37,3 +37,7 @@ mvn -pl client -am test -Dtest=DepotModelTest -Dsurefire.failIfNoSpecifiedTests=
 - No clock is fast, since [that case is a limit](bugs/counted-delivery-dated-later.md). Its hub is always complete, needs no confirmation, and has no index.
 
 **What it missed.** A review of the tests found that one misdated record hid a unit's takes from a count, and trials on real processes found names that differ in spacing or case. Nothing moves during the model's reads, and its people spell well.
+
+## A long run on the rules of version 2
+
+Of 20,000 hostile days from seed 100,000, none had a sum that was wrong with no doubt. They had 39,624 restores, 25,090 carries and 8,382 revocations.

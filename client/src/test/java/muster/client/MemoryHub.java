@@ -114,6 +114,7 @@ public final class MemoryHub implements HubReads {
   private final List<Cursor> cursors = new ArrayList<>();
   private final Map<Reading.Range, Long> arrivals = new HashMap<>();
   private final List<String> refused = new ArrayList<>();
+  private int intakeRequests;
   private Label label = Label.COMPLETE;
   private List<WholeLog> branches = List.of();
   private Meanwhile meanwhile = () -> {};
@@ -147,6 +148,7 @@ public final class MemoryHub implements HubReads {
 
   @Override
   public RecentIntake intake(Duration within) {
+    intakeRequests++;
     long sinceMillis = cluster.peekMillis() - within.toMillis();
     return new RecentIntake(
         arrivals.keySet().stream().filter(range -> arrivals.get(range) > sinceMillis).toList(),
@@ -160,6 +162,10 @@ public final class MemoryHub implements HubReads {
     branches = List.of();
     held.forEach(
         log -> take(log.unit() == unit ? log.prefix(Math.min(position, log.size())) : log));
+  }
+
+  public int intakeRequests() {
+    return intakeRequests;
   }
 
   public void turnProvisional() {

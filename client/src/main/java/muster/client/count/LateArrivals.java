@@ -24,13 +24,14 @@ record LateArrivals(Map<Long, Long> firstPositions) {
   /** What comes so soon was on its way, or was made while the amount was being typed. */
   private static final long GRACE_MILLIS = 2_000;
 
-  /** For a wait that has just ended. */
-  static LateArrivals ofWait(long millis, HubReads hub, Roster roster, long self)
+  /** For a wait of that length, which ended so long ago. */
+  static LateArrivals ofWait(long millis, long agoMillis, HubReads hub, Roster roster, long self)
       throws IOException {
     Map<Long, Long> first = new HashMap<>();
     if (millis > GRACE_MILLIS) {
       Names names = new Names(roster);
-      for (Reading.Range range : intake(hub, millis - GRACE_MILLIS).arrived()) {
+      for (Reading.Range range :
+          intake(hub, Math.max(0, agoMillis) + millis - GRACE_MILLIS).arrived()) {
         UnitInfo unit = names.find(range.unit());
         if (unit != null && unit.id() != self) {
           first.put(unit.id(), range.from());
@@ -48,7 +49,7 @@ record LateArrivals(Map<Long, Long> firstPositions) {
         throw e;
       }
       throw new IOException(
-          "The hub was slow, and is too old to say what came meanwhile. Nothing was written. Try again, or upgrade it.",
+          "The hub was slow, and is too old to say what came meanwhile. Nothing was written. Try again with --fresh 1s, give --seen, or upgrade the hub.",
           e);
     }
   }

@@ -22,7 +22,12 @@ import muster.proof.merge.Report;
  * The time in which a read waited for its hub. A count of the moment when it began will cover the
  * records of that time, although nobody counted them.
  */
-record ReadWait(long fromMillis, long toMillis, LateArrivals late) {
+record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
+  /** Only a sum needs the answer, which an older hub cannot give. */
+  interface Asking {
+    LateArrivals ask() throws IOException;
+  }
+
   /**
    * For a read that has just ended. The unit's clock is put forward if the proof shows it to be
    * slow.
@@ -34,7 +39,13 @@ record ReadWait(long fromMillis, long toMillis, LateArrivals late) {
     return new ReadWait(
         startMillis + slowMillis,
         endMillis + slowMillis,
-        LateArrivals.ofWait(endMillis - startMillis, hub, read.roster(), log.end().unit()));
+        () ->
+            LateArrivals.ofWait(
+                endMillis - startMillis,
+                log.nowMillis() - endMillis,
+                hub,
+                read.roster(),
+                log.end().unit()));
   }
 
   /** The plain takes and deliveries of a wait, which are added to what was found. */
@@ -53,6 +64,7 @@ record ReadWait(long fromMillis, long toMillis, LateArrivals late) {
 
   /** Throws if anything else may have happened to the sum in this time. */
   Moves moves(SumHistory sum, Stocktake found) throws IOException {
+    LateArrivals late = arrivals.ask();
     if (late.isEmpty() && !sum.hasChangeBetween(fromMillis, toMillis)) {
       return new Moves(List.of());
     }

@@ -14,12 +14,13 @@ import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.GrantHistory;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The denied records that a go must heed: those of a unit that may write their key, or once could.
- * It may have been away when its grant ended, or have passed its quota. Any other denied record
- * blocks nothing, so a thief gets no say on a key that the stolen unit never had.
+ * The denied records that a go must heed: those of a unit in service that may write their key, or
+ * once could. It may have been away when its grant ended, or have passed its quota. Any other
+ * denied record blocks nothing, so a thief gets no say on a key that the stolen unit never had.
  */
 public final class DeniedReports {
   private final Roster roster;
@@ -28,7 +29,7 @@ public final class DeniedReports {
   /** From the answer to a {@link Query.Overruled}, which has each unit's last denied record. */
   public DeniedReports(Answer overruled, Roster roster) {
     this.roster = roster;
-    this.heeded = overruled.reports().filter(report -> wasEverGranted(report, roster)).toList();
+    this.heeded = overruled.reports().filter(report -> hasASay(report, roster)).toList();
   }
 
   /** Whether the sum's counts are needed to judge that answer. */
@@ -86,11 +87,14 @@ public final class DeniedReports {
         .formatted(new Names(roster).unit(report.id().unit()), report.id().position(), trouble);
   }
 
-  private static boolean wasEverGranted(Report report, Roster roster) {
+  private static boolean hasASay(Report report, Roster roster) {
     Series series = report.series();
-    return GrantHistory.of(roster, report.id().unit()).stream()
-        .anyMatch(grant ->
-            Stream.of(series.op(), report.op())
-                .anyMatch(op -> grant.allows(op, series.kind(), series.key(), false)));
+    UnitInfo unit = roster.unit(report.id().unit());
+    return unit != null
+        && !unit.revoked()
+        && GrantHistory.of(roster, unit.id()).stream()
+            .anyMatch(grant ->
+                Stream.of(series.op(), report.op())
+                    .anyMatch(op -> grant.allows(op, series.kind(), series.key(), false)));
   }
 }

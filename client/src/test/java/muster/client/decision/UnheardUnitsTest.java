@@ -3,12 +3,18 @@ package muster.client.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import muster.api.secret.RecordOpener;
 import muster.client.MemoryCluster;
+import muster.client.MemoryImports;
 import muster.client.MemoryUnit;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.TableFile;
 import muster.proof.check.Checker;
+import muster.proof.log.Op;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -21,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A go, and the units whose word a grant or a full disk keeps out of the values. */
 class UnheardUnitsTest {
@@ -61,7 +68,7 @@ class UnheardUnitsTest {
     team.save(SET.formatted("closed"));
     assertThat(unmet()).hasSize(1);
 
-    cluster.revoke(team, 0);
+    cluster.revoke(team, 1);
     assertThat(unmet()).isEmpty();
   }
 
@@ -102,6 +109,40 @@ class UnheardUnitsTest {
 
     desk.resolve(R12, "\"open\"");
     assertThat(unmet()).isEmpty();
+  }
+
+  @Test
+  void aSlowResolveOfARoadAsksNothingThatAnOlderHubCannotAnswer() throws IOException {
+    cluster.hub.duringNextRead(() -> cluster.pass(5_000));
+    desk.resolve(R12, "\"open\"");
+
+    assertThat(cluster.hub.intakeRequests()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/go-passes-denied-closure-of-look-alike.md")
+  void aDeniedClosureUnderAnotherSpellingStopsAGo() throws IOException {
+    narrowTheTeam();
+    team.save(SET.formatted("closed").replace("R12", "r12"));
+
+    assertThat(unmet()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/go-passes-closure-in-denied-sheet.md")
+  void soDoesAClosureWhoseSheetRecordIsDenied() throws IOException {
+    Path file = Files.writeString(temp.resolve("roads.csv"), "road,state\nR12,closed\n");
+    MemoryImports.at(team, null, new Random(1))
+        .run(
+            new ImportRequest("road").op(Op.SET).key("road").value("state").sheet("roads"),
+            new TableFile(file, "roads.csv", cluster.nowMillis()));
+    team.flush();
+    cluster.grant(team, WriteGrant.UNLIMITED);
+    cluster.grant(
+        team,
+        new WriteGrant(List.of(KeyArea.EVERYTHING), List.of(), List.of(), WriteGrant.NO_QUOTA));
+
+    assertThat(unmet()).isNotEmpty();
   }
 
   @AfterEach
