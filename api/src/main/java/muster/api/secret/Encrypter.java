@@ -107,6 +107,34 @@ public final class Encrypter {
         opened, rule, erasable.details().attachments(), plain.files(), protection.retryDigest());
   }
 
+  /** Whether an encrypted record has a field in the clear that this rule hides. */
+  public static boolean showsHiddenField(FieldRecord record, ProtectKind rule) {
+    RecordProtection protection = record.details().protection();
+    if (protection == null
+        || protection.ciphertext().length() == 0
+        || record.op().series() == Op.ADD
+        || record.valueText().equals("{}")) {
+      return false;
+    }
+    var shown = ValueFields.visible(record.value());
+    return !ValueFields.only(shown, rule.clear()).equals(shown);
+  }
+
+  /** Takes such fields out of the clear part. It needs no key: the ciphertext has them too. */
+  public static FieldRecord hideFields(FieldRecord record, ProtectKind rule) {
+    return FieldRecord.of(
+            record.kind(),
+            record.key(),
+            record.op(),
+            record.timeMillis(),
+            record.requestId(),
+            record.listedIds(),
+            clearPart(record, rule.clear()),
+            record.blob(),
+            record.details())
+        .withRecordKey(record.recordKey());
+  }
+
   private FieldRecord lock(
       FieldRecord record,
       ProtectKind rule,

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.cluster.ByteSearch;
@@ -25,6 +27,9 @@ import muster.proof.log.RecordId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Units that queue records before they have heard that the kind is protected. */
 class AwayUnitTest extends OnAFreshCluster {
@@ -139,6 +144,87 @@ class AwayUnitTest extends OnAFreshCluster {
       assertThat(unit.settle(WAIT)).isNull();
       assertThat(unit.end()).isEqualTo(end);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedOrMissingFileIsCalledLostAndNothingOfItLeaves(boolean missing) throws IOException {
+    protect("--seal=u1");
+    Attachment face;
+    try (Unit unit = away()) {
+      face = unit.attachments().add(new ByteArrayInputStream((NAME + 1).getBytes(UTF_8)), null);
+      unit.append(record(REPORT).with(Details.NONE.withAttachments(List.of(face))));
+      unit.append(record(WATER.formatted(5)));
+    }
+    Path file = site.dir("u0").resolve("attachments").resolve(face.hash().hex());
+    if (missing) {
+      Files.delete(file);
+    } else {
+      Files.writeString(file, NAME + 2);
+    }
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      assertThat(unit.settle(WAIT)).isNull();
+      assertThat(unit.awaitOutcome(List.of(0L), WAIT).state()).isEqualTo(WriteState.FILES_LOST);
+      assertThat(unit.attachments().unsaved()).isEqualTo(1);
+    }
+
+    assertThat(site.total("h1")).isEqualTo(5);
+    assertThat(query().out()).doesNotContain(face.hash().hex());
+    assertThat(opened().toString()).contains(NAME, face.hash().hex());
+    assertNoFolderHasTheName();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--seal=u1", "--erasable"})
+  void aFieldThatIsNoLongerClearIsNotSentInTheClear(String how) throws IOException {
+    protect(how);
+    protect("--clear=name,severity");
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--clear=severity");
+    try (Unit unit = away()) {
+      unit.append(record(REPORT.replace("{'name'", "{'severity':'is-grave','name'")));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(opened().toString()).contains(NAME);
+    assertNoFolderHasTheName();
+    assertThat(ByteSearch.filesWith("is-grave", root)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dropped-reader-opens-queued-record.md",
+      withExceptions = AssertionError.class)
+  void aDroppedReaderCannotOpenWhatWasStillQueued() throws IOException {
+    protect("--seal=u0");
+    protect("--seal=u1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--drop-reader=u1");
+    try (Unit unit = away()) {
+      unit.append(record(REPORT));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(opened().toString()).doesNotContain(NAME);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-encryption-overruns-quota.md",
+      withExceptions = AssertionError.class)
+  void whatItAdmittedUnderItsQuotaStillCounts() throws IOException {
+    site.sign("set", "u0", "--quota=5KB", "--keep=0").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--erasable");
+    try (Unit unit = away()) {
+      unit.append(record(REPORT));
+      unit.append(Collections.nCopies(100, record(WATER.formatted(1))));
+    }
+    Ran flushed = muster("flush", site.dir("u0"), "--wait=60s");
+
+    assertThat(site.total("h1")).isEqualTo(101);
+    flushed.exitedWith(0);
   }
 
   private Unit away() throws IOException {

@@ -135,10 +135,19 @@ public final class AttachmentFolder {
 
   /** Whether the copy of an unsaved attachment is there, can be read, and has its hash. */
   public boolean hasSound(Hash file) {
-    try (InputStream in = Files.newInputStream(folder.resolve(file.hex()))) {
-      return describe("", in).hash().equals(file);
+    try {
+      return !isMissingOrDamaged(file);
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  /** It throws for a copy that cannot be read now, which may yet be sound. */
+  boolean isMissingOrDamaged(Hash file) throws IOException {
+    try (InputStream in = Files.newInputStream(folder.resolve(file.hex()))) {
+      return !describe("", in).hash().equals(file);
+    } catch (NoSuchFileException _) {
+      return true;
     }
   }
 

@@ -313,6 +313,15 @@ public final class Attachments {
     }
   }
 
+  /** Whether a file has bytes that are still to be sent, and its copy is missing or damaged. */
+  public boolean isLost(Attachment file) throws IOException {
+    return file.size() > 0 && hasNote(file) && folder.isMissingOrDamaged(file.hash());
+  }
+
+  private synchronized boolean hasNote(Attachment file) {
+    return !byHash.getOrDefault(file.hash(), List.of()).isEmpty();
+  }
+
   /** Deletes the plain files of records that encrypted copies have replaced. */
   public synchronized void forgetReplaced(UnitLog log) throws IOException {
     Set<Long> encrypted =
@@ -358,7 +367,7 @@ public final class Attachments {
 
   /** Notes durably that a record is about to name a file. It is false if the file is not here. */
   synchronized boolean note(Attached attached) throws IOException {
-    if (!folder.claim(attached.file())) {
+    if (!folder.claim(attached.file()) && !staged.isStandIn(attached.file())) {
       return false;
     }
     folder.note(attached);

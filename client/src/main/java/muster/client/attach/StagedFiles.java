@@ -11,10 +11,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.secret.FileKey;
 import muster.api.secret.HiddenFile;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
@@ -37,6 +39,9 @@ public final class StagedFiles {
 
   /** The plain files of which a ciphertext has been saved. */
   private final Set<Hash> saved = new HashSet<>();
+
+  /** What stands for the ciphertexts of files that were lost before they could be encrypted. */
+  private final Set<Attachment> standIns = ConcurrentHashMap.newKeySet();
 
   StagedFiles(AttachmentFolder folder) {
     this.folder = folder;
@@ -77,6 +82,19 @@ public final class StagedFiles {
 
   public boolean canClaim(Attachment plain) {
     return holds(plain) || folder.countUnclaimed(plain) > 0 || folder.hasSound(plain.hash());
+  }
+
+  /** For a plain file that is lost: a ciphertext that is lost too, and has a random hash. */
+  public Staged standInFor(Attachment plain) {
+    FileKey key = FileKey.random();
+    Hash hash = Hash.of(new Encoder().i64(key.high()).i64(key.low()));
+    Attachment stored = new Attachment(hash, plain.size(), Attachment.typeOf(null));
+    standIns.add(stored);
+    return new Staged(stored, new HiddenFile(plain, key));
+  }
+
+  boolean isStandIn(Attachment stored) {
+    return standIns.contains(stored);
   }
 
   /** For a record that was not written after all. */

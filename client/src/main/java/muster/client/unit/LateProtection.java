@@ -114,7 +114,8 @@ final class LateProtection {
       throws IOException {
     long unit = folder.self().id();
     Protector protector =
-        new Protector(folder.key(), unit, outbox, attachments.staged(), otherBranches);
+        new Protector(
+            folder.key(), unit, outbox, attachments.staged(), attachments::isLost, otherBranches);
     List<NotedRecords> noted = new ArrayList<>();
     Map<RecordId, RecordId> origins = new HashMap<>();
     QuotaUse.forgetBeyond(from, folder);

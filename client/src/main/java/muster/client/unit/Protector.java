@@ -25,21 +25,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the records of one append the protection that the roster asks for. Not thread-safe. */
 final class Protector {
+  /** Tells a copy's file that was lost at this unit from one that is gone because it was sent. */
+  interface LostFiles {
+    boolean has(Attachment file) throws IOException;
+  }
+
   private final SigningKey key;
   private final long unit;
   private final Outbox outbox;
   private final StagedFiles staged;
+  private final LostFiles lost;
   private final List<Roster> otherBranches;
   private final List<StagedFiles.Staged> claimed = new ArrayList<>();
   private @Nullable Encrypter encrypter;
 
   Protector(
-      SigningKey key, long unit, Outbox outbox, StagedFiles staged, List<Roster> otherBranches) {
+      SigningKey key,
+      long unit,
+      Outbox outbox,
+      StagedFiles staged,
+      LostFiles lost,
+      List<Roster> otherBranches) {
     this.otherBranches = otherBranches;
     this.key = key;
     this.unit = unit;
     this.outbox = outbox;
     this.staged = staged;
+    this.lost = lost;
   }
 
   /** A new record that an order to erase covers is refused. A {@code carried} one loses its key. */
@@ -52,8 +64,18 @@ final class Protector {
   /** Whether a queued record shows more than some branch of the roster now allows. */
   static boolean isExposed(FieldRecord record, Roster roster, List<Roster> otherBranches) {
     return showsMoreThan(roster, record)
+        || showsHiddenField(roster, record)
         || (!otherBranches.isEmpty()
-            && otherBranches.stream().anyMatch(branch -> showsMoreThan(branch, record)));
+            && otherBranches.stream()
+                .anyMatch(branch ->
+                    showsMoreThan(branch, record)
+                        || (showsHiddenField(branch, record)
+                            && isStricter(branch, roster, record.kind()))));
+  }
+
+  private static boolean showsHiddenField(Roster roster, FieldRecord record) {
+    ProtectKind rule = record.isProtected() ? roster.protection(record.kind()) : null;
+    return rule != null && Encrypter.showsHiddenField(record, rule);
   }
 
   private static boolean showsMoreThan(Roster roster, FieldRecord record) {
@@ -74,6 +96,9 @@ final class Protector {
       return copy;
     }
     FieldRecord ready = protect(copy, roster, true);
+    if (showsHiddenField(roster, ready)) {
+      ready = Encrypter.hideFields(ready, Objects.requireNonNull(roster.protection(ready.kind())));
+    }
     return ready.isProtected() && showsMoreThan(roster, ready)
         ? sealed(ready, Objects.requireNonNull(roster.protection(ready.kind())))
         : ready;
@@ -90,17 +115,21 @@ final class Protector {
 
   private void requireNoStricterBranch(String kind, Roster roster) {
     for (Roster branch : otherBranches) {
-      ProtectKind theirs = branch.protection(kind);
-      ProtectKind ours = roster.protection(kind);
-      if (theirs != null
-          && !roster.protectionChanges().contains(theirs)
-          && (ours == null || hidesMore(theirs, ours))) {
+      if (isStricter(branch, roster, kind)) {
         throw new RefusedException(
             "The roster is forked, and a branch that this unit does not follow protects %s more."
                 .formatted(kind),
             "Nothing was written. Write it again once the authority has run `muster roster resolve-fork`.");
       }
     }
+  }
+
+  private static boolean isStricter(Roster branch, Roster roster, String kind) {
+    ProtectKind theirs = branch.protection(kind);
+    ProtectKind ours = roster.protection(kind);
+    return theirs != null
+        && !roster.protectionChanges().contains(theirs)
+        && (ours == null || hidesMore(theirs, ours));
   }
 
   private static boolean hidesMore(ProtectKind one, ProtectKind other) {
@@ -166,7 +195,11 @@ final class Protector {
     List<Attachment> sent = new ArrayList<>();
     for (Attachment file : record.details().attachments()) {
       if (isCopy(record) && !staged.canClaim(file)) {
-        sent.add(file);
+        if (lost.has(file)) {
+          files.add(staged.standInFor(file));
+        } else {
+          sent.add(file);
+        }
       } else {
         boolean mayBeRetried = !record.requestId().isEmpty();
         int index = files.size() + sent.size();

@@ -583,7 +583,8 @@ public final class Unit implements Closeable {
       OutboxWrite write)
       throws IOException {
     Protector protector =
-        new Protector(folder.key(), id(), outbox, attachments.staged(), driver.otherBranches());
+        new Protector(
+            folder.key(), id(), outbox, attachments.staged(), _ -> false, driver.otherBranches());
     GrantCheck grants = new GrantCheck(folder, outbox);
     NotedRecords noted =
         new NotedRecords(

@@ -37,7 +37,12 @@ class ForkedProtectionTest {
     var staged = new Attachments(folder, ScriptedHubs.UNIT, rig.outbox).staged();
     var protector =
         new Protector(
-            PLAN.keyOf("u0"), ScriptedHubs.UNIT, rig.outbox, staged, rig.node.otherBranches());
+            PLAN.keyOf("u0"),
+            ScriptedHubs.UNIT,
+            rig.outbox,
+            staged,
+            _ -> false,
+            rig.node.otherBranches());
 
     assertThat(rig.node.roster().protection("another")).isNotNull();
     assertThatThrownBy(() -> protector.protect(record, rig.node.roster(), false))
