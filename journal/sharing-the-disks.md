@@ -54,6 +54,7 @@ For each byte that a side of `g` hubs writes, it keeps `1/g` back for every hub 
 A unit need leave no more of that room than 1,024 times its own log, so one that has written little is always heard.
 
 My first version began to count after 4 s of silence. In the simulator a unit used its whole share within those seconds. Now all that a peer has not yet listed counts, as if a partition had just begun.
+That wrongly [counted a full hub](bugs/small-full-hub-holds-others-back.md), which lists nothing new though it is in reach. And I counted only logs, so [attachments took the other side's room](bugs/split-with-films-fills-disks.md).
 
 ## Cost
 

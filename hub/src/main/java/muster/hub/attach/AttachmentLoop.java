@@ -336,6 +336,11 @@ public final class AttachmentLoop implements AutoCloseable {
     }
 
     @Override
+    public void keptNewShare(long bytes) {
+      wiring.post().accept(new Event.NewShareKept(bytes));
+    }
+
+    @Override
     public long recordBytes() {
       return wiring.recordBytes().getAsLong();
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
+import muster.protocol.node.Event;
 import muster.protocol.view.SyncStatus.Reach;
 import muster.protocol.view.SyncStatus.Refusing;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,39 @@ class SharedRoomTest {
     stage.hub(3).disk().setFreeBytes(DISK_BYTES / 10);
     flood(heavy, 10_000);
     stage.awaitSaved(heavy);
+  }
+
+  @Test
+  void noRoomIsKeptBackForTheTimeInWhichAHubWasFull() {
+    setDisks(1);
+    stage.hub(3).disk().setFreeBytes(DISK_BYTES / 10);
+    stage.run(2_000);
+    flood(heavy, 10_000);
+    assertThat(stage.view(3).writable()).isFalse();
+    assertThat(stage.view(0).sync().keptBackBytes()).isZero();
+
+    stage.hub(3).cutPower();
+    stage.run(10_000);
+    assertThat(stage.view(0).sync().keptBackBytes()).isZero();
+  }
+
+  @Test
+  void newSharesKeepRoomBackWhileAHubIsAway() {
+    setDisks(1);
+    stage.hub(0).post(new Event.NewShareKept(500_000));
+    stage.run(2_000);
+    stage.hub(4).cutPower();
+    stage.run(10_000);
+    stage.hub(0).post(new Event.NewShareKept(1_000_000));
+    stage.run(10_000);
+    assertThat(stage.view(0).sync().keptBackBytes()).isEqualTo(250_000);
+
+    stage.hub(0).restart();
+    stage.run(10_000);
+    assertThat(stage.view(0).sync().keptBackBytes()).isEqualTo(250_000);
+
+    stage.hub(4).start();
+    stage.until(() -> stage.view(0).sync().keptBackBytes() == 0);
   }
 
   @Test

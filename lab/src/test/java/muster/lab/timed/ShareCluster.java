@@ -71,6 +71,7 @@ final class ShareCluster {
     @Nullable AttachmentNode node;
     long receivedBytes;
     long recordBytes;
+    long newShareBytes;
     int epochAtStart;
     int diskLosses;
 
@@ -165,6 +166,11 @@ final class ShareCluster {
           - Stream.concat(disk.shares.values().stream(), disk.drafts.values().stream())
               .mapToLong(bytes -> bytes.length)
               .sum();
+    }
+
+    @Override
+    public void keptNewShare(long bytes) {
+      newShareBytes += bytes;
     }
 
     @Override

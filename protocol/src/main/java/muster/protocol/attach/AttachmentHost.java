@@ -37,6 +37,9 @@ public interface AttachmentHost {
     return 0;
   }
 
+  /** Reports a share of a new file, which may add to {@link #keptBackBytes}. */
+  default void keptNewShare(long bytes) {}
+
   /** What all records take on this hub's disk. */
   long recordBytes();
 

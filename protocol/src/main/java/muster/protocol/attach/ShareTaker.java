@@ -53,9 +53,7 @@ final class ShareTaker {
       context.decline(hub, offer);
       return;
     }
-    if (!offer.restores()
-        && !own.isDamaged(name)
-        && !room.admits(coding.attached().unit(), header.diskBytes())) {
+    if (isNew(offer) && !room.admits(coding.attached().unit(), header.diskBytes())) {
       context.answer(hub, offer, out -> out.u8(ShareOffers.OVER_LIMIT));
       return;
     }
@@ -66,6 +64,11 @@ final class ShareTaker {
     } else {
       take(hub, offer, header, stripe);
     }
+  }
+
+  /** As far as this hub can tell. A repair is first offered as a new file is. */
+  private boolean isNew(KeepShare offer) {
+    return !offer.restores() && !own.isDamaged(offer.coding().name());
   }
 
   /** How many stripes an earlier attempt has left sound, or -1 if the draft cannot be written. */
@@ -92,7 +95,12 @@ final class ShareTaker {
     String draft = coding.name().text();
     drafts.use(draft, coding.attached());
     if (stripe == coding.stripes()) {
-      end(hub, offer, !context.hasErased(coding.attached()) && own.commit(draft, header));
+      boolean isNew = isNew(offer);
+      boolean kept = !context.hasErased(coding.attached()) && own.commit(draft, header);
+      if (kept && isNew) {
+        context.host.keptNewShare(header.diskBytes());
+      }
+      end(hub, offer, kept);
       return;
     }
     supply.fetch(

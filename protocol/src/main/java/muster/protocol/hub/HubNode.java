@@ -234,6 +234,7 @@ public final class HubNode implements Node {
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();
       case Event.RetiredHubsWanted _ -> enrolment.wantRetiredHubs();
+      case Event.NewShareKept(long bytes) -> room.keptNewShare(bytes);
     }
     runTimers();
     publisher.publish();

@@ -83,6 +83,9 @@ public sealed interface Event {
    */
   record RetiredHubsWanted() implements Event {}
 
+  /** This hub has stored its share of a new attachment. */
+  record NewShareKept(long bytes) implements Event {}
+
   /** The hub is about to stop, and will commit what is written now. */
   record Stopping() implements Event {}
 }

@@ -33,6 +33,9 @@ final class PeerRoom {
   /** Once the peer lists that many records, it has those bytes. */
   private Written awaited;
 
+  /** What this hub had written when the peer was last heard to be full, and so took nothing. */
+  private long fullAtBytes;
+
   private long reviewedBytes;
   private long unseenBytes;
   private boolean away;
@@ -72,7 +75,19 @@ final class PeerRoom {
   long unseenBytes(long writtenBytes) {
     return away
         ? unseenBytes + (writtenBytes - reviewedBytes) / hubsHere
-        : Math.max(unseenBytes, (writtenBytes - sharedBytes) / hubsHere);
+        : Math.max(unseenBytes, (writtenBytes - togetherAtBytes()) / hubsHere);
+  }
+
+  /** No partition began before this hub had written so much. */
+  private long togetherAtBytes() {
+    return Math.max(sharedBytes, fullAtBytes);
+  }
+
+  /** This hub has stored a share of an attachment, which no inventory will list. */
+  void keptNewShare(long bytes) {
+    if (away) {
+      unseenBytes += bytes / hubsHere;
+    }
   }
 
   /** Says how many peers come before it by {@link #MOST_AHEAD_FIRST}. */
@@ -84,7 +99,7 @@ final class PeerRoom {
   void reviewAway(@Nullable ReceivedInventory last, Written written) {
     follow(last, written);
     // A hub that refills its disk writes what the peer already has.
-    reviewedBytes = Math.max(reviewedBytes, sharedBytes);
+    reviewedBytes = Math.max(reviewedBytes, togetherAtBytes());
     unseenBytes = unseenBytes(written.bytes);
     reviewedBytes = written.bytes;
     returnedWith = null;
@@ -95,6 +110,9 @@ final class PeerRoom {
   void reviewPresent(Peer peer, ReceivedInventory newest, Written written, Holdings held) {
     follow(newest, written);
     away = false;
+    if (!newest.echo().writable()) {
+      fullAtBytes = written.bytes;
+    }
     if (toldAtMillis < peer.routedAtMillis()
         && peer.heardAtMillis() - peer.routedAtMillis() > RETELL_MILLIS) {
       toldBytes = UNKNOWN;

@@ -85,6 +85,11 @@ public final class SharedRoom {
     leastPeerBytes = Math.min(leastPeerBytes, roomAt(peer));
   }
 
+  /** New attachments use up this side's part of the room, as records do. */
+  public void keptNewShare(long bytes) {
+    servingPeers().forEach(peer -> roomOf(peer).keptNewShare(bytes));
+  }
+
   /** Whether the disks have room for a run from its own unit. */
   boolean admits(Run run) {
     if (isUnlimited() || run.records().isEmpty()) {
