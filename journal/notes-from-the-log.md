@@ -36,6 +36,10 @@ passed for news, or the lack of bad news was taken for "saved".
 
 Of about 4,900 new stories after those fixes, 24 failed, each with a key left with no candidate, as in [an open bug](bugs/withdrawal-leaves-closed-road-absent.md). The model was never run against the gateway of 0.4.0.
 
+With the model [as strict as before](changed-tests-phones.md), about 700 stories found [one more bug](bugs/restored-unit-misses-fast-clock.md). After its fix, 12,951 stories passed and none failed:
+seeds 100,000 to 109,791, which include those 700, and 200,000 to 203,158. Eight in ten had the free plot, and syncs were turned off for speed. The aim was 20,000, and the run was stopped for lack of time.
+No story forks a log, or has a grant or a carry.
+
 ## Left
 
 - A protected `set` is compared together with its files. An edit that lacks them writes it again, which can contest the key.
