@@ -31,3 +31,6 @@ From one hub, a partition and a withholding liar look the same. So the unit must
 | Keep the old link for 15 s after the first save | At six tenths of the link the next hub could never catch up, and both lagged. The link now lasts only while the next hub gains |
 
 All figures are from the timed simulator, one seed each.
+
+These changes shifted the timing of `PhotosTest`, whose unit then went home in the middle of an upload, and flooded its thin link. The build before had a save of 2.0 s too, at another seed.
+A unit now makes no dial by choice while it uploads.

@@ -24,11 +24,30 @@ The simulator leaves out TLS, HTTP and the checking of proofs, which are about 1
 **Why it stays.** Proofs and inventories now [cost what changed](../sparse-frontiers.md), but the simulator still charges a proof by its bytes, and 60 cold machines have not been run again. With four cores the same scenario [kept up](../past-measurements.md#more-hubs-and-more-units), on an earlier build.
 
 A later trace of the fourth row showed that dialling feeds the overload. Units that get no timely answer dial again, so each hub takes 300 to 800 hellos a second, and hardly a bundle
-gets through until they stop. A hub that is behind should put off new connections. That is not built.
+gets through until they stop.
+
+**That stall is fixed.** A trace of each event's cost showed four causes.
+
+| Cause | Fix |
+|---|---|
+| Peers' heartbeats took over half of the protocol's thread, up to a second for a bundle | `OverheardHeads` checks 64 for each tick, and a hub that is behind gets few ticks |
+| Units made 15,000 dials to look for their homes, and 6,600 for quotes | A unit that writes nothing does not look. After a hub was slow to answer a dial, a unit rests, and bears a longer wait before it goes there |
+| Each waiting unit asked again every 3 s, and was sent credit more than once a second | It asks ever less often, and a unit that sends nothing gets no more credit |
+| Answers to units took the whole pace. Only packets to hubs could have raised it | Hubs get half of the pace, which is never less than what units acknowledge |
+
+In the fourth row, saving now goes on from 2 s on, where it began at 10 s. The median acknowledgment fell from 12 s to 1.7 s.
+
+We first blamed the dials alone, and planned to put off new connections. With one hub for each unit, and so almost no dials, the stall still lasted 9 s.
+A first version charged late answers to the pacer, which left no packet for peers, and nothing was saved at all.
+
+**Cost.** With steps 7 times as long, for 50 s, saving starts 4 to 9 s sooner, but the last record is saved in second 89, against 81 to 83 before. The median acknowledgment rose from about 40 s to 55 s (two seeds).
+In an overload, a hub also learns later that another hub's unit is alive.
+
+**What is still open.** The last of the fourth row's records is saved after 14 s, and its test allows 12.
 
 **One real hub now.** Among stand-ins, on four cores, `growth-10000-units.json` takes a hub 0.44 to 0.47 core from its thirtieth second, and about 825 MB. In three runs from a cold start,
 all 72 fresh reads were `complete`. That does not show that sixty hubs with two slower cores each would keep up.
 
 At twenty times that rate, hubs that fell behind stayed behind for another reason, [which is mended](../planning-pulls.md).
 
-**Test.** `ManyUnitsTest`, expected to fail. It is the fourth row.
+**Test.** `ManyUnitsTest` is the fourth row. Its test of the stall passes, and its test of keeping up is expected to fail. `FailoverTest` and `UnitAnswersTest` have the dials and the pace.

@@ -16,3 +16,6 @@ acknowledgment went from 4.9 / 25 s to 5.3 / 32 s (p50 / p99, one seed).
 **Test.** `DamagedLinksTest.anIslandThatSavesTooSlowlyStillAcceptsEveryRecord`.
 
 **Not all of it.** That mends the simulated case. On an overloaded machine, [two real runs](../scenarios-for-0.4.md) still failed in this way.
+
+**Replaced.** This fix was suspected of making those runs worse, and its rule is gone. It timed each connection, so a unit that moved began its wait again.
+[The rule that replaced it](../accepting-and-pushing.md) also accepts late, so it keeps the cost above. No real run compared this fix alone with the build before it.

@@ -8,4 +8,7 @@ Status: open
 
 **Cause.** That run was not traced. [Two likely causes](thin-link-filled-by-probes-and-quotes.md) are fixed, but the failure was never reproduced, so it is not known to be gone.
 
+Units have since stopped [asking for quotes after a long roster](roster-passes-for-distance.md), or soon after a slow dial. With that, the script passed four runs of four,
+at loads of 100 to 500 on 32 cores.
+
 **Test.** None in the repository.
