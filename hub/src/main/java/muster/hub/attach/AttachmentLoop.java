@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -54,6 +55,7 @@ public final class AttachmentLoop implements AutoCloseable {
   private static final int LEAST_INPUT_BYTES = 1 << 10;
   private static final int START_POLL_MILLIS = 100;
   private static final int ANSWER_SECONDS = 120;
+  private static final int MAX_NODES_ASKED = 3;
 
   /**
    * The ways into the rest of the hub. Each is safe on any thread.
@@ -82,6 +84,7 @@ public final class AttachmentLoop implements AutoCloseable {
   private final Supplier<Moment> clock;
   private final Supplier<@Nullable HubView> views;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
+  private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
   private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
 
   /** The hubs of whose new links the node has yet to be told. */
@@ -194,7 +197,12 @@ public final class AttachmentLoop implements AutoCloseable {
 
   /** Waits for the node's answer, on any other thread. */
   <T> @Nullable T ask(Question<T> question) throws IOException {
+    return ask(question, MAX_NODES_ASKED);
+  }
+
+  private <T> @Nullable T ask(Question<T> question, int tries) throws IOException {
     CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+    awaited.add(answer);
     try {
       if (offer(
           0,
@@ -206,6 +214,12 @@ public final class AttachmentLoop implements AutoCloseable {
       throw new InterruptedIOException();
     } catch (ExecutionException | TimeoutException _) {
       // Refused below, as when there is no room for the question.
+    } catch (CancellationException _) {
+      if (tries > 1 && !closed) {
+        return ask(question, tries - 1);
+      }
+    } finally {
+      awaited.remove(answer);
     }
     throw new ApiException(503, "The hub is busy with attachments. Try again, or ask another hub.");
   }
@@ -263,6 +277,8 @@ public final class AttachmentLoop implements AutoCloseable {
               "Work on attachments has failed, and starts again. Report this line.",
               e);
         }
+        // The node has ended, and will not answer what it was asked.
+        List.copyOf(awaited).forEach(answer -> answer.cancel(false));
       }
     } catch (InterruptedException | Error e) {
       wiring.failed().accept(e);

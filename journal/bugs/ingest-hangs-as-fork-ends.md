@@ -1,0 +1,13 @@
+# A request for an attachment waited two minutes as a fork ended
+
+**Found by** `AttachmentsTest.hubsThatAForkWouldStrandMustBeExportedFirst`, once, on a loaded machine.
+
+**How it showed.** An `ingest` straight after `resolve-fork` was told after 120 s that the hub was busy.
+
+**Cause.** When the roster changes branch, a new `AttachmentNode` takes the old one's place. The questions that the old one held were never answered. That is from reading the code, and fits the wait.
+
+**Fix.** They are put to the new node.
+
+**Test.** `AttachmentLoopTest`.
+
+**Cost.** None.
