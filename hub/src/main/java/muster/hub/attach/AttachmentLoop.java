@@ -84,7 +84,7 @@ public final class AttachmentLoop implements AutoCloseable {
   private final Supplier<Moment> clock;
   private final Supplier<@Nullable HubView> views;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
-  private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> onNodeEnd = ConcurrentHashMap.newKeySet();
   private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
 
   /** The hubs of whose new links the node has yet to be told. */
@@ -202,7 +202,8 @@ public final class AttachmentLoop implements AutoCloseable {
 
   private <T> @Nullable T ask(Question<T> question, int tries) throws IOException {
     CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
-    awaited.add(answer);
+    Runnable giveUp = () -> answer.cancel(false);
+    onNodeEnd.add(giveUp);
     try {
       if (offer(
           0,
@@ -219,7 +220,7 @@ public final class AttachmentLoop implements AutoCloseable {
         return ask(question, tries - 1);
       }
     } finally {
-      awaited.remove(answer);
+      onNodeEnd.remove(giveUp);
     }
     throw new ApiException(503, "The hub is busy with attachments. Try again, or ask another hub.");
   }
@@ -278,7 +279,7 @@ public final class AttachmentLoop implements AutoCloseable {
               e);
         }
         // The node has ended, and will not answer what it was asked.
-        List.copyOf(awaited).forEach(answer -> answer.cancel(false));
+        List.copyOf(onNodeEnd).forEach(Runnable::run);
       }
     } catch (InterruptedException | Error e) {
       wiring.failed().accept(e);
