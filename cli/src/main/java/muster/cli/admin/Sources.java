@@ -82,13 +82,28 @@ final class Sources {
     return frontiers;
   }
 
-  /** The branches of the roster in those of the files that are exports. */
-  List<Roster> exportedRosters() throws IOException {
-    List<Roster> branches = new ArrayList<>();
-    for (Path file : exports().keySet()) {
-      TransferFiles.rosters(file).forEach(branch -> branches.add(branch.roster()));
+  /** What those exports hold that were made under the last epoch of that branch. */
+  List<Frontier> exportedUnder(Roster tip) throws IOException {
+    List<Frontier> frontiers = new ArrayList<>();
+    for (Map.Entry<Path, Frontier> export : exports().entrySet()) {
+      if (reachEpochOf(tip, TransferFiles.rosters(export.getKey()))) {
+        frontiers.add(export.getValue());
+      }
     }
-    return branches;
+    return frontiers;
+  }
+
+  /** What the hub holds if it is one of those hubs of that branch, and otherwise nothing. */
+  Frontier heldByOneOf(List<String> names, Roster tip) throws IOException {
+    return hub != null
+            && Hubs.use(hub, client -> names.contains(client.status().hub()) && reachEpochOf(tip, client.roster()))
+        ? Hubs.use(hub, HubClient::frontier)
+        : Frontier.of(List.of());
+  }
+
+  private static boolean reachEpochOf(Roster tip, List<SignedRoster> branches) {
+    return branches.stream()
+        .anyMatch(branch -> tip.epochAt(tip.sharedSize(branch.roster())) == tip.quorum().epoch());
   }
 
   private Map<Path, Frontier> exports() throws IOException {

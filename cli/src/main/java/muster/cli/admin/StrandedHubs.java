@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.api.Words;
 import muster.cli.CommandFailure;
+import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 
@@ -25,7 +27,7 @@ final class StrandedHubs {
       List<String> stranded =
           tip.hubs().stream()
               .filter(hub -> tip.quorum().contains(hub.id()))
-              .filter(hub -> next.hubs().stream().noneMatch(kept -> kept.key().equals(hub.key())))
+              .filter(hub -> next.hubs().stream().noneMatch(kept -> kept.id() == hub.id() && kept.key().equals(hub.key())))
               .map(HubInfo::name)
               .toList();
       if (givesUp || tip.isAbandonedByAny(tips) || stranded.size() <= tip.quorum().crashes()) {
@@ -34,15 +36,26 @@ final class StrandedHubs {
       String danger =
           "Only %s may have some attachments, and cannot hand them over."
               .formatted(Words.some(stranded));
-      if (sources.exportedRosters().stream()
-          .noneMatch(exported -> tip.epochAt(tip.sharedSize(exported)) == tip.quorum().epoch())) {
+      List<Frontier> exports = sources.exportedUnder(tip);
+      if (exports.isEmpty()) {
         throw CommandFailure.badInput(
             danger + " Nothing was signed.",
             "Give --seen an export from one of those hubs. If they never ran, or are gone, give --give-up.");
       }
+      if (!cover(exports, sources.heldByOneOf(stranded, tip))) {
+        throw CommandFailure.badInput(
+            danger + " The export lacks records that the hub holds. Nothing was signed.",
+            "Stop writing to those hubs, export again, and give that to --seen.");
+      }
       notes.add(
-          danger + " Keep their disks until `muster ingest` of their export has exited with 0.");
+          danger + " Keep their disks until `muster ingest` of an export made after their last write has exited with 0.");
     }
     return notes;
+  }
+
+  private static boolean cover(List<Frontier> exports, Frontier held) {
+    return held.entries().stream()
+        .filter(log -> log.unit() != UnitId.ROSTER)
+        .allMatch(log -> exports.stream().anyMatch(export -> export.sizeOf(log.unit()) >= log.size()));
   }
 }

@@ -20,6 +20,8 @@ import muster.hub.HubOptions;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attachments on real hubs, through the commands and the APIs. */
 class AttachmentsTest extends OnAFreshCluster {
@@ -186,8 +188,9 @@ class AttachmentsTest extends OnAFreshCluster {
     assertFetched(site.dir("h5"), photo);
   }
 
-  @Test
-  void hubsThatAForkWouldStrandMustBeExportedFirst() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"h5", "h4,h3"})
+  void hubsThatAForkWouldStrandMustBeExportedFirst(String keptHubs) throws Exception {
     Path photo = photo("bridge.jpg", 1_000);
     Path rival = root.resolve("rival");
     muster(
@@ -205,8 +208,11 @@ class AttachmentsTest extends OnAFreshCluster {
     muster("roster", "submit", site.start("h0", "h1", "h2").dir("h0"), rival, "--wait=60s")
         .exitedWith(0);
     site.start("h3", "h4");
+    attach("u0", "60s", photo("road.jpg", 500)).exitedWith(0);
+    Path early = root.resolve("early");
+    eventually(() -> muster("export", site.dir("h3"), "-o", early), ran -> ran.exitCode() == 0);
     attach("u0", "60s", photo).exitedWith(0);
-    site.sign("add", site.csv(List.of("h5"))).exitedWith(0);
+    site.sign("add", site.csv(List.of(keptHubs.split(",")))).exitedWith(0);
     String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
 
     assertThat(
@@ -214,6 +220,11 @@ class AttachmentsTest extends OnAFreshCluster {
                 .exitedWith(2)
                 .err())
         .contains("Only h3, h4 may have");
+    assertThat(
+            site.sign("resolve-fork", "--hub", site.dir("h3"), "--seen", early, "--keep", kept, "--force")
+                .exitedWith(2)
+                .err())
+        .contains("The export lacks records");
 
     Path export = root.resolve("undone");
     muster("export", site.dir("h3"), "-o", export).exitedWith(0);

@@ -50,6 +50,10 @@ public final class ShareFiles implements ShareDisk {
   private final Folders folders;
   private final Path root;
   private final Path drafts;
+
+  /** An empty file beside the folder, which tells a lost folder from one that never had a note. */
+  private final Path usedMark;
+
   private final BoundedCache<Integer, NavigableSet<ShareName>> listings =
       new BoundedCache<>(MAX_CACHED_NAMES, names -> names.size() + 1);
 
@@ -66,6 +70,7 @@ public final class ShareFiles implements ShareDisk {
     this.folders = folders;
     this.root = root;
     this.drafts = root.resolve("drafts");
+    this.usedMark = root.resolveSibling(root.getFileName() + ".used");
   }
 
   @Override
@@ -189,7 +194,7 @@ public final class ShareFiles implements ShareDisk {
     try {
       return Files.readAllBytes(root.resolve(NOTE));
     } catch (NoSuchFileException _) {
-      return null;
+      return Files.exists(usedMark) ? new byte[0] : null;
     }
   }
 
@@ -197,6 +202,9 @@ public final class ShareFiles implements ShareDisk {
   public boolean writeNote(byte[] note) {
     return attempt(() -> {
       folders.at(root).replace(NOTE, note);
+      if (!Files.exists(usedMark)) {
+        folders.at(usedMark.resolveSibling("")).replace(usedMark.toFile().getName(), new byte[0]);
+      }
       return note;
     })
         != null;

@@ -24,6 +24,17 @@ class ShareFilesTest {
   private boolean syncsFail;
 
   @Test
+  void aLostFolderIsToldFromANewOne(@TempDir Path data) throws IOException {
+    Path shares = data.resolve("shares");
+    assertThat(new ShareFiles(shares).readNote()).isNull();
+    assertThat(new ShareFiles(shares).writeNote(new byte[] {1})).isTrue();
+
+    Files.move(shares, data.resolve("gone"));
+
+    assertThat(new ShareFiles(shares).readNote()).isEmpty();
+  }
+
+  @Test
   void aFailedListingIsNotWholeAndIsNotRemembered() throws IOException {
     assertThat(commit(new ShareFiles(root))).isTrue();
     Files.move(root.resolve("00"), root.resolve("aside"));

@@ -85,6 +85,24 @@ class ShareDiskFaultsTest {
   }
 
   @Test
+  void aSilentHolderDoesNotMakeASavedFilePassForABrokenUpload() {
+    ShareCluster six = new ShareCluster(1, 6, 1, 0);
+    six.hubs.subList(3, 6).forEach(Member::crash);
+    six.attach(300_000);
+    six.saveAll();
+    six.hubs.get(0).destroy();
+    six.hubs.get(1).crash();
+    Stream.of(0, 3, 4, 5).map(six.hubs::get).forEach(Member::start);
+    six.run(30);
+    Member holder = six.hubs.get(2);
+    assertThat(holder.node().refillingHubs()).contains(0, 3, 4, 5);
+
+    six.startAll();
+
+    assertThat(six.runUntil(() -> holder.node().refillingHubs().isEmpty(), 120)).isTrue();
+  }
+
+  @Test
   void aPeerThatOnlyRestartedIsClearedWhileUploadsGoOn() {
     IntStream.range(0, 3_000).forEach(_ -> cluster.attach(100));
     assertThat(cluster.runUntil(() -> cluster.saved.size() > 150, 120)).isTrue();

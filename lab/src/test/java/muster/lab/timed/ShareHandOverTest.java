@@ -8,6 +8,8 @@ import muster.lab.timed.ShareCluster.Member;
 import muster.protocol.share.Attached;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a change of hubs is called done, with three hubs of which any one rebuilds a file. */
 class ShareHandOverTest {
@@ -63,10 +65,15 @@ class ShareHandOverTest {
     assertOutlivesTheFirstHubs();
   }
 
-  @Test
-  void anEmptiedHubsWordDoesNotMakeUpForASilentOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptiedHubsWordDoesNotMakeUpForASilentOne(boolean keepsItsRecords) {
     first.get(2).disk.shares.clear();
     first.get(0).destroy();
+    if (keepsItsRecords) {
+      first.get(0).diskLosses = 0;
+      first.get(0).disk.note = new byte[0];
+    }
     first.get(1).crash();
     first.get(0).start();
     cluster.changeHubs(1, List.of(1), 1, 0);

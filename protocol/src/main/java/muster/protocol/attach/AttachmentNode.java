@@ -82,7 +82,7 @@ public final class AttachmentNode {
     desk = new UploadService(context, own, room, dispersals, offers, drafts);
     handOver = new ShareHandOver(context, key);
     sweep = new ShareSweep(context, own, dispersals, offers, handOver);
-    refills = new RefillWatch(context, own);
+    refills = new RefillWatch(context, own, handOver);
     eraser = new ShareEraser(context, own, drafts, key);
   }
 

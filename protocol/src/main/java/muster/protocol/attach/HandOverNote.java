@@ -20,6 +20,10 @@ import muster.protocol.share.ShareName;
  * @param owing the hubs whose last word was that they have more to hand over
  */
 record HandOverNote(int doneEpoch, int excusedEpoch, int mendedLosses, List<Integer> owing) {
+  /** It matches no count of losses, since shares may have gone with the note. */
+  private static final int UNMENDED = Integer.MAX_VALUE;
+
+  private static final HandOverNote LOST = new HandOverNote(0, 0, UNMENDED, List.of());
   private static final HandOverNote NOTHING_KNOWN = new HandOverNote(0, 0, 0, List.of());
 
   /** As much of the note as holds on this branch of the roster. */
@@ -30,7 +34,9 @@ record HandOverNote(int doneEpoch, int excusedEpoch, int mendedLosses, List<Inte
       return bytes == null
           ? new HandOverNote(0, context.host.epochAtStart(), 0, List.of())
           : Decoder.whole(bytes, in -> read(in, context.roster));
-    } catch (IOException | MalformedException _) {
+    } catch (MalformedException _) {
+      return LOST;
+    } catch (IOException _) {
       return NOTHING_KNOWN;
     }
   }

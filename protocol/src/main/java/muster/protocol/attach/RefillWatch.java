@@ -22,6 +22,7 @@ final class RefillWatch {
 
   private final ShareContext context;
   private final OwnShares own;
+  private final ShareHandOver handOver;
   private final Set<Integer> doubtedInLap = new HashSet<>();
 
   /** They are judged last, or a steady flow of uploads would spoil every lap. */
@@ -37,9 +38,10 @@ final class RefillWatch {
   private boolean counting;
   private long nextAtMillis = Long.MIN_VALUE;
 
-  RefillWatch(ShareContext context, OwnShares own) {
+  RefillWatch(ShareContext context, OwnShares own, ShareHandOver handOver) {
     this.context = context;
     this.own = own;
+    this.handOver = handOver;
   }
 
   Set<Integer> doubted() {
@@ -115,7 +117,7 @@ final class RefillWatch {
         });
   }
 
-  /** Nobody needs the few shares of an upload that broke off. */
+  /** Nobody needs the few shares of an upload that broke off. A silent hub may have one more. */
   private List<Integer> lacking(ShareName name, Holders holders) {
     if (name.hash().equals(ShareCensus.EMPTY_FILE) || holders.savedEpoch(name, context) >= 0) {
       return List.of();
@@ -123,7 +125,9 @@ final class RefillWatch {
     Set<Integer> have = holders.of(name);
     OwnShares.Header header = own.header(name);
     boolean needless =
-        header == null ? !own.isUnreadable(name) : have.size() < header.coding().needed();
+        header == null
+            ? !own.isUnreadable(name)
+            : have.size() + handOver.silentHolders(holders.heard()) < header.coding().needed();
     return context.roster.quorum().hubs().stream()
         .filter(hub -> !needless && !have.contains(hub))
         .toList();

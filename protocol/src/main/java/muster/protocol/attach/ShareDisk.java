@@ -49,6 +49,7 @@ public interface ShareDisk {
 
   /**
    * The hub's note on hand-overs. Null if it has never written one.
+   * A note that has been lost is empty.
    *
    * @throws IOException if that cannot be told
    */

@@ -78,6 +78,16 @@ final class ShareHandOver {
                 >= lackedShares + (quorum.epoch() < excusedEpoch ? 0 : quorum.crashes()));
   }
 
+  /** How many hubs were not heard, of those that serve or have yet to hand over. */
+  long silentHolders(Set<Integer> heard) {
+    return IntStream.rangeClosed(doneEpoch, context.roster.quorum().epoch())
+        .mapToObj(context.roster::quorum)
+        .flatMap(quorum -> quorum.hubs().stream().filter(hub -> !isGivenUp(quorum, hub)))
+        .distinct()
+        .filter(hub -> !heard.contains(hub))
+        .count();
+  }
+
   void answer(int hub, AskHandOver request, boolean allSaved, boolean clearsAsker) {
     followRoster();
     reports.answer(hub, request, allSaved, written == null ? 0 : written.doneEpoch(), clearsAsker);
