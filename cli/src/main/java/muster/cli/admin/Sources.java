@@ -96,7 +96,10 @@ final class Sources {
   /** What the hub holds if it is one of those hubs of that branch, and otherwise nothing. */
   Frontier heldByOneOf(List<String> names, Roster tip) throws IOException {
     return hub != null
-            && Hubs.use(hub, client -> names.contains(client.status().hub()) && reachEpochOf(tip, client.roster()))
+            && Hubs.use(
+                hub,
+                client ->
+                    names.contains(client.status().hub()) && reachEpochOf(tip, client.roster()))
         ? Hubs.use(hub, HubClient::frontier)
         : Frontier.of(List.of());
   }

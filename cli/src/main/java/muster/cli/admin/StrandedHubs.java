@@ -27,7 +27,9 @@ final class StrandedHubs {
       List<String> stranded =
           tip.hubs().stream()
               .filter(hub -> tip.quorum().contains(hub.id()))
-              .filter(hub -> next.hubs().stream().noneMatch(kept -> kept.id() == hub.id() && kept.key().equals(hub.key())))
+              .filter(hub ->
+                  next.hubs().stream()
+                      .noneMatch(kept -> kept.id() == hub.id() && kept.key().equals(hub.key())))
               .map(HubInfo::name)
               .toList();
       if (givesUp || tip.isAbandonedByAny(tips) || stranded.size() <= tip.quorum().crashes()) {
@@ -48,7 +50,8 @@ final class StrandedHubs {
             "Stop writing to those hubs, export again, and give that to --seen.");
       }
       notes.add(
-          danger + " Keep their disks until `muster ingest` of an export made after their last write has exited with 0.");
+          danger
+              + " Keep their disks until `muster ingest` of an export made after their last write has exited with 0.");
     }
     return notes;
   }
@@ -56,6 +59,7 @@ final class StrandedHubs {
   private static boolean cover(List<Frontier> exports, Frontier held) {
     return held.entries().stream()
         .filter(log -> log.unit() != UnitId.ROSTER)
-        .allMatch(log -> exports.stream().anyMatch(export -> export.sizeOf(log.unit()) >= log.size()));
+        .allMatch(
+            log -> exports.stream().anyMatch(export -> export.sizeOf(log.unit()) >= log.size()));
   }
 }

@@ -221,7 +221,15 @@ class AttachmentsTest extends OnAFreshCluster {
                 .err())
         .contains("Only h3, h4 may have");
     assertThat(
-            site.sign("resolve-fork", "--hub", site.dir("h3"), "--seen", early, "--keep", kept, "--force")
+            site.sign(
+                    "resolve-fork",
+                    "--hub",
+                    site.dir("h3"),
+                    "--seen",
+                    early,
+                    "--keep",
+                    kept,
+                    "--force")
                 .exitedWith(2)
                 .err())
         .contains("The export lacks records");

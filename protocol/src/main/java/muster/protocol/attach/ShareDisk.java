@@ -48,8 +48,8 @@ public interface ShareDisk {
   boolean commit(String draft, ShareName share);
 
   /**
-   * The hub's note on hand-overs. Null if it has never written one.
-   * A note that has been lost is empty.
+   * The hub's note on hand-overs. Null if it has never written one. A note that has been lost is
+   * empty.
    *
    * @throws IOException if that cannot be told
    */
