@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The rows are void, and Overruled lists only denied ones. A fix must widen that query in the merge, the index and the JavaScript checker, and has not been tried.
 
+**Design, not tried.** Version 2 of Overruled should treat a row as denied if the sheet record that would make it count is denied. Rows of an import that has no sheet record must stay out, or an abandoned import would stop goes.
+
 **Test.** `UnheardUnitsTest.soDoesAClosureWhoseSheetRecordIsDenied`, which is expected to fail.

@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A denied record raises no `look_alike`, and Overruled reads only the exact key. A fix must widen that query in the merge, the index and the JavaScript checker, and has not been tried.
 
+**Design, not tried.** Version 2 of Overruled should also list denied records under the keys that `look_alike` takes for the same. `DeniedReports` would judge the unit's say by the key that was asked for, and `resolve` must be able to supersede them.
+
 **Test.** `UnheardUnitsTest.aDeniedClosureUnderAnotherSpellingStopsAGo`, which is expected to fail.

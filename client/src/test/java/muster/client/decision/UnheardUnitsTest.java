@@ -15,6 +15,7 @@ import muster.client.sheet.ImportRequest;
 import muster.client.sheet.TableFile;
 import muster.proof.check.Checker;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -143,6 +144,34 @@ class UnheardUnitsTest {
         new WriteGrant(List.of(KeyArea.EVERYTHING), List.of(), List.of(), WriteGrant.NO_QUOTA));
 
     assertThat(unmet()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/late-entry-hides-denied-closure.md")
+  void anOlderReportThatIsEnteredLaterHidesNoDeniedClosure() throws IOException {
+    narrowTheTeam();
+    team.save(
+        SET.formatted("closed"),
+        "{'kind':'road','key':'R12','op':'set','value':'open','time':%d}"
+            .formatted(cluster.nowMillis() - 3 * 3_600_000L));
+
+    assertThat(unmet()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/go-passes-denied-correction-of-delivery.md")
+  void stockThatADeniedCorrectionMovesToAnotherKeyIsNotTaken() throws IOException {
+    RecordId mistake = team.save(ADD.formatted(500));
+    cluster.grant(team, WriteGrant.UNLIMITED);
+    cluster.grant(
+        team,
+        new WriteGrant(
+            List.of(new KeyArea("supply", "water")), List.of(), List.of(), WriteGrant.NO_QUOTA));
+    team.save(
+        "{'kind':'supply','key':'rice','op':'add','value':500,'supersedes':['%s']}"
+            .formatted(mistake));
+
+    assertThat(desk.takes("T1", WATER, 1_000)).isFalse();
   }
 
   @AfterEach
