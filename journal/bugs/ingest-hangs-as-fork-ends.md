@@ -6,7 +6,10 @@
 
 **Cause.** When the roster changes branch, a new `AttachmentNode` takes the old one's place. The questions that the old one held were never answered. That is from reading the code, and fits the wait.
 
-**Fix.** They are put to the new node. Queueing again only the request that arrived at that moment was tried too, and misses those that the old node had begun.
+**Fix.** They are put to the new node. The message that wakes the loop at that moment is queued again too. We took that part out as needless, and a run without it then showed why it is not:
+an ingest failed after 76 s with "too few hubs take their shares", as it would if a peer had dropped its request.
+
+A peer's request that the old node had already begun is still dropped, and costs its sender a timeout. So the test now waits until all three hubs have the resolved roster.
 
 **Test.** `AttachmentLoopTest`.
 

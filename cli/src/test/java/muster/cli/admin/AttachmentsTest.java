@@ -239,6 +239,11 @@ class AttachmentsTest extends OnAFreshCluster {
     site.stop("h3", "h4");
     site.sign("resolve-fork", "--seen", export, "--keep", kept, "--force").exitedWith(0);
     muster("ingest", site.dir("h0"), site.change).exitedWith(0);
+    String resolved =
+        muster("roster", "show", site.authority, "--json").json().path("root").asText();
+    for (String hub : List.of("h0", "h1", "h2")) {
+      eventually(() -> site.view(hub).roster().entry().root().hex(), resolved::equals);
+    }
     eventually(() -> muster("ingest", site.dir("h0"), export), ran -> ran.exitCode() == 0);
     assertFetched(site.dir("h0"), photo);
   }

@@ -293,6 +293,10 @@ public final class AttachmentLoop implements AutoCloseable {
       inputBytes.release(input == null ? 0 : input.bytes);
       Roster roster = view().roster();
       if (!roster.equals(last) && !roster.hasPrefix(last.entry())) {
+        if (input != null) {
+          // It goes to the node of the new branch.
+          inputs.add(new Input(0, input.action));
+        }
         return;
       }
       last = roster;
