@@ -177,7 +177,9 @@ export class Roster {
     demand(this.release === '0.4', 'grants need release 0.4');
     demand(units.every((id) => this.units.has(id)), 'the unit is not enrolled');
     demand(units.every((id) => ended.every(({ cutOff }) => cutOff.unit === id && cutOff.size > 0n)), 'a cut-off has no record of its unit');
-    units.forEach((id) => (this.units.get(id).grants = { present, ended }));
+    for (const unit of units.map((id) => this.units.get(id))) {
+      unit.grants = { present, ended, ever: [...(unit.grants?.ever ?? []), present, ...ended.map((one) => one.grant)] };
+    }
   }
 
   resolveFork(tips) {

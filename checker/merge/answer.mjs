@@ -5,6 +5,7 @@ import { agree, highest, idOrder } from './order.mjs';
 import { rowsOf } from './rows.mjs';
 import { groupsOf, select } from './select.mjs';
 
+export const WITH_PENDING = 13;
 const MIB = 2 ** 20;
 const MAX_DENIED_BYTES = 8192;
 const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void', 'denied'];
@@ -24,7 +25,9 @@ export const placeOf = (r) => ({ series: r.optional(seriesOf), id: r.optional(re
 
 function queryOf(r) {
   const version = r.version(2);
-  const type = QUERY_TYPES[r.u8()];
+  const first = r.u8();
+  const pending = first === WITH_PENDING;
+  const type = QUERY_TYPES[pending ? r.u8() : first];
   demand(type, 'unknown type of query');
   const about = type === 'unit' ? { unit: r.unit(), from: r.varint() } : { keys: { kind: r.text(128), key: r.text(1024), exact: r.bool() } };
   if (type === 'newest') Object.assign(about, { until: r.i64(), anyChange: r.bool() });
@@ -33,7 +36,9 @@ function queryOf(r) {
   const [limit, flags] = [r.upTo(10_000), r.u8()];
   demand(limit > 0 && flags <= 3, 'a page has no rows, or unknown flags');
   const after = r.optional(placeOf);
-  return { version, type, ...about, limit, blobs: flags % 2 === 1, abridged: flags >= 2, after };
+  const mayCountPending = version > 1 && about.keys?.exact && !['select', 'contested', 'old doubts'].includes(type);
+  demand(!pending || mayCountPending, 'pending records cannot count in that query');
+  return { version, pending, type, ...about, limit, blobs: flags % 2 === 1, abridged: flags >= 2, after };
 }
 
 export const parseQuery = (data) => parse(data, queryOf);
@@ -88,10 +93,12 @@ const seriesOrder = (a, b) => textOrder(a.kind, b.kind) || textOrder(a.key, b.ke
 const absentFirst = (a, b, order) => (a && b ? order(a, b) : Boolean(a) - Boolean(b));
 const placeOrder = (a, b) => absentFirst(a.series, b.series, seriesOrder) || absentFirst(a.id, b.id, idOrder);
 
+const seenBy = ({ pending }, records) => (pending ? records.withPending() : records);
+
 /** The rows of one page, and the place after which the next starts if a row is left. */
 export function pageOf(records, query) {
   const selected = query.type === 'select' ? select(records, query) : null;
-  const rows = (query.grouping ? [] : selected?.rows ?? rowsOf(records, query))
+  const rows = (query.grouping ? [] : selected?.rows ?? rowsOf(seenBy(query, records), query))
     .map((row) => ({ ...row, place: { series: query.type === 'unit' ? null : row.series, id: row.record?.id } }))
     .filter((row) => query.version > 1 || !isTooLong(row, query))
     .filter(({ place }) => !query.after || placeOrder(place, query.after) > 0)
@@ -123,6 +130,17 @@ function firstDoubted(records, { keys, after }, next) {
   return doubted.filter((series) => keys.exact || isOnPage(series)).sort(seriesOrder).slice(0, 1).map(({ key }) => key);
 }
 
+/** The key of an Overruled query, if pending records would change its value or its first doubt. */
+function changedByPending(records, { keys, version }) {
+  const values = (pending) => answerBytes(records, { type: 'values', keys, version, pending, limit: 2, abridged: true });
+  return keys.exact && !values(false).equals(values(true)) ? [keys.key] : [];
+}
+
+function noticeOn(records, query, next) {
+  if (query.type === 'values') return firstDoubted(seenBy(query, records), query, next);
+  return query.type === 'overruled' ? changedByPending(records, query) : [];
+}
+
 export function answerBytes(records, query) {
   const { rows, next, selected } = pageOf(records, query);
   const results = rows.flatMap((row, i) => {
@@ -132,7 +150,7 @@ export function answerBytes(records, query) {
     return [join([0], seriesBytes(row.series), list(entries.map(({ record }) => reportBytes(record, query.blobs))))];
   });
   const page = join(list(results), optional(next, placeBytes));
-  const doubted = query.type === 'values' && query.version > 1 ? firstDoubted(records, query, next) : [];
-  if (doubted.length > 0) return join([2], list(doubted.map(bytes)), list([]), list([]), page);
+  const noted = query.version > 1 ? noticeOn(records, query, next) : [];
+  if (noted.length > 0) return join([2], list(noted.map(bytes)), list([]), list([]), page);
   return selected ? join([2], summaryBytes(selected, rows, query), page) : join([1], page);
 }

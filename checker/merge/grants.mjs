@@ -1,5 +1,6 @@
 // "Grants" in docs/queries.md.
 
+const RIGHTS = ['writes', 'supersedes', 'counts'];
 const has = (areas, kind, key) => areas.some((area) => ['*', kind].includes(area.kind) && key.startsWith(area.prefix));
 
 function allowsPlainly({ writes, supersedes, counts }, { op, kind, key }) {
@@ -9,7 +10,11 @@ function allowsPlainly({ writes, supersedes, counts }, { op, kind, key }) {
 /** Whether one grant allows all that another does. */
 export const includes = (grant, other) =>
   grant.quota >= other.quota &&
-  ['writes', 'supersedes', 'counts'].every((right) => other[right].every(({ kind, prefix }) => has(grant[right], kind, prefix)));
+  RIGHTS.every((right) => other[right].every(({ kind, prefix }) => has(grant[right], kind, prefix)));
+
+/** All their areas, with no quota. */
+export const together = (grants) =>
+  ({ ...Object.fromEntries(RIGHTS.map((right) => [right, grants.flatMap((grant) => grant[right])])), quota: Infinity });
 
 /** But for the quota. */
 export function allows(grant, record) {

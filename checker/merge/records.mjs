@@ -2,7 +2,7 @@
 import { idText } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';
-import { allows, canSupersede, includes } from './grants.mjs';
+import { allows, canSupersede, includes, together } from './grants.mjs';
 import { byId, groupBy } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
@@ -25,12 +25,17 @@ export class Records {
   #byId = new Map();
   #entries;
   #listing;
+  #logs;
+  #countsPending;
+  #withPending;
 
   /**
    * `logs` has the records of each of the frontier's entries but the roster's, each with its `id`.
    * `roster` has `units`, and `hasSecondCutOffRule`. `version` is that of the queries that it is to answer.
    */
-  constructor(logs, roster, version) {
+  constructor(logs, roster, version, countsPending = false) {
+    this.#logs = logs;
+    this.#countsPending = countsPending;
     this.version = version;
     this.roster = roster;
     const entries = logs.filter((log) => log.length > 0).map((log) => log.map((record) => this.#take(record)));
@@ -49,6 +54,11 @@ export class Records {
     this.#findSuperseders();
     this.sheets = new Sheets(this, () => true);
     this.series.forEach((series) => this.#judge(series));
+  }
+
+  /** The same records, if the pending ones counted. */
+  withPending() {
+    return (this.#withPending ??= new Records(this.#logs, this.roster, this.version, true));
   }
 
   #take(parsed) {
@@ -109,7 +119,8 @@ export class Records {
 
   /** Gives each record of a limited unit the grants that cover it and have room for it. */
   #findGrants(unit, logs) {
-    const { grants } = this.roster.units.get(unit);
+    const { grants, cutOff: revoked } = this.roster.units.get(unit);
+    const pending = grants && this.#countsPending && !revoked ? [together(grants.ever)] : [];
     for (const log of grants ? logs : []) {
       let used = 0;
       for (const record of log) {
@@ -117,7 +128,7 @@ export class Records {
         const ended = grants.ended.filter(({ cutOff }) => this.liesIn(record.id, cutOff) && isBelowEnd(cutOff));
         used += record.quotaBytes;
         record.cutOffs = ended.length;
-        record.grants = [grants.present, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
+        record.grants = [grants.present, ...pending, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
         if (!record.grants.some((grant) => allows(grant, record))) record.status = 'denied';
       }
     }

@@ -4,7 +4,7 @@ import { execFileSync } from 'node:child_process';
 import { test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { bytes, hex, i64, join, list, sha256, varint } from '../codec.mjs';
-import { QUERY_TYPES, answerBytes, pageOf, parseQuery, placeBytes } from '../merge/answer.mjs';
+import { QUERY_TYPES, WITH_PENDING, answerBytes, pageOf, parseQuery, placeBytes } from '../merge/answer.mjs';
 import { CAUSES } from '../merge/doubts.mjs';
 import { hasEveryPage } from '../pages.mjs';
 import { idText } from '../record.mjs';
@@ -113,8 +113,10 @@ function queriesOn({ story, below, selections }, records) {
     ['unit', i64(unit), [below(3)]],
     ...Array.from({ length: selections }, (_, i) => ['select', keys(i > 0 ? '' : KEYS[0], i === 0), randomSelection((choices) => choices[below(choices.length)])]),
   ];
-  return subjects.flatMap(([type, ...fields]) => {
-    const page = (limit, flags, after) => join([records.version, QUERY_TYPES.indexOf(type)], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
+  const plain = subjects.map(([type, ...fields]) => [[QUERY_TYPES.indexOf(type)], ...fields]);
+  const pending = ['values', 'doubts', 'history', 'counts'].map((type) => [[WITH_PENDING, QUERY_TYPES.indexOf(type)], keys(KEYS[0], true)]);
+  return [...plain, ...(records.version > 1 && story.grants.size > 0 ? pending : [])].flatMap((fields) => {
+    const page = (limit, flags, after) => join([records.version], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
     const short = page(1 + below(3), below(4));
     const { next } = pageOf(records, parseQuery(short));
     return [page(100, 2), ...(next ? [short, page(2, 1, next)] : [])];

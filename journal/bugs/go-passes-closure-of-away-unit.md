@@ -12,6 +12,8 @@ An honest unit and a thief do write the same records, which was the reason for l
 
 A grant that ended before the unit's first saved record is not stored, so `GrantHistory` reads the roster's log. If such a unit was unlimited, `roster set` first signs that grant, so that the log has it. With `--keep 0` it does not, since the authority has then ruled on the unit's past. The first try took every unit for once unlimited, unless its grant had the time of its enrolment. That overrode the ruling, and misread rosters of 0.4.0.
 
+That rule missed four cases, and [another has replaced it](../pending-records.md).
+
 **Test.** `UnheardUnitsTest`. `GrantCommandsTest.aGoListsDeniedReportsOnItsKeys` demanded the wrong go. It is now `aDecisionListsAndHeedsTheDeniedReportsOfAUnitThatWasAway`, and demands the same list and a no-go. `SealedKindsTest.aGoOpensTheErasableReportsThatItListsAndEraseNamesIt` now narrows with `--keep 0`, so that it still has its go.
 
 **Cost.** A thief can block the keys that the stolen unit ever had, until it is revoked. An unlimited unit that 0.4.0 narrowed before any of its records was saved still blocks nothing. A denied delivery blocks takes too, since only each unit's last denied record is shown.

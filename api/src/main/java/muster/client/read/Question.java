@@ -90,6 +90,9 @@ public record Question(
     }
   }
 
+  /** The same as if pending records counted. See {@link Query.WithPending}. */
+  public record WithPending(Subject asked) implements Subject {}
+
   /** A unit's records from a position on. */
   public record UnitFrom(String unit, long from) implements Subject {}
 
@@ -151,7 +154,12 @@ public record Question(
     };
   }
 
-  private Question about(Subject other) {
+  /** It must be a question on one key. */
+  public Question withPending() {
+    return about(new WithPending(subject));
+  }
+
+  public Question about(Subject other) {
     return new Question(other, limit, blobs, rendered, cursor, version);
   }
 
@@ -187,6 +195,10 @@ public record Question(
       case Selected(Keyed keyed, Filter filter, Grouping grouping) -> {
         about(keyed).addTo(parameters);
         parameters.putAll(SelectParameters.of(filter, grouping));
+      }
+      case WithPending(Subject asked) -> {
+        about(asked).addTo(parameters);
+        parameters.put("pending", "true");
       }
       case OverruledOn(String kind, String key) -> {
         parameters.put("kind", kind);

@@ -75,7 +75,8 @@ final class FileAnswers {
       }
       whole &= Objects.equals(query.page().after(), expected);
       expected = answer.next();
-      results.addAll(answer.results());
+      // What only would be must not pass for what is.
+      results.addAll(query instanceof Query.WithPending ? List.of() : answer.results());
     }
     whole &= expected == null;
     doubted.stream()
@@ -140,6 +141,8 @@ final class FileAnswers {
               + (select.history() ? " --history" : "")
               + SelectParameters.options(select);
       case Query.Overruled overruled -> describe(overruled.keys()) + ", overruled reports";
+      case Query.WithPending(Query asked) ->
+          describe(asked, names) + ", if pending records counted";
       case Query.Doubts doubts -> describe(doubts.keys()) + ", doubts";
       case Query.Newest newest -> describe(newest.keys()) + ", newest report";
       case Query.Counts counts -> describe(counts.keys()) + ", counts";

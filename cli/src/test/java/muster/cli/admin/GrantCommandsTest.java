@@ -99,7 +99,8 @@ class GrantCommandsTest extends OnAFreshCluster {
     site.submit("h0").exitedWith(0);
 
     String out = decide().exitedWith(1).out();
-    assertThat(out).contains("NO-GO", "u1 #1 is outside", "u1 #2 is outside");
+    assertThat(out)
+        .contains("NO-GO", "If they counted: it is contested", "If they counted: there are only 2");
     assertThat(out.lines().filter(line -> line.contains("its unit's grant")))
         .satisfiesExactly(
             line -> assertThat(line).contains("road R1 set mined, from u1"),

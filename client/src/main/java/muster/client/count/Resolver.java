@@ -13,7 +13,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.api.Names;
 import muster.client.decision.CheckedRead;
-import muster.client.decision.DeniedReports;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
 import muster.client.decision.ProvedRows;
@@ -23,6 +22,7 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
 import muster.io.json.CanonicalJson;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -30,11 +30,10 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
-import muster.proof.merge.Report;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
-import muster.proof.roster.ReleaseLevel;
-import muster.proof.roster.Roster;
 
 /**
  * Gives one key a value, and leaves it neither contested nor in doubt. On a sum that is a count.
@@ -89,8 +88,13 @@ public final class Resolver {
   private List<FieldRecord> records(
       UnitFolder unit, CheckedRead read, CountBasis basis, ReadWait during) throws IOException {
     List<Result> values = read.firstPage(values()).results();
-    List<Result> doubted = doubted(read);
+    List<Result> doubted = doubted(read, doubts());
     Op op = opOf(values, doubted);
+    List<Result> reported = new ArrayList<>(values);
+    if (mayShowPending(read)) {
+      reported.addAll(read.firstPage(values().withPending()).results());
+      doubted.addAll(doubted(read, doubts().withPending()));
+    }
     Stocktake found =
         op == Op.ADD ? Stocktake.parse(keys.kind(), keys.text(), json, List.of(), null) : null;
     boolean keepsSetValue =
@@ -98,8 +102,8 @@ public final class Resolver {
     // A count ends the doubts on a sum. With no sum, they are on repeats, which are superseded.
     boolean hasNoSum = found == null && !has(values, Op.ADD);
     List<Result> targets =
-        Stream.of(values.stream().filter(row -> isOwn(row, Op.SET)), doubted.stream(), denied(read))
-            .<Result>flatMap(rows -> rows)
+        Stream.concat(reported.stream().filter(row -> isOwn(row, Op.SET)), doubted.stream())
+            .distinct()
             .filter(row -> !(keepsSetValue && isOwn(row, Op.SET)))
             .filter(row -> row.series().op() != Op.ADD || (hasNoSum && isOwn(row, Op.ADD)))
             .toList();
@@ -150,10 +154,10 @@ public final class Resolver {
   }
 
   /** The records and values in doubt. A hub of 0.3 gives them bare, and lists sums of zero. */
-  private List<Result> doubted(CheckedRead read) throws IOException {
+  private List<Result> doubted(CheckedRead read, Question doubts) throws IOException {
     List<Result> doubted = new ArrayList<>();
     read.visit(
-        doubts(),
+        doubts,
         row -> {
           if (!(row instanceof Result.Sum sum && sum.total().signum() == 0)) {
             doubted.add(row instanceof Result.Doubt doubt ? doubt.subject() : row);
@@ -162,13 +166,11 @@ public final class Resolver {
     return doubted;
   }
 
-  /** The denied reports that stand in the way of a go. */
-  private Stream<Report> denied(CheckedRead read) throws IOException {
-    Roster roster = read.proof().roster();
-    Question overruled = Question.of(new Question.OverruledOn(keys.kind(), keys.text()));
-    return roster.allows(ReleaseLevel.V0_4)
-        ? new DeniedReports(read.firstPage(overruled), roster).unsettled()
-        : Stream.empty();
+  /** Pending records too must be settled, or no go would follow. An old hub cannot show them. */
+  private static boolean mayShowPending(CheckedRead read) {
+    Bytes signed = read.file().reads().getFirst().attestation().query();
+    return read.proof().roster().hasPendingGrants()
+        && Query.decode(signed.toArray()).version() != QueryVersion.V1;
   }
 
   /** Of a key with both a {@code set} value and a sum that matters, a number settles the sum. */

@@ -61,6 +61,8 @@ record AskedQueries(HubReads hub, UnitIds unitIds) {
               history
                   ? new Query.History(Keys.one(kind, key), Page.FIRST)
                   : new Query.Values(Keys.one(kind, key), Page.FIRST));
+      case Question.WithPending(Question.Subject asked) ->
+          query instanceof Query.WithPending(Query signed) && asks(asked, signed);
       case Question.OverruledOn(String kind, String key) ->
           query.equals(new Query.Overruled(Keys.one(kind, key), Page.FIRST));
       case Question.DoubtsOn(String kind, String key) ->

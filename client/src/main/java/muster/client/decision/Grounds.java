@@ -17,15 +17,18 @@ import muster.proof.codec.MalformedException;
 import muster.proof.file.Answers;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
+import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +39,12 @@ public final class Grounds {
   private final Verdict.Valid verdict;
 
   /** The first page of each answer, by its question with {@link Page#FIRST}. */
-  private final Map<Query, Bytes> firstPages = new LinkedHashMap<>();
+  private final Map<Query, Bytes> firstPages;
 
-  private final Set<QueryVersion> versions = EnumSet.noneOf(QueryVersion.class);
+  private final Set<QueryVersion> versions;
   private final LaterRecords later;
   private final OpenedReports opened;
+  private final boolean countsPending;
 
   Grounds(ProofFile file, Verdict.Valid verdict) {
     this(file, verdict, signedIn(file), LaterRecords.NONE, new OpenedReports(RecordOpener.NONE));
@@ -56,6 +60,9 @@ public final class Grounds {
     this.file = file;
     this.verdict = verdict;
     this.later = later;
+    firstPages = new LinkedHashMap<>();
+    versions = EnumSet.noneOf(QueryVersion.class);
+    countsPending = false;
     List<Bytes> queries = Answers.of(file.reads()).queries();
     MalformedException.require(queries.size() == answers.size(), "a query has no answer");
     for (int i = 0; i < queries.size(); i++) {
@@ -65,6 +72,16 @@ public final class Grounds {
         firstPages.putIfAbsent(query.with(Page.FIRST), answers.get(i));
       }
     }
+  }
+
+  private Grounds(Grounds same, boolean countsPending) {
+    opened = same.opened;
+    file = same.file;
+    verdict = same.verdict;
+    later = same.later;
+    firstPages = same.firstPages;
+    versions = same.versions;
+    this.countsPending = countsPending;
   }
 
   private static List<Bytes> signedIn(ProofFile file) {
@@ -136,7 +153,16 @@ public final class Grounds {
   }
 
   Answer values(Item item) {
-    return answer(new Query.Values(item.keys(), Page.FIRST), item);
+    Answer all = answer(new Query.Values(item.keys(), Page.FIRST), item);
+    return countsPending ? withoutLog(all) : all;
+  }
+
+  /** A pending log entry says nothing against a value. */
+  private static Answer withoutLog(Answer values) {
+    Series last = Place.seriesOf(values.next());
+    return new Answer(
+        values.results().stream().filter(row -> !(row instanceof Result.Log)).toList(),
+        last != null && last.op() == Op.LOG ? null : values.next());
   }
 
   /**
@@ -234,16 +260,19 @@ public final class Grounds {
     return answer(new Query.Overruled(item.keys(), Page.FIRST), item);
   }
 
-  /** Decisions before version 5 heeded none. */
-  DeniedReports denied(Item item, Occasion occasion) {
-    return new DeniedReports(
-        occasion.isBeforeFifthVersion() ? new Answer(List.of(), null) : overruled(item),
-        verdict.roster());
+  /** Whether the key would read otherwise if pending records counted. */
+  boolean hasPending(Item item) {
+    return overruled(item).summary() != null;
+  }
+
+  /** The answers as they would then be, which were read only for such keys. */
+  Grounds withPending() {
+    return new Grounds(this, true);
   }
 
   /** The signed answer to exactly this question, so that a hub cannot answer an easier one. */
   private Answer answer(Query question, Item item) {
-    Bytes read = firstPages.get(question);
+    Bytes read = firstPages.get(countsPending ? new Query.WithPending(question) : question);
     if (read == null) {
       throw unanswered(item);
     }
@@ -287,11 +316,6 @@ public final class Grounds {
         && !occasion.isBeforeFifthVersion()
         && verdict.roster().allows(ReleaseLevel.V0_4)) {
       return "this hub answers by the rules of release 0.4.0, which miss some doubts; upgrade it, or ask another hub";
-    }
-    DeniedReports denied = denied(item, occasion);
-    String uncounted = denied.changeSum() ? denied.objectionToSum(counts(item)) : null;
-    if (uncounted != null) {
-      return uncounted;
     }
     // A thief may also have brought a look-alike sum to zero.
     Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);

@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.api.TokenGrant;
 import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
@@ -24,6 +25,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.roster.ReleaseLevel;
@@ -121,14 +123,20 @@ final class GroundsReader {
     }
     List<Attested> reads = new ArrayList<>(file.reads());
     Hash proof = file.proof().hash();
-    for (Keys keys : terms.judged().stream().map(Item::keys).filter(later::changesSum).toList()) {
+    for (Item item : terms.judged().stream().filter(one -> later.changesSum(one.keys())).toList()) {
+      Keys keys = item.keys();
+      List<Question> questions = new ArrayList<>();
       if (LaterRecords.mayHaveCounts(read)) {
-        reads.add(
-            signed(Question.of(new Question.CountsOn(keys.kind(), keys.text())), proof).attested());
+        questions.add(Question.of(new Question.CountsOn(keys.kind(), keys.text())));
       }
       if (later.needsHistory(keys)) {
-        Question history = Question.historyOf(keys.kind(), keys.text()).withLimit(Page.MAX_LIMIT);
-        reads.add(signed(history, proof).attested());
+        questions.add(Question.historyOf(keys.kind(), keys.text()).withLimit(Page.MAX_LIMIT));
+      }
+      for (Question question : questions) {
+        reads.add(signed(question, proof).attested());
+        if (read.hasPending(item)) {
+          reads.add(signed(question.withPending(), proof).attested());
+        }
       }
     }
     return new ProofFile(file.proof(), reads);
@@ -237,6 +245,7 @@ final class GroundsReader {
       return List.of(hub.prove(first));
     }
     List<Reading> readings = new ArrayList<>();
+    Map<Question, Item> firsts = new LinkedHashMap<>(questions);
     ReadOptions options = first;
     while (!questions.isEmpty()) {
       Map.Entry<Question, Item> asked = questions.pollFirstEntry();
@@ -256,17 +265,28 @@ final class GroundsReader {
       }
       options = ReadOptions.RECENT.citing(Hash.fromHex(reading.evidence().proofHash()));
       Item item = asked.getValue();
-      if (asked.getKey().subject() instanceof Question.Keyed(String kind, String key, _, _)
-          && terms.judged().contains(item)
-          && Grounds.needsLastChange(reading.evidence().decoded())) {
-        questions.put(Question.of(new Question.NewestOn(kind, key, Long.MAX_VALUE, true)), item);
-      } else if (asked.getKey().subject() instanceof Question.OverruledOn(String kind, String key)
-          && terms.judged().contains(item)
-          && DeniedReports.needsCounts(reading.evidence().decoded())) {
-        questions.put(Question.of(new Question.CountsOn(kind, key)), item);
+      if (terms.judged().contains(item)) {
+        Stream<Question> onItem =
+            firsts.keySet().stream().filter(one -> item.equals(firsts.get(one)));
+        following(asked.getKey().subject(), reading.evidence().decoded(), onItem)
+            .forEach(next -> questions.put(next, item));
       }
     }
     return readings;
+  }
+
+  /** What else must be asked of a key after this answer, given its first questions. */
+  private static Stream<Question> following(
+      Question.Subject asked, Answer answer, Stream<Question> firsts) {
+    return switch (asked) {
+      case Question.Keyed(String kind, String key, _, _) when Grounds.needsLastChange(answer) ->
+          Stream.of(Question.of(new Question.NewestOn(kind, key, Long.MAX_VALUE, true)));
+      case Question.OverruledOn _ when answer.summary() != null ->
+          firsts.filter(one -> !one.subject().equals(asked)).map(Question::withPending);
+      case Question.WithPending(Question.Subject inner) ->
+          following(inner, answer, firsts).map(Question::withPending);
+      default -> Stream.empty();
+    };
   }
 
   private Reading ask(Question question, ReadOptions options) throws IOException {

@@ -76,7 +76,9 @@ record LaterRecords(List<Later> records) {
   boolean fit(List<Item> judged, Grounds signed) {
     for (Keys keys : records.stream().map(later -> keysOf(later.record())).distinct().toList()) {
       Item item = judged.stream().filter(one -> one.keys().equals(keys)).findFirst().orElse(null);
-      if (item == null || !fit(item, signed)) {
+      if (item == null
+          || !fit(item, signed)
+          || (signed.hasPending(item) && !fit(item, signed.withPending()))) {
         return false;
       }
     }

@@ -17,7 +17,6 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Comparison;
 import muster.proof.merge.Match;
-import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -94,18 +93,6 @@ public record Requirement(Item item, Comparison comparison) {
       }
     }
     return objection(new Answer(rows, answer.next()), occasion);
-  }
-
-  /** For a report that does not count. Its age is no matter, and it is not opened. */
-  boolean isSurelyMetBy(Report denied, Occasion occasion) {
-    var alone =
-        new Result.Latest(
-            denied.series(),
-            List.of(new Candidate(denied.id(), denied.timeMillis(), denied.content())));
-    return limitsAge()
-        || (!denied.isPlaceholder()
-            && !needsOpening(alone)
-            && objectionToOne(alone, occasion) == null);
   }
 
   /** An object in the clear may be only part of a field. */
@@ -187,15 +174,21 @@ public record Requirement(Item item, Comparison comparison) {
     if (rule == null || limitsAge()) {
       return null;
     }
-    List<Result> values = grounds == null ? List.of() : grounds.values(item).results();
     boolean hidden =
-        values.isEmpty()
-            ? !rule.clear().contains(comparison.field())
-            : values.stream()
-                .anyMatch(row ->
-                    row instanceof Result.Log
-                        || (row instanceof Result.Latest set && needsOpening(set)));
+        asksWhatIsHidden(grounds == null ? List.of() : grounds.values(item).results(), rule)
+            || (grounds != null
+                && grounds.hasPending(item)
+                && asksWhatIsHidden(grounds.withPending().values(item).results(), rule));
     return hidden ? rule : null;
+  }
+
+  private boolean asksWhatIsHidden(List<Result> values, RosterChange.ProtectKind rule) {
+    return values.isEmpty()
+        ? !rule.clear().contains(comparison.field())
+        : values.stream()
+            .anyMatch(row ->
+                row instanceof Result.Log
+                    || (row instanceof Result.Latest set && needsOpening(set)));
   }
 
   boolean limitsAge() {

@@ -36,6 +36,10 @@ public record Terms(
   /** Little enough that a decision which quotes them twice, escaped, still fits a record. */
   static final int MAX_CHARS = 65_536;
 
+  private static final String PENDING =
+      "a grant denies records that bear on it. Settle the key with `muster resolve`, or have the"
+          + " authority admit them or revoke their unit. If they counted: ";
+
   /** Reads terms as users write them. Throws {@link IllegalArgumentException} with advice. */
   public static Terms parse(
       String ref,
@@ -169,7 +173,7 @@ public record Terms(
               one.limitsAge(),
               grounds,
               now,
-              answer -> objectionTo(one, answer, Objects.requireNonNull(grounds), now)));
+              answer -> one.objection(answer, now, Objects.requireNonNull(grounds).opened())));
     }
     for (Take one : takes) {
       note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));
@@ -200,12 +204,6 @@ public record Terms(
     return !oneHub && !occasion.isBeforeFourthVersion() && proof.roster().allows(ReleaseLevel.V0_4);
   }
 
-  private static @Nullable String objectionTo(
-      Requirement one, Answer values, Grounds grounds, Occasion now) {
-    String why = one.objection(values, now, grounds.opened());
-    return why != null ? why : grounds.denied(one.item(), now).objectionTo(one, values, now);
-  }
-
   private static void note(List<Decision.Unmet> unmet, String what, @Nullable String why) {
     if (why != null) {
       unmet.add(new Decision.Unmet(what, why));
@@ -232,6 +230,20 @@ public record Terms(
     if (grounds == null) {
       return "it could not be read";
     }
+    String why = objectionIn(grounds, item, dated, occasion, test);
+    if (why != null || occasion.isBeforeFifthVersion() || !grounds.hasPending(item)) {
+      return why;
+    }
+    String otherwise = objectionIn(grounds.withPending(), item, dated, occasion, test);
+    return otherwise == null ? null : PENDING + otherwise;
+  }
+
+  private static @Nullable String objectionIn(
+      Grounds grounds,
+      Item item,
+      boolean dated,
+      Occasion occasion,
+      Function<Answer, @Nullable String> test) {
     String doubt = occasion.isFirstVersion() ? null : grounds.doubt(item, occasion);
     if (doubt != null) {
       return doubt;

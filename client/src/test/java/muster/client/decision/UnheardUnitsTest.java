@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A go, and the units whose word a grant or a full disk keeps out of the values. */
 class UnheardUnitsTest {
@@ -57,7 +56,7 @@ class UnheardUnitsTest {
   void aClosureFromAUnitThatWasAwayStopsAGoUntilItIsResolved(int padding) throws IOException {
     narrowTheTeam();
     team.save(SET.formatted("closed" + " ".repeat(padding)));
-    assertThat(unmet()).singleElement().asString().contains("team #0", "muster resolve");
+    assertThat(unmet()).singleElement().asString().contains("a grant denies", "muster resolve");
 
     desk.resolve(R12, "\"open\"");
     assertThat(unmet()).isEmpty();
@@ -121,7 +120,6 @@ class UnheardUnitsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/go-passes-denied-closure-of-look-alike.md")
   void aDeniedClosureUnderAnotherSpellingStopsAGo() throws IOException {
     narrowTheTeam();
     team.save(SET.formatted("closed").replace("R12", "r12"));
@@ -130,7 +128,6 @@ class UnheardUnitsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/go-passes-closure-in-denied-sheet.md")
   void soDoesAClosureWhoseSheetRecordIsDenied() throws IOException {
     Path file = Files.writeString(temp.resolve("roads.csv"), "road,state\nR12,closed\n");
     MemoryImports.at(team, null, new Random(1))
@@ -147,7 +144,6 @@ class UnheardUnitsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/late-entry-hides-denied-closure.md")
   void anOlderReportThatIsEnteredLaterHidesNoDeniedClosure() throws IOException {
     narrowTheTeam();
     team.save(
@@ -159,7 +155,6 @@ class UnheardUnitsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/go-passes-denied-correction-of-delivery.md")
   void stockThatADeniedCorrectionMovesToAnotherKeyIsNotTaken() throws IOException {
     RecordId mistake = team.save(ADD.formatted(500));
     cluster.grant(team, WriteGrant.UNLIMITED);

@@ -23,7 +23,7 @@ final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts causes sheets counts candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof"
-          + " query_version where after before near count total sum by";
+          + " pending query_version where after before near count total sum by";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   private static final String REPLY = "format have";
@@ -37,8 +37,9 @@ final class ReadParameters {
   private ReadParameters() {}
 
   static Question question(Request request) throws ApiException {
+    Question.Subject subject = narrowed(subject(request), request);
     return new Question(
-        narrowed(subject(request), request),
+        request.flag("pending") ? new Question.WithPending(subject) : subject,
         limit(request),
         request.flag("blobs"),
         !request.flag("canonical_only"),

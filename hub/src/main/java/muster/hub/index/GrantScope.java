@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.merge.Revocation;
@@ -65,6 +66,13 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
         reaches,
         cutOffs,
         !lacked.isEmpty() && grants.cutOffsOfWiderGrants().anyMatch(lacked::contains));
+  }
+
+  /** With one more grant, which covers these segments to their ends. */
+  GrantScope with(WriteGrant grant, List<Span> segments) {
+    Reach whole = new Reach(grant, endingAt(segments, _ -> Long.MAX_VALUE));
+    return new GrantScope(
+        Stream.concat(reaches.stream(), Stream.of(whole)).toList(), cutOffs, lacksCutOff);
   }
 
   /** The group's records in the series are denied from this position on. */

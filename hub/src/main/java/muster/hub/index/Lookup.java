@@ -46,6 +46,9 @@ final class Lookup {
       case Query.Select select -> {
         return QuestionReader.answer(select, source);
       }
+      case Query.WithPending(Query asked) -> {
+        return source.answerWithPending(asked);
+      }
       case Query.Contested contested -> {
         return new ContestedReader(contested, source).answer();
       }
@@ -70,6 +73,10 @@ final class Lookup {
       }
     }
     Answer rows = page.build();
+    if (query instanceof Query.Overruled overruled
+        && source.scope().withPending().countsPending()) {
+      return rows.notingPending(overruled, other -> new Lookup(other, source).answer());
+    }
     return query instanceof Query.Values values && values.version() != QueryVersion.V1
         ? rows.noting(firstDoubt(values, rows.next()))
         : rows;
@@ -177,7 +184,7 @@ final class Lookup {
       case Query.Newest _, Query.Counts _ -> op == Op.ADD;
       case Query.Sheets _ -> op == Op.SHEET;
       case Query.Select select -> select.reads(op);
-      case Query.History _, Query.Unit _ -> true;
+      case Query.History _, Query.Unit _, Query.WithPending _ -> true;
     };
   }
 

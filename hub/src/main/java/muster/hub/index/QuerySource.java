@@ -14,6 +14,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
@@ -152,6 +153,13 @@ final class QuerySource implements AutoCloseable {
   <T> T withSeries(Series series, Function<OpenSeries, T> reader) {
     try (StoreView view = store.view()) {
       return reader.apply(new OpenSeries(this, view, series));
+    }
+  }
+
+  /** Answers in the scope where pending records count, with the work that this read has left. */
+  Answer answerWithPending(Query asked) {
+    try (QuerySource wider = new QuerySource(store, scope.withPending(), logs, tables)) {
+      return new Lookup(asked, wider.answering(asked).limitedTo(workLeft).pacedBy(pace)).answer();
     }
   }
 

@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.proof.log.Entry;
 import muster.proof.merge.Revocation;
 import muster.proof.roster.Roster;
+import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ final class Scope {
   private final AtomicLong epochGuess = new AtomicLong(Long.MAX_VALUE);
 
   private final Roster roster;
+  private boolean countsPending;
+  private @Nullable Scope withPending;
 
   /** An empty scope, with room for about so many segments. {@link Scopes} fills it. */
   Scope(Roster roster, int segments) {
@@ -132,6 +136,38 @@ final class Scope {
   /** The segment's records below this position are in the frontier, and not excluded. */
   long standingEnd(int segment) {
     return segment < standingEnds.length ? standingEnds[segment] : 0;
+  }
+
+  /** Whether it was made by {@link #withPending}, and gives some unit a further grant. */
+  boolean countsPending() {
+    return countsPending;
+  }
+
+  /** A full scope, with each unit's {@link Roster#pendingGrant}. */
+  synchronized Scope withPending() {
+    if (withPending == null) {
+      withPending = roster.hasPendingGrants() ? copyWithPending() : this;
+    }
+    return withPending;
+  }
+
+  private Scope copyWithPending() {
+    Scope wider = new Scope(roster, 0);
+    wider.countsPending = true;
+    wider.withSeveralSegments.putAll(withSeveralSegments);
+    wider.lackingCutOff.addAll(lackingCutOff);
+    wider.units = units;
+    wider.ends = ends;
+    wider.standingEnds = standingEnds;
+    wider.inUnitOrder = inUnitOrder;
+    wider.segmentCount = segmentCount;
+    grants.forEach((id, limits) -> {
+      WriteGrant pending = roster.pendingGrant(id);
+      wider.grants.put(
+          id,
+          pending == null ? limits : limits.with(pending, Objects.requireNonNull(unit(id)).all()));
+    });
+    return wider;
   }
 
   boolean hasGrants() {

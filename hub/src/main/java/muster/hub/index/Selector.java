@@ -283,7 +283,9 @@ final class Selector {
       this.flags = selection.flagsOf(series);
       this.range = range;
       this.visitor = visitor;
-      this.question = new VerdictCache.Question(Bytes.of(series), selection, source.version());
+      this.question =
+          new VerdictCache.Question(
+              Bytes.of(series), selection, source.version(), scope.countsPending());
     }
 
     void visit(SeriesStretch stretch, Predicate<Group> groups) {

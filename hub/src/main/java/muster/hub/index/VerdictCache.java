@@ -21,7 +21,7 @@ final class VerdictCache {
   private static final int BYTES_PER_ITEM = 250;
 
   /** All that a judgement depends on, beside its stretch and its dependencies. */
-  record Question(Bytes series, Selection selection, QueryVersion version) {}
+  record Question(Bytes series, Selection selection, QueryVersion version, boolean countsPending) {}
 
   /**
    * @param selected null if no record is

@@ -31,6 +31,8 @@ final class Queries {
           new Page(limit, question.blobs(), cursor == null ? null : cursor.after())
               .in(question.version());
       return switch (question.subject()) {
+        case Question.WithPending(Question.Subject asked) ->
+            new Query.WithPending(of(question.about(asked), cursor, proof));
         case Question.Keyed(String kind, String text, boolean exact, boolean history) -> {
           Keys keys = new Keys(kind, text, exact);
           yield history ? new Query.History(keys, page) : new Query.Values(keys, page);

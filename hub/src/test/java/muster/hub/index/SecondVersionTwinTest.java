@@ -69,6 +69,35 @@ class SecondVersionTwinTest {
     assertThat(causes).containsExactlyInAnyOrder(Cause.values());
   }
 
+  /** The two sorts of answer come in turn, so that neither may be given the other's verdicts. */
+  @Test
+  void andWhenPendingRecordsCount() {
+    int noticed = 0;
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+      RandomLogs logs = RandomLogs.withDetails(seed);
+      Index index = logs.index(new MemoryHome());
+      Roster limited = logs.withGrants(logs.revocations(seed % 3).getLast());
+      for (Cut held : logs.deliveries(6)) {
+        IndexTest.catchUp(index, logs.holdings(held));
+        Cut at = new Cut(held.logs(), limited);
+        for (Query query :
+            List.of(
+                new Query.Values(KEY, Page.FIRST),
+                new Query.Doubts(KEY, Page.FIRST),
+                new Query.History(KEY, Page.FIRST),
+                new Query.Counts(KEY, Page.FIRST),
+                new Query.Newest(KEY, Long.MAX_VALUE, false, Page.FIRST))) {
+          compare(index, new Query.WithPending(query), at, seed);
+          compare(index, query, at, seed);
+        }
+        Query overruled = new Query.Overruled(KEY, Page.FIRST);
+        compare(index, overruled, at, seed);
+        noticed += at.merge(overruled).summary() == null ? 0 : 1;
+      }
+    }
+    assertThat(noticed).isGreaterThan(SEEDS / 10);
+  }
+
   /** Each step changes one record's worth, which is where a kept verdict is most easily wrong. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

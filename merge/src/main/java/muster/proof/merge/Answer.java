@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One page of the answer to a query. It depends on the query and the frontier alone.
  *
  * @param next where the following page resumes; null on the last page
- * @param summary null unless the query is a {@link Query.Select}, or its values are in doubt
+ * @param summary null unless the query is a {@link Query.Select}, or there is a notice
  */
 public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSummary summary) {
   public static final int VERSION = 1;
@@ -28,7 +29,22 @@ public record Answer(List<Result> results, @Nullable Place next, @Nullable RowSu
 
   /** These values with notice of their doubts, so that nobody can cut those from a proof unseen. */
   public Answer noting(Answer doubts) {
-    List<String> keys = doubts.results.stream().map(row -> row.series().key()).toList();
+    return noting(doubts.results.stream().map(row -> row.series().key()).toList());
+  }
+
+  /** These overruled reports, with a notice if pending records would change their key. */
+  public Answer notingPending(Query.Overruled query, Function<Query, Answer> answers) {
+    Query values = query.compared();
+    return values == null
+            || answers
+                .apply(values)
+                .hash()
+                .equals(answers.apply(new Query.WithPending(values)).hash())
+        ? this
+        : noting(List.of(query.keys().text()));
+  }
+
+  private Answer noting(List<String> keys) {
     return keys.isEmpty()
         ? this
         : new Answer(results, next, new RowSummary(List.of(), List.of(), keys));

@@ -35,12 +35,19 @@ public final class FrontierRecords {
   private final boolean hasSuspects;
   private final Map<Long, UnitBranches> units;
   private final QueryVersion version;
+  private final boolean countsPending;
 
   /**
    * @param roster the frontier's own: only its cut-offs, grants and names are used
    * @throws IllegalArgumentException if the records of an entry are not held
    */
   public FrontierRecords(HeldRecords held, Frontier frontier, Roster roster) {
+    this(held, frontier, roster, false);
+  }
+
+  private FrontierRecords(
+      HeldRecords held, Frontier frontier, Roster roster, boolean countsPending) {
+    this.countsPending = countsPending;
     this.held = held;
     this.frontier = frontier;
     this.roster = roster;
@@ -56,12 +63,18 @@ public final class FrontierRecords {
     roster = same.roster;
     hasSuspects = same.hasSuspects;
     units = same.units;
+    countsPending = same.countsPending;
     this.version = version;
   }
 
   /** The same records, by the rules of that version. */
   FrontierRecords in(QueryVersion other) {
     return new FrontierRecords(this, other);
+  }
+
+  /** As a {@link Query.WithPending} sees them. */
+  FrontierRecords withPending() {
+    return new FrontierRecords(held, frontier, roster, true).in(version);
   }
 
   QueryVersion version() {
@@ -78,7 +91,7 @@ public final class FrontierRecords {
         unit,
         _ -> {
           List<Entry> entries = unit == UnitId.ROSTER ? List.of() : frontier.entriesOf(unit);
-          return new UnitBranches(held, unit, entries, roster);
+          return new UnitBranches(held, unit, entries, roster, countsPending);
         });
   }
 

@@ -40,12 +40,18 @@ final class PageFiller implements RowSource {
     if (query instanceof Query.Select select) {
       return SelectedRows.answer(select, this);
     }
+    if (query instanceof Query.WithPending(Query asked)) {
+      return new PageFiller(asked, records.withPending()).answer();
+    }
     if (query instanceof Query.Unit unit) {
       addUnit(unit);
     } else {
       records.seriesFor(query).takeWhile(_ -> !page.closed()).forEach(this::add);
     }
     Answer rows = page.build();
+    if (query instanceof Query.Overruled overruled && records.roster().hasPendingGrants()) {
+      return rows.notingPending(overruled, other -> new PageFiller(other, records).answer());
+    }
     return query instanceof Query.Values values && values.version() != QueryVersion.V1
         ? rows.noting(firstDoubt(values, rows.next()))
         : rows;
@@ -99,7 +105,7 @@ final class PageFiller implements RowSource {
           case Query.Contested _ -> op == Op.SET;
           case Query.Newest _, Query.Counts _ -> op == Op.ADD;
           case Query.Sheets _ -> op == Op.SHEET;
-          case Query.History _, Query.Unit _, Query.Select _ -> true;
+          case Query.History _, Query.Unit _, Query.Select _, Query.WithPending _ -> true;
         };
     if (!wanted) {
       return;
@@ -108,7 +114,8 @@ final class PageFiller implements RowSource {
     switch (query) {
       case Query.Values _, Query.Contested _ -> addValue(series);
       case Query.Overruled _ -> addOverruled(series);
-      case Query.History _, Query.Unit _, Query.Select _ -> list(series, series.all());
+      case Query.History _, Query.Unit _, Query.Select _, Query.WithPending _ ->
+          list(series, series.all());
       case Query.Requested asked -> list(series, series.standing().filter(one -> isOf(asked, one)));
       case Query.Newest asked -> addNewest(series, asked);
       case Query.Counts _ -> list(series, new MergedSum(series).openCounts());

@@ -11,6 +11,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** A question about the records at or below a frontier, and which page of its answer is wanted. */
@@ -67,9 +68,53 @@ public sealed interface Query {
     /** A larger row gives way to a placeholder, so that no unit can swell others' decisions. */
     static final int MAX_DENIED_BYTES = 8192;
 
+    /** A key's {@code set} value and its sum, which come before any log entry. */
+    private static final int COMPARED_ROWS = 2;
+
     @Override
     public Overruled with(Page other) {
       return new Overruled(keys, other);
+    }
+
+    /** The answer has a notice if pending records change these. Null if it never has one. */
+    public @Nullable Values compared() {
+      return keys.exact() && version() != QueryVersion.V1
+          ? new Values(keys, Page.first(COMPARED_ROWS).abridging().in(version()))
+          : null;
+    }
+  }
+
+  /**
+   * What a query of one key would give if each unit had its {@link Roster#pendingGrant}, so that
+   * the denied records on which the authority has yet to rule counted.
+   */
+  record WithPending(Query asked) implements Query {
+    public WithPending {
+      Keys keys = asked.keys();
+      MalformedException.require(
+          keys != null
+              && keys.exact()
+              && asked.version() != QueryVersion.V1
+              && !(asked instanceof Select
+                  || asked instanceof Contested
+                  || asked instanceof WithPending)
+              && !(asked instanceof Doubts doubts && doubts.rules() != DoubtRules.THIRD),
+          "pending records count only in a query of one key, by the present rules, with no filter");
+    }
+
+    @Override
+    public Page page() {
+      return asked.page();
+    }
+
+    @Override
+    public @Nullable Keys keys() {
+      return asked.keys();
+    }
+
+    @Override
+    public WithPending with(Page other) {
+      return new WithPending(asked.with(other));
     }
   }
 
@@ -239,8 +284,13 @@ public sealed interface Query {
   }
 
   default void write(Encoder out) {
-    out.u8(version().number());
+    writeSubject(out.u8(version().number()));
+    page().write(out);
+  }
+
+  private void writeSubject(Encoder out) {
     switch (this) {
+      case WithPending(Query asked) -> asked.writeSubject(out.u8(13));
       case Values values -> values.keys().write(out.u8(0));
       case History history -> history.keys().write(out.u8(1));
       case Unit unit -> out.u8(2).i64(unit.unit()).varint(unit.from());
@@ -272,12 +322,16 @@ public sealed interface Query {
         out.i64(newest.untilMillis()).bool(newest.anyChange());
       }
     }
-    page().write(out);
   }
 
   static Query read(Decoder in) {
     QueryVersion version = QueryVersion.of(in.u8());
-    return switch (in.u8()) {
+    int type = in.u8();
+    return type == 13 ? new WithPending(read(in.u8(), in, version)) : read(type, in, version);
+  }
+
+  private static Query read(int type, Decoder in, QueryVersion version) {
+    return switch (type) {
       case 0 -> new Values(Keys.read(in), Page.read(in, version));
       case 1 -> new History(Keys.read(in), Page.read(in, version));
       case 2 -> new Unit(in.i64(), in.varint(), Page.read(in, version));

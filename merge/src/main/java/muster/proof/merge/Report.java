@@ -174,11 +174,6 @@ public record Report(
         details);
   }
 
-  /** Whether it stands for a denied record that was too long to show. */
-  public boolean isPlaceholder() {
-    return isDenied() && content.value().equals(TOO_LONG);
-  }
-
   /** Says who wrote it and when, and nothing else. */
   Report asPlaceholder() {
     Content content = new Content(TOO_LONG, 0, Hash.ZERO, null);

@@ -37,9 +37,11 @@ public final class UnitBranches {
   private final long[] standing;
   private final boolean suspect;
   private final @Nullable Grants grants;
+  private final @Nullable WriteGrant pending;
   private final List<Covering> ended;
 
-  UnitBranches(HeldRecords held, long unit, List<Entry> entries, Roster roster) {
+  UnitBranches(
+      HeldRecords held, long unit, List<Entry> entries, Roster roster, boolean countsPending) {
     Revocation revocation = Revocation.of(roster, unit);
     this.held = held;
     this.entries = entries;
@@ -61,6 +63,7 @@ public final class UnitBranches {
         Revocation.standingSizes(
             entries, revocation, entry -> withCutOff.contains(entries.indexOf(entry)));
     grants = roster.grants(unit);
+    pending = countsPending ? roster.pendingGrant(unit) : null;
     suspect =
         revocation != null
             ? withCutOff.isEmpty()
@@ -83,7 +86,7 @@ public final class UnitBranches {
 
   /** Whether a grant that covers the record, and has room for it, passes a test. */
   boolean isGranted(PlacedRecord record, Predicate<WriteGrant> test) {
-    if (grants == null) {
+    if (grants == null || (pending != null && test.test(pending))) {
       return true;
     }
     long position = record.id().position();

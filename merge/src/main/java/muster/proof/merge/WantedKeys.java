@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the series that bear on some queries, and remembers those that look like their keys. */
 final class WantedKeys {
@@ -39,13 +40,23 @@ final class WantedKeys {
       } else {
         prefixes.add(keys);
       }
-      Query implied = query instanceof Query.Values values ? values.firstDoubt() : query;
-      if (keys.exact() && implied instanceof Query.Doubts doubts) {
+      Query.Doubts doubts = doubtsBehind(query);
+      if (keys.exact() && doubts != null) {
         alike
             .computeIfAbsent(doubts.rules(), _ -> new HashMap<>())
             .put(folded(keys.kind(), keys.text(), doubts.rules()), new TreeSet<>());
       }
     }
+  }
+
+  private static Query.@Nullable Doubts doubtsBehind(@Nullable Query query) {
+    return switch (query) {
+      case Query.Doubts doubts -> doubts;
+      case Query.Values values -> values.firstDoubt();
+      case Query.Overruled overruled -> doubtsBehind(overruled.compared());
+      case Query.WithPending(Query asked) -> doubtsBehind(asked);
+      case null, default -> null;
+    };
   }
 
   boolean wants(Series series) {

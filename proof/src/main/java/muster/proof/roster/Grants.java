@@ -64,6 +64,13 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
         used);
   }
 
+  /** All their areas, with no quota. */
+  WriteGrant together() {
+    return Stream.concat(Stream.of(present), ended.stream().map(Ended::grant))
+        .reduce(
+            new WriteGrant(List.of(), List.of(), List.of(), WriteGrant.NO_QUOTA), WriteGrant::or);
+  }
+
   /** The cut-offs beneath which a record can do what the present grant does not allow. */
   public Stream<Entry> cutOffsOfWiderGrants() {
     return ended.stream()

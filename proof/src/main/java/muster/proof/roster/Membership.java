@@ -51,6 +51,7 @@ final class Membership {
   final List<RosterChange.ProtectKind> protectionChanges = new ArrayList<>();
   final Map<String, RosterChange.ProtectKind> protections = new LinkedHashMap<>();
   final Map<Long, Grants> grants = new HashMap<>();
+  final Map<Long, WriteGrant> everGranted = new HashMap<>();
   long maxAgeMillis;
   ReleaseLevel release;
   RevokedTokens revokedTokens = RevokedTokens.NONE;
@@ -78,6 +79,7 @@ final class Membership {
     expected.addAll(other.expected);
     orders.addAll(other.orders);
     grants.putAll(other.grants);
+    everGranted.putAll(other.everGranted);
     protectionChanges.addAll(other.protectionChanges);
     protections.putAll(other.protections);
     maxAgeMillis = other.maxAgeMillis;
@@ -145,7 +147,11 @@ final class Membership {
               .allMatch(cutOff -> cutOff.unit() == unit && cutOff.size() > 0),
           "a grant's cut-off must have records of its unit");
     }
-    change.units().forEach(unit -> grants.put(unit, change.grants()));
+    WriteGrant granted = change.grants().together();
+    for (long unit : change.units()) {
+      grants.put(unit, change.grants());
+      everGranted.merge(unit, granted, WriteGrant::or);
+    }
   }
 
   private void revokeTokens(RevokeTokens change) {

@@ -265,6 +265,23 @@ public final class Roster {
     return Objects.requireNonNullElse(grants(unit), Grants.UNLIMITED).present();
   }
 
+  /**
+   * Every area that the unit has ever been granted, with no quota. Its denied records that this
+   * allows are pending: it may have been away when its grant ended. Null if it can have none.
+   */
+  public @Nullable WriteGrant pendingGrant(long unit) {
+    WriteGrant ever = members.everGranted.get(unit);
+    return ever == null
+            || Objects.requireNonNull(unit(unit)).revoked()
+            || presentGrant(unit).includes(ever)
+        ? null
+        : ever;
+  }
+
+  public boolean hasPendingGrants() {
+    return members.grants.keySet().stream().anyMatch(unit -> pendingGrant(unit) != null);
+  }
+
   /** How each protected kind is protected now. */
   public Collection<RosterChange.ProtectKind> protections() {
     return Collections.unmodifiableCollection(members.protections.values());
