@@ -8,7 +8,7 @@ A saved file has at least `W - b = f + b + 1` honest holders in its epoch. A hub
 each epoch since the last finished hand-over have said yes, an honest holder of every file has. An emptied hub says yes with nothing to show, so it [counts with the silent](bugs/emptied-hub-ends-hand-over.md) until it has its shares back. Only `b` hubs that are in reach may be passed over. With none passed over, a stolen retired hub could block every later hand-over.
 
 Shares of an upload that broke off must not block it. A file is left out only if the hubs that were heard cannot rebuild it, and they and the silent ones are fewer than the `k + f` that a saved file had. The old
-rule counted every hub that was ever retired as silent, so one leftover could have blocked for good.
+rule counted every hub that was ever retired as silent, so one leftover could have blocked for good. A yes that leaves such a file out [names the silent hubs](bugs/one-cut-link-ends-hand-over.md), and counts only while those are down.
 
 ## Remembering it
 

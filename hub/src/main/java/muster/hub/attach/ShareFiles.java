@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.proof.cache.BoundedCache;
+import muster.proof.crypto.Hash;
 import muster.protocol.attach.ShareDisk;
 import muster.protocol.share.ShareName;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,6 @@ public final class ShareFiles implements ShareDisk {
   private static final Pattern NAME =
       Pattern.compile("[0-9a-f]{64}-[0-9a-f]{16}-[0-7][0-9a-f]{7}-[0-9a-f]{16}");
   private static final int MAX_CACHED_NAMES = 100_000;
-  private static final int FOLDERS = 256;
   private static final String NOTE = "hand-over";
 
   private interface Job<T> {
@@ -74,15 +74,19 @@ public final class ShareFiles implements ShareDisk {
   }
 
   @Override
-  public Listing shares(ShareName after, int limit) {
+  public Listing shares(ShareName after, Hash lastFile, int limit) {
     List<ShareName> names = new ArrayList<>();
     boolean whole = true;
-    for (int folder = folderOf(after); folder < FOLDERS && names.size() < limit; folder++) {
+    int lastFolder = folderOf(ShareName.before(lastFile));
+    for (int folder = folderOf(after); folder <= lastFolder && names.size() < limit; folder++) {
       NavigableSet<ShareName> listing = listing(folder);
       if (listing == null) {
         whole = false;
       } else {
-        listing.tailSet(after, false).stream().limit(limit - names.size()).forEach(names::add);
+        listing.tailSet(after, false).stream()
+            .takeWhile(name -> name.hash().compareTo(lastFile) <= 0)
+            .limit(limit - names.size())
+            .forEach(names::add);
       }
     }
     return new Listing(names, whole);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import muster.proof.crypto.Hash;
 import muster.protocol.attach.ShareDisk;
 import muster.protocol.share.ShareName;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +42,12 @@ public final class MemoryShareDisk implements ShareDisk {
   }
 
   @Override
-  public Listing shares(ShareName after, int limit) {
+  public Listing shares(ShareName after, Hash lastFile, int limit) {
     return new Listing(
-        shares.tailMap(after, false).keySet().stream().limit(listingsFail ? 0 : limit).toList(),
+        shares.tailMap(after, false).keySet().stream()
+            .takeWhile(name -> name.hash().compareTo(lastFile) <= 0)
+            .limit(listingsFail ? 0 : limit)
+            .toList(),
         !listingsFail);
   }
 

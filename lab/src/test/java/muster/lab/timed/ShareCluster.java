@@ -58,6 +58,9 @@ final class ShareCluster {
   /** Hubs whose ids differ by more have no link. */
   int reach = Integer.MAX_VALUE;
 
+  /** Nor have these pairs. */
+  final Set<Set<Integer>> cutLinks = new HashSet<>();
+
   Consumer<Attached> onSaved = _ -> {};
 
   private final TreeMap<Long, List<Runnable>> due = new TreeMap<>();
@@ -144,6 +147,7 @@ final class ShareCluster {
     public boolean reaches(int hub) {
       return hubs.get(hub).node != null
           && Math.abs(hub - id) <= reach
+          && !cutLinks.contains(Set.copyOf(List.of(hub, id)))
           && wants(hub)
           && hubs.get(hub).wants(id);
     }

@@ -134,7 +134,7 @@ public final class AttachmentNode {
     switch (message) {
       case Response response -> context.answered(hub, response);
       case AttachmentMessage.AskHandOver request ->
-          handOver.answer(hub, request, sweep.foundAllSaved(), missesNoShareAt(hub));
+          handOver.answer(hub, request, sweep.ofCleanLap(), missesNoShareAt(hub));
       case AttachmentMessage.RelayHandOver request -> handOver.relay(hub, request);
       case AttachmentMessage.AskRoom request when room.admits(request.unit(), request.bytes()) ->
           context.answer(hub, request, _ -> {});
@@ -209,7 +209,7 @@ public final class AttachmentNode {
    * Whether the hand-over is done, and this hub has itself seen its files saved by today's hubs.
    */
   public boolean hasHandedOver() {
-    return sweep.foundAllSaved() && awaitedHubs().isEmpty();
+    return sweep.ofCleanLap() != null && awaitedHubs().isEmpty();
   }
 
   /** The hubs that may lack shares of files for which this hub is then needed. */
@@ -230,7 +230,7 @@ public final class AttachmentNode {
   private boolean missesNoShareAt(int hub) {
     return (context.serves(context.self) && context.serves(hub))
         ? !refills.doubted().contains(hub)
-        : sweep.foundAllSaved();
+        : Unheard.NOBODY.equals(sweep.ofCleanLap());
   }
 
   /** Hubs that were retired together rebuild from each other what they hand over. */

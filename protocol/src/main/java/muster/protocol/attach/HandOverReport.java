@@ -15,10 +15,16 @@ record HandOverReport(Claim claim, Signature signature) {
    *
    * @param lineage that of its roster's last epoch
    * @param allSaved whether it has seen its files saved by that epoch's hubs
+   * @param unheard what that leaves open
    * @param emptied whether it may have lost files, of which it then says nothing
    * @param notedEpoch the last hand-over that its disk has as done
    */
-  record Claim(int hub, long lineage, boolean allSaved, boolean emptied, int notedEpoch) {
+  record Claim(
+      int hub, long lineage, boolean allSaved, Unheard unheard, boolean emptied, int notedEpoch) {
+    Claim withAllHeard() {
+      return new Claim(hub, lineage, allSaved, Unheard.NOBODY, emptied, notedEpoch);
+    }
+
     HandOverReport sign(SigningKey key, Roster roster) {
       return new HandOverReport(this, key.sign(message(roster)));
     }
@@ -28,7 +34,10 @@ record HandOverReport(Claim claim, Signature signature) {
     }
 
     private Encoder write(Encoder out) {
-      return out.varint(hub).i64(lineage).bool(allSaved).bool(emptied).varint(notedEpoch);
+      return unheard
+          .write(out.varint(hub).i64(lineage).bool(allSaved))
+          .bool(emptied)
+          .varint(notedEpoch);
     }
   }
 
@@ -38,6 +47,7 @@ record HandOverReport(Claim claim, Signature signature) {
             in.count(Integer.MAX_VALUE),
             in.i64(),
             in.bool(),
+            Unheard.read(in),
             in.bool(),
             in.count(Integer.MAX_VALUE)),
         Signature.read(in));

@@ -1,27 +1,45 @@
 package muster.protocol.attach;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
 import muster.protocol.attach.HandOverReport.Claim;
 import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage.AskHandOver;
 import muster.protocol.wire.AttachmentMessage.RelayHandOver;
 import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers what hubs say of the hand-over to one epoch, through others where it has no link. */
 final class HandOverReports {
   private static final int KEEPS_NO_NOTE = -1;
 
   /** {@code clearsAsker} says that the hub misses no share at the one that asked. */
-  private record DirectAnswer(HandOverReport report, boolean clearsAsker) {}
+  private record DirectAnswer(HandOverReport report, boolean clearsAsker, BitSet reached) {
+    static DirectAnswer read(Decoder in) {
+      return new DirectAnswer(
+          HandOverReport.read(in),
+          in.bool(),
+          BitSet.valueOf(in.bytes(Roster.MAX_HUBS / Byte.SIZE)));
+    }
+
+    void write(Encoder out) {
+      report.write(out);
+      out.bool(clearsAsker).bytes(reached.toByteArray());
+    }
+  }
 
   final int epoch;
 
@@ -30,12 +48,20 @@ final class HandOverReports {
   private final OwnRefill refill;
   private final long lineage;
   private final Consumer<Claim> onNews;
+
+  /** Of claims that differ only in what is unheard, one is kept. So a liar can sign only a few. */
   private final Map<Claim, HandOverReport> reports = new LinkedHashMap<>();
-  private final Set<Integer> finished = new HashSet<>();
-  private final Set<Integer> finishedWhole = new HashSet<>();
+
+  private final Map<Claim, Claim> yeses = new LinkedHashMap<>();
+
+  /** The hubs that have said yes, and have left nothing open. */
+  private final Set<Integer> settled = new HashSet<>();
+
   private final Map<Integer, Integer> notedEpochs = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
-  private final Set<Integer> relaying = new HashSet<>();
+
+  /** By peer, the hubs that it last said it has links with. */
+  private final Map<Integer, BitSet> reachedBy = new HashMap<>();
 
   HandOverReports(ShareContext context, SigningKey key, OwnRefill refill, Consumer<Claim> onNews) {
     this.refill = refill;
@@ -47,13 +73,20 @@ final class HandOverReports {
   }
 
   /** Whether that hub has seen its files saved in this epoch. */
-  boolean hasFinished(int hub) {
-    return finished.contains(hub);
+  boolean hasSaidYes(int hub) {
+    return yeses.keySet().stream().anyMatch(yes -> yes.hub() == hub);
   }
 
-  /** Whether those were all the files that it was given. */
-  boolean hasFinishedWhole(int hub) {
-    return finishedWhole.contains(hub);
+  List<Claim> yeses() {
+    return List.copyOf(yeses.values());
+  }
+
+  /** Whether more peers say that they have a link with that hub than may lie. */
+  boolean isSeenRunning(int hub) {
+    return reachedBy.entrySet().stream()
+            .filter(peer -> context.reaches(peer.getKey()) && peer.getValue().get(hub))
+            .count()
+        > context.roster.quorum().liars();
   }
 
   int notedEpoch(int hub) {
@@ -65,17 +98,26 @@ final class HandOverReports {
     return notedEpoch(hub) == epoch || notedEpoch(hub) == KEEPS_NO_NOTE;
   }
 
-  void answer(int hub, AskHandOver request, boolean allSaved, int notedEpoch, boolean clearsAsker) {
-    Claim claim = new Claim(context.self, lineage, allSaved, refill.isPending(), notedEpoch);
-    HandOverReport known = reports.get(claim);
-    HandOverReport report = known != null ? known : claim.sign(key, context.roster);
-    context.answer(
-        hub,
-        request,
-        out -> {
-          report.write(out);
-          out.bool(clearsAsker);
-        });
+  void answer(
+      int hub,
+      AskHandOver request,
+      @Nullable Unheard ofCleanLap,
+      int notedEpoch,
+      boolean clearsAsker) {
+    Claim claim =
+        new Claim(
+            context.self,
+            lineage,
+            ofCleanLap != null,
+            Objects.requireNonNullElse(ofCleanLap, Unheard.NOBODY),
+            refill.isPending(),
+            notedEpoch);
+    HandOverReport known = reports.get(claim.withAllHeard());
+    HandOverReport report =
+        known != null && known.claim().equals(claim) ? known : claim.sign(key, context.roster);
+    BitSet reached = new BitSet();
+    context.hubsInReach().forEach(reached::set);
+    context.answer(hub, request, new DirectAnswer(report, clearsAsker, reached)::write);
   }
 
   void relay(int hub, RelayHandOver request) {
@@ -90,11 +132,15 @@ final class HandOverReports {
     List<Integer> open =
         context.roster.hubs().stream()
             .map(HubInfo::id)
-            .filter(hub -> !hasFinishedWhole(hub) || notedEpoch(hub) < epoch || refill.isPending())
+            .filter(hub ->
+                !settled.contains(hub)
+                    || notedEpoch(hub) < epoch
+                    || refill.isPending()
+                    || notedEpoch(context.self) < epoch)
             .toList();
     open.stream().filter(context::reaches).filter(asked::add).forEach(this::askDirectly);
     List<Integer> far = open.stream().filter(hub -> !context.reaches(hub)).toList();
-    List<Integer> peers = context.hubsInReach().stream().filter(relaying::contains).toList();
+    List<Integer> peers = context.hubsInReach().stream().filter(reachedBy::containsKey).toList();
     if (!far.isEmpty() && !peers.isEmpty()) {
       context.ask(
           peers.get(context.random.nextInt(peers.size())),
@@ -114,17 +160,14 @@ final class HandOverReports {
         hub,
         AskHandOver::new,
         ShareContext.PROMPT_MILLIS,
-        in ->
-            in.remaining() == 0
-                ? Optional.empty()
-                : Optional.of(new DirectAnswer(HandOverReport.read(in), in.bool())),
+        in -> in.remaining() == 0 ? Optional.empty() : Optional.of(DirectAnswer.read(in)),
         answer -> {
           asked.remove(hub);
           if (answer != null && answer.isEmpty()) {
             // So answers a hub of 0.4.0 that has nothing to hand over. It needs no note.
-            count(new Claim(hub, lineage, true, false, KEEPS_NO_NOTE));
+            count(new Claim(hub, lineage, true, Unheard.NOBODY, false, KEEPS_NO_NOTE));
           } else if (answer != null && take(answer.get().report) && hub != context.self) {
-            relaying.add(hub);
+            reachedBy.put(hub, answer.get().reached);
             Claim claim = answer.get().report.claim();
             if (answer.get().clearsAsker && claim.hub() == hub) {
               refill.clearedBy(claim);
@@ -136,7 +179,8 @@ final class HandOverReports {
   /** False if it is forged, or is about other hubs. */
   private boolean take(HandOverReport report) {
     Claim claim = report.claim();
-    if (reports.containsKey(claim)) {
+    HandOverReport known = reports.get(claim.withAllHeard());
+    if (known != null && known.claim().equals(claim)) {
       return true;
     }
     if (claim.lineage() != lineage
@@ -144,18 +188,20 @@ final class HandOverReports {
         || !report.verifies(context.roster)) {
       return false;
     }
-    reports.put(claim, report);
-    count(claim);
+    if (known == null || !claim.unheard().includes(known.claim().unheard())) {
+      reports.put(claim.withAllHeard(), report);
+      count(claim);
+    }
     return true;
   }
 
   private void count(Claim claim) {
     notedEpochs.merge(claim.hub(), claim.notedEpoch(), Math::max);
     if (claim.allSaved()) {
-      finished.add(claim.hub());
+      yeses.put(claim.withAllHeard(), claim);
     }
-    if (claim.allSaved() && !claim.emptied()) {
-      finishedWhole.add(claim.hub());
+    if (claim.allSaved() && !claim.emptied() && claim.unheard().isEmpty()) {
+      settled.add(claim.hub());
     }
     if (epoch == context.roster.quorum().epoch()) {
       onNews.accept(claim);

@@ -69,23 +69,22 @@ final class OwnShares {
   }
 
   List<ShareName> namesOf(Hash file) {
-    return context.disk.shares(ShareName.before(file), MAX_OF_A_FILE).names().stream()
-        .filter(name -> name.hash().equals(file))
-        .toList();
+    return listingOf(file).names();
   }
 
   /** Whether an error keeps it from telling what it has of a file. */
   boolean cannotTellOf(Hash file) {
-    return !context.disk.shares(ShareName.before(file), 1).whole()
-        || namesOf(file).stream().anyMatch(this::isUnreadable);
+    ShareDisk.Listing listing = listingOf(file);
+    return !listing.whole() || listing.names().stream().anyMatch(this::isUnreadable);
   }
 
-  /** Up to so many names, as far as one file, of the shares that have shown no flaw. */
-  List<ShareName> undamaged(ShareName after, Hash last, int limit) {
-    return context.disk.shares(after, limit + flaws.size()).names().stream()
-        .filter(name -> name.hash().compareTo(last) <= 0 && !isDamaged(name))
-        .limit(limit)
-        .toList();
+  private ShareDisk.Listing listingOf(Hash file) {
+    return context.disk.shares(ShareName.before(file), file, MAX_OF_A_FILE);
+  }
+
+  /** How many shares have shown a flaw. */
+  int damaged() {
+    return flaws.size();
   }
 
   boolean isDamaged(ShareName name) {

@@ -127,7 +127,7 @@ final class RefillWatch {
     boolean needless =
         header == null
             ? !own.isUnreadable(name)
-            : have.size() + handOver.silentHolders(holders.heard()) < header.coding().needed();
+            : have.size() + handOver.silentHolders(holders.certain()) < header.coding().needed();
     return context.roster.quorum().hubs().stream()
         .filter(hub -> !needless && !have.contains(hub))
         .toList();

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.protocol.share.Keepers;
@@ -28,8 +30,24 @@ final class ShareCensus {
   /** A list of this length may have been cut, and says nothing from its last file on. */
   private static final int MAX_LISTED = 1_024;
 
-  /** Of one file: the hubs that have told of all their shares of it, and who has which coding. */
-  record Holders(Set<Integer> heard, Map<ShareName, Set<Integer>> byCoding) {
+  /** A hub's sound shares, and the files of which an error of its disk may hide more. */
+  private record Answer(List<ShareName> listed, Predicate<Hash> mayHide) {
+    static Answer read(Decoder in, List<ShareName> asked) {
+      List<ShareName> listed = in.bool() ? in.list(MAX_LISTED, ShareName::read) : asked;
+      if (in.remaining() == 0) {
+        return new Answer(listed, _ -> false);
+      }
+      return new Answer(listed, in.bool() ? in.list(MAX_LISTED, Hash::read)::contains : _ -> true);
+    }
+  }
+
+  /**
+   * Who has which coding of one file.
+   *
+   * @param heard the hubs that have told of all the shares of it that they can give
+   * @param certain those of them that surely have no more
+   */
+  record Holders(Set<Integer> heard, Set<Integer> certain, Map<ShareName, Set<Integer>> byCoding) {
     Set<Integer> of(ShareName name) {
       return byCoding.getOrDefault(name, Set.of());
     }
@@ -62,13 +80,12 @@ final class ShareCensus {
   static void take(
       ShareContext context, OwnShares own, List<ShareName> page, Consumer<ShareCensus> then) {
     ShareCensus census = new ShareCensus(context, then);
-    census.count(
-        context.self,
-        page,
-        Stream.concat(
-                own.undamaged(startOf(page), page.getLast().hash(), MAX_LISTED).stream(),
-                page.stream().filter(name -> !own.isDamaged(name)))
-            .toList());
+    ShareDisk.Listing here = context.disk.shares(startOf(page), page.getLast().hash(), MAX_LISTED);
+    List<ShareName> sound =
+        Stream.concat(here.names().stream(), page.stream())
+            .filter(name -> !own.isDamaged(name))
+            .toList();
+    census.count(context.self, page, new Answer(sound, _ -> !here.whole()));
     context.hubsInReach().stream()
         .filter(hub -> hub != context.self)
         .forEach(hub -> census.ask(hub, page));
@@ -76,16 +93,31 @@ final class ShareCensus {
   }
 
   static void answer(ShareContext context, OwnShares own, int hub, CompareShares request) {
-    List<ShareName> names = own.undamaged(request.after(), request.last().hash(), MAX_LISTED);
-    boolean same = digest(names).equals(request.digest());
+    ShareDisk.Listing here =
+        context.disk.shares(request.after(), request.last().hash(), MAX_LISTED + own.damaged());
+    List<ShareName> sound =
+        here.names().stream().filter(name -> !own.isDamaged(name)).limit(MAX_LISTED).toList();
+    List<Hash> unreadable =
+        here.names().stream().filter(own::isUnreadable).map(ShareName::hash).toList();
+    boolean same = digest(sound).equals(request.digest());
+    boolean namesAll = here.whole() && unreadable.size() <= MAX_LISTED;
     context.answer(
         hub,
         request,
-        out -> out.optional(same ? null : names, (all, to) -> to.list(all, ShareName::write)));
+        out -> {
+          out.optional(same ? null : sound, (all, to) -> to.list(all, ShareName::write));
+          // A hub of 0.4.0 takes an answer with this ending for silence.
+          if (!namesAll || !unreadable.isEmpty()) {
+            out.optional(
+                namesAll ? unreadable : null,
+                (all, to) -> to.list(all, (file, list) -> list.hash(file)));
+          }
+        });
   }
 
   Holders of(Hash file) {
-    return byFile.computeIfAbsent(file, _ -> new Holders(new HashSet<>(), new TreeMap<>()));
+    return byFile.computeIfAbsent(
+        file, _ -> new Holders(new HashSet<>(), new HashSet<>(), new TreeMap<>()));
   }
 
   private void ask(int hub, List<ShareName> names) {
@@ -94,11 +126,11 @@ final class ShareCensus {
         hub,
         id -> new CompareShares(id, startOf(names), names.getLast(), digest(names)),
         ShareContext.PROMPT_MILLIS,
-        in -> in.bool() ? in.list(MAX_LISTED, ShareName::read) : names,
-        listed -> {
-          if (listed != null && listed.size() < MAX_LISTED) {
-            count(hub, names, listed);
-          } else if (listed != null && !names.getFirst().hash().equals(names.getLast().hash())) {
+        in -> Answer.read(in, names),
+        answer -> {
+          if (answer != null && answer.listed.size() < MAX_LISTED) {
+            count(hub, names, answer);
+          } else if (answer != null && !names.getFirst().hash().equals(names.getLast().hash())) {
             names.stream()
                 .collect(Collectors.groupingBy(ShareName::hash, TreeMap::new, Collectors.toList()))
                 .values()
@@ -108,10 +140,11 @@ final class ShareCensus {
         });
   }
 
-  private void count(int hub, List<ShareName> asked, List<ShareName> listed) {
+  private void count(int hub, List<ShareName> asked, Answer answer) {
     Set<Hash> files = asked.stream().map(ShareName::hash).collect(Collectors.toSet());
     files.forEach(file -> of(file).heard.add(hub));
-    for (ShareName name : listed) {
+    files.stream().filter(answer.mayHide.negate()).forEach(file -> of(file).certain.add(hub));
+    for (ShareName name : answer.listed) {
       if (files.contains(name.hash())) {
         of(name.hash()).byCoding.computeIfAbsent(name, _ -> new HashSet<>()).add(hub);
       }

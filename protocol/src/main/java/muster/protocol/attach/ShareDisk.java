@@ -2,6 +2,7 @@ package muster.protocol.attach;
 
 import java.io.IOException;
 import java.util.List;
+import muster.proof.crypto.Hash;
 import muster.protocol.share.ShareName;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,12 @@ public interface ShareDisk {
   record Listing(List<ShareName> names, boolean whole) {}
 
   /** Up to so many names that sort after one. */
-  Listing shares(ShareName after, int limit);
+  default Listing shares(ShareName after, int limit) {
+    return shares(after, new Hash(-1, -1, -1, -1), limit);
+  }
+
+  /** The same, as far as the last name of one file. */
+  Listing shares(ShareName after, Hash lastFile, int limit);
 
   /**
    * Null if the share is not there, or ends before those bytes do.

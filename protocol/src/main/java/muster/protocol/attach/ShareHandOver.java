@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
@@ -68,29 +69,44 @@ final class ShareHandOver {
    * are so many shares short of rebuilding it.
    */
   boolean silenceMayHide(int lackedShares, int firstEpoch, Set<Integer> heard) {
-    int present = context.roster.quorum().epoch();
-    return IntStream.rangeClosed(Math.max(firstEpoch, Math.min(doneEpoch, present - 1)), present)
-        .mapToObj(context.roster::quorum)
+    return holdingSince(firstEpoch)
         .anyMatch(quorum ->
-            quorum.hubs().stream()
-                    .filter(hub -> !heard.contains(hub) && !isGivenUp(quorum, hub))
-                    .count()
+            silentOf(Stream.of(quorum), heard).size()
                 >= lackedShares + (quorum.epoch() < excusedEpoch ? 0 : quorum.crashes()));
   }
 
-  /** How many hubs were not heard, of those that serve or have yet to hand over. */
-  long silentHolders(Set<Integer> heard) {
-    return IntStream.rangeClosed(doneEpoch, context.roster.quorum().epoch())
-        .mapToObj(context.roster::quorum)
-        .flatMap(quorum -> quorum.hubs().stream().filter(hub -> !isGivenUp(quorum, hub)))
-        .distinct()
-        .filter(hub -> !heard.contains(hub))
-        .count();
+  /** The hubs that were not heard, of those that may have a share of such a file. */
+  List<Integer> silentSince(int firstEpoch, Set<Integer> heard) {
+    return silentOf(holdingSince(firstEpoch), heard);
   }
 
-  void answer(int hub, AskHandOver request, boolean allSaved, boolean clearsAsker) {
+  /** How many hubs were not heard, of those that serve or have yet to hand over. */
+  int silentHolders(Set<Integer> heard) {
+    return silentOf(quorumsFrom(doneEpoch), heard).size();
+  }
+
+  private List<Integer> silentOf(Stream<Quorum> quorums, Set<Integer> heard) {
+    return quorums
+        .flatMap(quorum -> quorum.hubs().stream().filter(hub -> !isGivenUp(quorum, hub)))
+        .filter(hub -> !heard.contains(hub))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<Quorum> holdingSince(int firstEpoch) {
+    int lastRetired = context.roster.quorum().epoch() - 1;
+    return quorumsFrom(Math.max(firstEpoch, Math.min(doneEpoch, lastRetired)));
+  }
+
+  private Stream<Quorum> quorumsFrom(int firstEpoch) {
+    return IntStream.rangeClosed(firstEpoch, context.roster.quorum().epoch())
+        .mapToObj(context.roster::quorum);
+  }
+
+  void answer(int hub, AskHandOver request, @Nullable Unheard ofCleanLap, boolean clearsAsker) {
     followRoster();
-    reports.answer(hub, request, allSaved, written == null ? 0 : written.doneEpoch(), clearsAsker);
+    reports.answer(
+        hub, request, ofCleanLap, written == null ? 0 : written.doneEpoch(), clearsAsker);
   }
 
   void relay(int hub, RelayHandOver request) {
@@ -99,7 +115,7 @@ final class ShareHandOver {
 
   /** A retired hub is still going through its shares, perhaps after it was given up. */
   void sawAtWork(int hub) {
-    if (!reports.hasFinished(hub)) {
+    if (!reports.hasSaidYes(hub)) {
       owing.add(hub);
     }
   }
@@ -192,12 +208,14 @@ final class ShareHandOver {
         .reduce(0, Math::max);
   }
 
-  /** A hub in reach that has not said yes is passed over only as a liar would be. */
+  /** A hub that runs and has not said yes is passed over only as a liar would be. */
   private List<Integer> awaitedOf(Quorum quorum) {
-    List<Integer> left = quorum.hubs().stream().filter(hub -> !reports.hasFinished(hub)).toList();
-    long unvouched = quorum.hubs().stream().filter(hub -> !reports.hasFinishedWhole(hub)).count();
+    FinishedHubs finished = FinishedHubs.of(quorum, reports.yeses(), this::mayRun);
+    List<Integer> left =
+        quorum.hubs().stream().filter(hub -> !finished.all().contains(hub)).toList();
+    long unvouched = quorum.hubs().stream().filter(hub -> !finished.whole().contains(hub)).count();
     if (unvouched <= quorum.crashes() + quorum.liars()
-        && left.stream().filter(this::mayBeInReach).count() <= quorum.liars()) {
+        && left.stream().filter(this::mayRun).count() <= quorum.liars()) {
       return List.of();
     }
     List<Integer> rest = left.stream().filter(hub -> !isGivenUp(quorum, hub)).toList();
@@ -226,6 +244,10 @@ final class ShareHandOver {
   private boolean wasForcedOut(int hub) {
     return IntStream.range(0, Math.min(excusedEpoch, reports.epoch))
         .anyMatch(each -> context.roster.quorum(each).contains(hub));
+  }
+
+  private boolean mayRun(int hub) {
+    return mayBeInReach(hub) || reports.isSeenRunning(hub);
   }
 
   private boolean mayBeInReach(int hub) {

@@ -11,6 +11,7 @@ import muster.proof.crypto.Hash;
 import muster.protocol.attach.ShareCensus.Holders;
 import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Goes round this hub's shares a page at a time, and learns which hubs have theirs. It offers those
@@ -43,7 +44,11 @@ final class ShareSweep {
   private boolean counting;
   private long nextAtMillis;
   private boolean lapIsClean;
-  private boolean allSaved;
+  private Unheard unheardInLap = Unheard.NOBODY;
+
+  /** Null until a lap in this epoch has been clean. */
+  private @Nullable Unheard ofCleanLap;
+
   private boolean outdated;
 
   ShareSweep(
@@ -61,11 +66,11 @@ final class ShareSweep {
   }
 
   /**
-   * Whether one lap in this epoch has listed every share, and found each earlier file saved, or
-   * beyond rebuilding.
+   * Null unless one lap in this epoch has listed every share, and found each earlier file saved, or
+   * beyond rebuilding by the hubs that it heard.
    */
-  boolean foundAllSaved() {
-    return allSaved && !outdated && epoch == context.roster.quorum().epoch();
+  @Nullable Unheard ofCleanLap() {
+    return !outdated && epoch == context.roster.quorum().epoch() ? ofCleanLap : null;
   }
 
   /** Forgets what laps have found, since there are more shares now. */
@@ -78,7 +83,8 @@ final class ShareSweep {
       outdated = false;
       epoch = context.roster.quorum().epoch();
       nextAtMillis = context.millis;
-      allSaved = false;
+      ofCleanLap = null;
+      unheardInLap = Unheard.NOBODY;
       lapIsClean = isAwaited();
       after = lapIsClean ? ShareName.LEAST : after;
     }
@@ -86,14 +92,16 @@ final class ShareSweep {
     if (!counting
         && queued.isEmpty()
         && context.millis >= nextAtMillis
-        && (context.serves(context.self) || !allSaved)) {
+        && (context.serves(context.self) || isAwaited())) {
       nextPage();
     }
   }
 
-  /** Whether somebody waits for a clean lap. */
+  /** Whether somebody waits for a clean lap, or for one that hears more hubs. */
   private boolean isAwaited() {
-    return !allSaved && (handOver.isUnderWay() || !context.serves(context.self));
+    return ofCleanLap == null
+        ? handOver.isUnderWay() || !context.serves(context.self)
+        : !ofCleanLap.isEmpty() && !handOver.awaited().isEmpty();
   }
 
   private void nextPage() {
@@ -101,7 +109,10 @@ final class ShareSweep {
     List<ShareName> page = listing.names();
     lapIsClean &= listing.whole();
     if (page.isEmpty()) {
-      allSaved |= lapIsClean;
+      if (lapIsClean && (ofCleanLap == null || !unheardInLap.includes(ofCleanLap))) {
+        ofCleanLap = unheardInLap;
+      }
+      unheardInLap = Unheard.NOBODY;
       nextAtMillis = context.millis + (after.equals(ShareName.LEAST) ? 1_000 : 0);
       lapIsClean = true;
       after = ShareName.LEAST;
@@ -125,7 +136,7 @@ final class ShareSweep {
 
   private long restMillis() {
     if (isAwaited()) {
-      return lapIsClean ? 0 : REST_MILLIS;
+      return lapIsClean && ofCleanLap == null ? 0 : REST_MILLIS;
     }
     return REST_MILLIS * context.hubsInReach().size();
   }
@@ -153,9 +164,17 @@ final class ShareSweep {
     }
     if (lacked <= 0
         || own.isUnreadable(name)
-        || handOver.silenceMayHide(lacked, firstEpoch, holders.heard())) {
+        || handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
       lapIsClean = false;
       context.host.callRetiredHubs();
+      return;
+    }
+    List<Integer> silent = handOver.silentSince(firstEpoch, holders.certain());
+    if (silent.size() >= lacked) {
+      unheardInLap = unheardInLap.and(new Unheard(silent, lacked));
+      if (!handOver.awaited().isEmpty()) {
+        context.host.callRetiredHubs();
+      }
     }
   }
 
