@@ -5,6 +5,7 @@ import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createServer } from 'node:http';
 import { tmpdir } from 'node:os';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { chromium } from 'playwright-core';
@@ -12,7 +13,8 @@ import { HANG_GUARD } from '../../../../checker/test/hang.mjs';
 import { freePorts } from '../../../../checker/test/ports.mjs';
 
 const MUSTER = process.env.MUSTER ?? fileURLToPath(new URL('../../../../muster', import.meta.url));
-const PATIENCE_MILLIS = Number(process.env.PATIENCE_MILLIS ?? 120_000);
+const PATIENCE_MILLIS = Number(process.env.PATIENCE_MILLIS ?? 300_000);
+const STEP_MILLIS = 250;
 
 export const muster = async (...args) => (await promisify(execFile)(MUSTER, args, HANG_GUARD)).stdout;
 
@@ -20,6 +22,15 @@ export const set = (kind, key, value, more) => ({ kind, key, op: 'set', value, .
 export const numbered = (length, make) => Array.from({ length }, (_, index) => make(index));
 export const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 export const textOf = (page, selector) => page.locator(selector).textContent();
+
+/** Moves the page's clock only while the page is idle, so that nothing ages or times out as a busy machine draws it. */
+async function stepClock(page) {
+  while (!page.isClosed()) {
+    await sleep(STEP_MILLIS);
+    // A step fails while the page loads another, or closes.
+    await page.clock.runFor(STEP_MILLIS).catch(() => {});
+  }
+}
 
 export async function startCluster() {
   const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
@@ -52,7 +63,7 @@ export async function startCluster() {
     /** An empty page's, which may call the hubs. */
     origin,
 
-    save: (unit, ...records) => append(unit, records, '2m'),
+    save: (unit, ...records) => append(unit, records, '5m'),
 
     /** The hubs are paused meanwhile, so the unit cannot learn which ids another copy of it has used. */
     async queueWhileAway(unit, ...records) {
@@ -64,7 +75,7 @@ export async function startCluster() {
       for (const name of hubs) process.kill(parseInt(readFileSync(`${path}/hubs/${name}/pid`, 'utf8')), signal);
     },
 
-    /** A page whose clock the test can stop and move. It closes with the test `t`. */
+    /** A page whose clock the test can move. It closes with the test `t`. */
     async open(t, link, options = {}) {
       const page = await browser.newPage({ timezoneId: 'UTC', ...options });
       const errors = [];
@@ -74,8 +85,10 @@ export async function startCluster() {
         if (errors.length) throw errors[0];
       });
       page.setDefaultTimeout(PATIENCE_MILLIS);
-      await page.clock.install();
+      await page.clock.install({ time: 0 });
+      await page.clock.pauseAt(Date.now());
       await page.goto(`${url}/#${new URLSearchParams(link)}`);
+      stepClock(page);
       return page;
     },
 

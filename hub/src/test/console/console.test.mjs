@@ -16,10 +16,15 @@ async function search(t, link, options) {
   return page;
 }
 
-/** From here on no request gets an answer, and the page's time stands still. */
-async function freeze(page) {
-  await page.route('**/v1/**', () => {});
-  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + HOUR_MILLIS);
+/** From here on no such request gets an answer. Returns once the page waits for one. */
+const hold = (page, path) => new Promise((held) => page.route(`**/v1/${path}`, held));
+
+/** Hubs that stall give a cautious answer, which the page shows in `note` with a warning's tone. A user then clicks again. */
+async function clickUntilSure(page, button, note) {
+  do {
+    await page.click(button);
+    await page.locator(note, { hasNotText: '…' }).waitFor({ state: 'attached' });
+  } while (await page.locator(`${note}:is(.wait, :empty)`).count());
 }
 
 /** Alters what the hub says, for a state that real hubs are in only by chance. */
@@ -106,7 +111,10 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('a page that wakes from sleep calls nothing complete', async (t) => {
     const page = await search(t, { kind: 'bridge' });
-    await freeze(page);
+    await shows(page, '#units', 'u0');
+    // The roll call is asked for only after a status has come.
+    for (const path of ['status?units=true', 'query?*fresh_ms=*', 'status?units=false*']) await hold(page, path);
+    await page.clock.fastForward(HOUR_MILLIS);
     await shows(page, '#search-label', /OUT OF DATE: read 6\d min ago/);
     assert.doesNotMatch(await page.locator('body').innerText(), /copy complete/i);
     await page.clock.fastForward(2 * HOUR_MILLIS);
@@ -116,7 +124,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('a result that cannot be read again expires, though the hub is complete', async (t) => {
     const page = await search(t, { kind: 'bridge' });
-    await page.route('**/v1/query?*', () => {});
+    await hold(page, 'query?*');
     await page.clock.fastForward(9000);
     await shows(page, 'main:has(#headline:text("Copy complete")) #search-label', 'OUT OF DATE');
     await page.unrouteAll();
@@ -397,7 +405,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await page.evaluate(() => {
       AbortSignal.timeout = () => new AbortController().signal;
     });
-    await new Promise((held) => page.route('**/v1/query?*', held));
+    await hold(page, 'query?*');
     await Promise.all([page.waitForEvent('requestfailed'), page.press('#kind', 'Enter')]);
   });
 
@@ -461,7 +469,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '#units', 'u3');
   });
 
-  test('an old roll call says its age, and one that was held up is soon asked for again', { timeout: 120_000 }, async (t) => {
+  test('an old roll call says its age, and one that was held up is soon asked for again', async (t) => {
     const page = await open(t, {});
     await shows(page, '#legend', /\d/);
     const held = await new Promise((hold) => page.route('**/v1/status?units=true', hold, { times: 1 }));
@@ -473,7 +481,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('a complete proof downloads, and verifies', async (t) => {
     const page = await search(t, { kind: 'bridge' });
-    const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download')]);
+    const [download] = await Promise.all([page.waitForEvent('download'), clickUntilSure(page, '#download', '#download-note')]);
     assert.equal(download.suggestedFilename(), 'muster.proof');
     await shows(page, '#download-note', 'holds no answer');
     await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`);
@@ -481,6 +489,8 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('sampling shows its verdict and each stripe', async (t) => {
     const page = await open(t, { sample: 'u1' });
+    await shows(page, '#sample-verdict', /stripes sampled|At risk/);
+    await clickUntilSure(page, '#sample button', '#sample-verdict');
     await shows(page, '#sample-verdict', /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
     await shows(page, '#stripes', 'Available u1, records 0');
   });

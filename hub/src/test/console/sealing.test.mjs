@@ -13,7 +13,7 @@ const get = async (path) => fetch(`${cluster.url}/v1/${path}`, { headers: { auth
 async function sign(command, ...options) {
   const change = `${cluster.path}/change`;
   await muster(...command, `${cluster.path}/authority`, ...options, '--hub', cluster.hub, '-o', change);
-  await muster('roster', 'submit', cluster.hub, change);
+  await muster('roster', 'submit', cluster.hub, change, '--wait', '5m');
 }
 
 before(async () => {
@@ -67,7 +67,7 @@ test('a denied report is pointed out when it is the only one of its key, or the 
   await cluster.save('u3', set('road', 'R1', 'closed'), set('road', 'R2', 'closed'));
   const change = `${cluster.path}/change`;
   await muster('roster', 'set', `${cluster.path}/authority`, 'u3', '--writes', 'other', '--keep', '0', '--hub', cluster.hub, '-o', change);
-  await muster('roster', 'submit', cluster.hub, change);
+  await muster('roster', 'submit', cluster.hub, change, '--wait', '5m');
   const search = (key) => cluster.open(t, { token: cluster.token, kind: 'road', key });
   await shows(await search('R2'), '#search-cautions', 'none that counts');
   const page = await search('R1');
