@@ -59,7 +59,7 @@ function attachment(r) {
 export function attachments(r) {
   const { encoded, sizes } = r.keeping(() => ({ sizes: r.list(64, attachment) }));
   demand(sizes.length > 0, 'a list of attachments is empty');
-  return { encoded, size: sizes.reduce((sum, size) => sum + size) };
+  return { encoded, count: sizes.length, size: sizes.reduce((sum, size) => sum + size) };
 }
 
 function device(r) {

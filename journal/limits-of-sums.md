@@ -12,6 +12,20 @@ records, so any rule gives both one answer. A warning to the writer would change
 
 [Rows with no name](rows-with-no-name.md#what-is-left) has the stories for ledgers.
 
+## The manual's other limits on units, decisions and counts
+
+| Limit | Why it stays |
+|---|---|
+| Queued records go with a restore | [Two guards were built, and the folder is a true backup](bugs/outbox-end-lost-unnoticed.md) |
+| A go waits for another unit's unsaved record | A hub that alone has a log's end could show its delivery and hide its correction. No other hub can tell, and nor can a token that may not read every kind |
+| A restored unit uses a ref again | [With a liar](bugs/liar-hides-used-ref.md), and [without](bugs/ref-takes-again-from-unread-kind.md) |
+| A cancellation misses another unit's take from another key | [It may be another truck](bugs/cancel-leaves-take-of-same-ref.md) |
+| A late report ages a key | [Two fixes were built, and each gave a wrong go](bugs/late-sheet-ages-set-key.md) |
+| A unit of 0.3 is not told of a denial | [It shows nothing that a hub says](telling-of-denied-records.md) |
+| A wrong clock in a count's first two seconds | [Two stories have the same bytes and arrival](bugs/count-swallows-record-of-wrong-clock.md) |
+| A slow clock and no hub | The proof is of 10:00, the count is dated 10:05 and the delivery 10:10. With a right clock the delivery is new. With one that is ten minutes slow it came during the counting. The records are the same |
+| Two counts with one unit, proof and amount | Two teams that end at 10:05 and 10:20 write the records of one that mistypes its `--time` and gives the count again |
+
 ## What the same review led to
 
 - Fixed: [denied closures](bugs/go-passes-closure-of-away-unit.md), [refused units](bugs/go-passes-refused-unit.md), [wrong clocks during a count](bugs/count-swallows-record-of-wrong-clock.md),

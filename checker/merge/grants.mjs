@@ -16,6 +16,13 @@ export const includes = (grant, other) =>
 export const together = (grants) =>
   ({ ...Object.fromEntries(RIGHTS.map((right) => [right, grants.flatMap((grant) => grant[right])])), quota: Infinity });
 
+/** What a record uses up of a quota. */
+export function chargeFor({ quotaBytes, origin, id, protection, attachments, value }, version) {
+  if (version === 1 || origin?.unit !== id.unit) return quotaBytes;
+  const ofEncryption = protection ? 384 + 96 * (attachments?.count ?? 0) + Math.min(value.length, protection.length) : 0;
+  return Math.max(16, quotaBytes - 50 - ofEncryption);
+}
+
 /** But for the quota. */
 export function allows(grant, record) {
   const { op, kind, key, sheet, origin, supersedes, id } = record;

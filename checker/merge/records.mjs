@@ -2,7 +2,7 @@
 import { idText } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';
-import { allows, canSupersede, includes, together } from './grants.mjs';
+import { allows, canSupersede, chargeFor, includes, together } from './grants.mjs';
 import { byId, groupBy } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
@@ -126,7 +126,7 @@ export class Records {
       for (const record of log) {
         const isBelowEnd = (cutOff) => !this.lacks(cutOff) || record.id.position < cutOff.size - 1n;
         const ended = grants.ended.filter(({ cutOff }) => this.liesIn(record.id, cutOff) && isBelowEnd(cutOff));
-        used += record.quotaBytes;
+        used += chargeFor(record, this.version);
         record.cutOffs = ended.length;
         record.grants = [grants.present, ...pending, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
         if (!record.grants.some((grant) => allows(grant, record))) record.status = 'denied';

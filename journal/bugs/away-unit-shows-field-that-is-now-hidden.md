@@ -11,4 +11,4 @@ The script also shows that [a dropped reader opens the record](dropped-reader-op
 
 **Test.** `AwayUnitTest.aFieldThatIsNoLongerClearIsNotSentInTheClear`.
 
-**Cost.** A unit parses the clear part of each protected record that it sends. A narrower `--clear` now has the backlog replaced, which can [pass a quota](late-encryption-overruns-quota.md).
+**Cost.** A unit parses the clear part of each protected record that it sends. A narrower `--clear` now has the backlog replaced.

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -33,10 +34,18 @@ public final class MemoryCluster {
 
   /** The folder has what a dispatcher reads from the disk. Clusters of one level may share it. */
   public MemoryCluster(Path folder, ReleaseLevel level) throws IOException {
-    var only = new RosterChange.NewHub("h0", "", key("h0").verifyingKey(), "localhost", 1);
+    this(folder, level, 0);
+  }
+
+  private MemoryCluster(Path folder, ReleaseLevel level, int liars) throws IOException {
+    List<RosterChange.NewHub> hubs =
+        IntStream.rangeClosed(0, 3 * liars)
+            .mapToObj(id ->
+                new RosterChange.NewHub(
+                    "h" + id, "", key("h" + id).verifyingKey(), "localhost", id + 1))
+            .toList();
     rosterLog.add(
-        new RosterChange.Genesis(
-                key("authority").verifyingKey(), Hash.ZERO, 30_000, List.of(only), 0, 0)
+        new RosterChange.Genesis(key("authority").verifyingKey(), Hash.ZERO, 30_000, hubs, 0, liars)
             .toRecord(0, level));
     this.roster = Roster.of(rosterLog);
     this.folder = folder;
@@ -54,6 +63,13 @@ public final class MemoryCluster {
 
   public MemoryCluster(Path folder) throws IOException {
     this(folder, ReleaseLevel.V0_4);
+  }
+
+  /** One hub may lie, and the one at hand says that it reaches no other. */
+  public static MemoryCluster cutOff(Path folder) throws IOException {
+    MemoryCluster cluster = new MemoryCluster(folder, ReleaseLevel.V0_4, 1);
+    cluster.hub.turnProvisional();
+    return cluster;
   }
 
   static SigningKey key(String name) {

@@ -63,7 +63,8 @@ public record WholeLog(long unit, SigningKey key, List<FieldRecord> records, Pea
   }
 
   Seal seal(Hash cluster) {
-    return Seal.of(Head.sign(cluster, key, entry(), 0));
+    long signedMillis = records.stream().mapToLong(FieldRecord::timeMillis).max().orElse(0);
+    return Seal.of(Head.sign(cluster, key, entry(), signedMillis));
   }
 
   ProvedLog proved(Hash cluster) {

@@ -10,6 +10,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 
 /** Lists the records that a change of grants would deny, and those that it would bring to life. */
@@ -103,7 +104,7 @@ final class GrantPreview {
   private void weigh(Report report) {
     FieldRecord record = report.toBlankRecord();
     long position = report.id().position();
-    used = position == lastPosition ? used : used.plus(record);
+    used = position == lastPosition ? used : used.plus(QuotaCharge.of(report.id().unit(), record));
     lastPosition = position;
     long unit = report.id().unit();
     List<WriteGrant> granted = covering(after, position);

@@ -209,16 +209,13 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-encryption-overruns-quota.md",
-      withExceptions = AssertionError.class)
   void whatItAdmittedUnderItsQuotaStillCounts() throws IOException {
     site.sign("set", "u0", "--quota=5KB", "--keep=0").exitedWith(0);
     site.submit("h0").exitedWith(0);
     site.add("u0", "60s", 1).exitedWith(0);
     protect("--erasable");
     try (Unit unit = away()) {
-      unit.append(record(REPORT));
+      unit.append(Collections.nCopies(15, record(REPORT)));
       unit.append(Collections.nCopies(100, record(WATER.formatted(1))));
     }
     Ran flushed = muster("flush", site.dir("u0"), "--wait=60s");

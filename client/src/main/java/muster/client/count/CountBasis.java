@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.decision.ProvedRows;
 import muster.client.input.RefusedException;
@@ -45,17 +46,18 @@ import muster.proof.roster.Roster;
 public final class CountBasis {
   private final Verdict.Valid proof;
   private final List<Entry> covers;
+  private final Map<Long, Long> coveredSizes;
   private final List<Entry> checked;
 
   /** By key, the stocktakes that were written with {@code set}, which a count replaces. */
   private final Map<Keys, Result> setAmounts;
 
-  private CountBasis(Verdict.Valid proof, List<Entry> checked, Map<Keys, Result> setAmounts) {
+  private CountBasis(
+      Verdict.Valid proof, List<Entry> covers, List<Entry> checked, Map<Keys, Result> setAmounts) {
     this.proof = proof;
-    this.covers =
-        proof.frontier().entries().stream()
-            .filter(entry -> entry.unit() != UnitId.ROSTER && entry.size() > 0)
-            .toList();
+    this.covers = covers;
+    this.coveredSizes =
+        covers.stream().collect(Collectors.toMap(Entry::unit, Entry::size, Math::max));
     this.checked = checked;
     this.setAmounts = setAmounts;
   }
@@ -83,7 +85,9 @@ public final class CountBasis {
   }
 
   private CountBasis believingOnlyConfirmed() {
-    return ProvedRows.takesHubsWord(proof) ? this : new CountBasis(proof, checked, Map.of());
+    return ProvedRows.takesHubsWord(proof)
+        ? this
+        : new CountBasis(proof, covers, checked, Map.of());
   }
 
   private static CountBasis unproved(ProofFile file, UnitFolder unit) {
@@ -109,7 +113,22 @@ public final class CountBasis {
         }
       }
     }
-    return new CountBasis(proof, List.of(), setAmounts);
+    List<Entry> logs =
+        proof.frontier().entries().stream()
+            .filter(entry -> entry.unit() != UnitId.ROSTER && entry.size() > 0)
+            .toList();
+    return new CountBasis(proof, logs, List.of(), setAmounts);
+  }
+
+  /** The same, but it covers nothing of those logs beyond these records. */
+  CountBasis endingAt(Set<Entry> logs, List<Report> lasts) {
+    Stream<Entry> whole = covers.stream().filter(log -> !logs.contains(log));
+    Stream<Entry> ended =
+        lasts.stream()
+            .map(Report::id)
+            .map(id -> new Entry(id.unit(), id.position() + 1, id.root()));
+    return new CountBasis(
+        proof, Stream.concat(whole, ended).distinct().sorted().toList(), checked, setAmounts);
   }
 
   /** The same, with a person's word that all else which {@code now} has came after the counting. */
@@ -117,6 +136,7 @@ public final class CountBasis {
     Set<Entry> unchanged = Set.copyOf(covers);
     return new CountBasis(
         proof,
+        covers,
         now.covers.stream().filter(entry -> !unchanged.contains(entry)).toList(),
         setAmounts);
   }
@@ -171,8 +191,7 @@ public final class CountBasis {
 
   /** Whether the record's log was long enough to have it. */
   boolean reaches(Report record) {
-    return proof.frontier().entriesOf(record.id().unit()).stream()
-        .anyMatch(entry -> record.id().position() < entry.size());
+    return record.id().position() < coveredSizes.getOrDefault(record.id().unit(), 0L);
   }
 
   List<RecordId> replacedBy(Stocktake found) {

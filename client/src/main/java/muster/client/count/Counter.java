@@ -68,14 +68,11 @@ public final class Counter {
       HubReads asked = required(hub, "--rest-later needs --hub, to see what has come.");
       CheckedRead now = readNow(found.keys(), asked, fresh);
       found =
-          found.including(historyOf(found, now).enteredAgain(seen, timeMillis, found.includes()));
+          found.including(
+              SumHistory.of(now, found).enteredAgain(seen, timeMillis, found.includes()));
       seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
     }
     return write(found, seen.recordInPlaceOf(request.replaces(), found, timeMillis), seen);
-  }
-
-  private static SumHistory historyOf(Stocktake found, CheckedRead read) {
-    return new SumHistory(read, new Series(found.kind(), found.key(), Op.ADD));
   }
 
   /** If this unit's clock is slow, what came during the counting would pass for later. */
@@ -105,10 +102,12 @@ public final class Counter {
     CheckedRead read = readNow(found.keys(), hub, fresh);
     CountBasis basis = CountBasis.of(read.file(), read.proof());
     ReadWait during = ReadWait.since(startMillis, log, hub, basis);
-    ReadWait.Moves moves = during.moves(historyOf(found, read), found);
+    CountMoment now = CountMoment.of(read, basis, during, List.of(found));
+    ReadWait.Moves moves = now.moves();
     Stocktake atRead = found.plus(moves.total()).including(moves.lastOfEachUnit());
     read.rows().requireSeries(basis.setAmountOf(found.keys()));
-    return write(found, basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
+    return write(
+        found, now.basis().record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 
   /**

@@ -6,17 +6,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.client.decision.CheckedRead;
 import muster.client.decision.OwnLog;
 import muster.client.read.HubReads;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 
 /**
  * The time in which a read waited for its hub. A count of the moment when it began will cover the
@@ -56,14 +59,27 @@ record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
 
     /** The count names these, and is in doubt if a cut-off takes one away. */
     List<String> lastOfEachUnit() {
-      Map<Long, String> last = new TreeMap<>();
-      records.forEach(move -> last.put(move.id().unit(), move.id().text()));
+      Map<Map.Entry<Series, Long>, String> last = new LinkedHashMap<>();
+      records.forEach(
+          move -> last.put(Map.entry(move.series(), move.id().unit()), move.id().text()));
       return List.copyOf(last.values());
     }
   }
 
-  /** Throws if anything else may have happened to the sum in this time. */
-  Moves moves(SumHistory sum, Stocktake found) throws IOException {
+  boolean has(Report record) {
+    return record.timeMillis() > fromMillis && record.timeMillis() <= toMillis;
+  }
+
+  /** Throws if anything else may have happened to one of the sums in this time. */
+  Moves moves(CheckedRead read, List<Stocktake> counted) throws IOException {
+    List<Report> all = new ArrayList<>();
+    for (Stocktake found : counted) {
+      all.addAll(moves(SumHistory.of(read, found), found).records);
+    }
+    return new Moves(all);
+  }
+
+  private Moves moves(SumHistory sum, Stocktake found) throws IOException {
     LateArrivals late = arrivals.ask();
     if (late.isEmpty() && !sum.hasChangeBetween(fromMillis, toMillis)) {
       return new Moves(List.of());
@@ -111,12 +127,48 @@ record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
                 + " Nothing was written. Try again, with what is true now.");
       }
     }
-    return new Moves(
+    List<Report> added =
         moves.stream()
             .filter(ReadWait::isPlain)
             .filter(move -> Collections.disjoint(counted, sameFactBy(move)))
             .filter(move -> !found.includes().contains(move.requestId()))
-            .toList());
+            .toList();
+    requireNoTwin(added, sum);
+    return new Moves(added);
+  }
+
+  /** Once a move is part of the count's amount, the merge cannot doubt it as entered twice. */
+  private static void requireNoTwin(List<Report> moves, SumHistory sum) throws IOException {
+    Map<String, List<Report>> byLabel =
+        moves.stream()
+            .filter(move -> move.details().role() != RecordRole.TAKE && !labelOf(move).isEmpty())
+            .collect(Collectors.groupingBy(ReadWait::labelOf));
+    if (byLabel.isEmpty()) {
+      return;
+    }
+    boolean[] found = {false};
+    sum.visit(other ->
+        found[0] |=
+            byLabel.getOrDefault(labelOf(other), List.of()).stream()
+                .anyMatch(move -> mayRepeat(move, other)));
+    if (found[0]) {
+      throw new SumChangedException(
+          "While the sum was read, a record came that may be a second entry of another."
+              + " Nothing was written. Try again, with what is true now.");
+    }
+  }
+
+  private static String labelOf(Report record) {
+    String name = record.details().name();
+    return Spelling.foldName(name.isEmpty() ? record.requestId() : name);
+  }
+
+  /** For two records with one label. */
+  private static boolean mayRepeat(Report move, Report other) {
+    return other.status() == Report.Status.COUNTED
+        && !other.id().equals(move.id())
+        && (amountOf(other).equals(amountOf(move))
+            || Stream.of(move, other).noneMatch(one -> one.details().name().isEmpty()));
   }
 
   /** A row may be new stock, or another version of one that was counted. */

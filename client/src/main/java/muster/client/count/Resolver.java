@@ -127,28 +127,31 @@ public final class Resolver {
     requireSeen(ended, counted, new Names(read.proof().roster()));
 
     // What the user has seen is part of the value, whatever its time.
-    BigInteger moved = BigInteger.ZERO;
-    List<String> named = new ArrayList<>();
-    if (found != null && seen.isEmpty()) {
-      for (SumHistory sum : counted) {
-        ReadWait.Moves moves =
-            during.moves(sum, keys.contains(sum.sum()) ? found : noneOf(sum.sum()));
-        moved = moved.add(moves.total());
-        named.addAll(moves.lastOfEachUnit());
-      }
-    }
+    CountMoment now =
+        found != null && seen.isEmpty()
+            ? CountMoment.of(
+                read,
+                basis,
+                during,
+                Stream.concat(Stream.of(found), lookAlikes.stream().map(Resolver::noneOf)).toList())
+            : new CountMoment(basis, new ReadWait.Moves(List.of()));
+    BigInteger moved = now.moves().total();
+    List<String> named = now.moves().lastOfEachUnit();
+
     List<FieldRecord> records = new ArrayList<>();
     for (List<RecordId> share : shares(ended)) {
       if (found == null) {
         records.add(record(op, json, during.toMillis(), share));
       } else if (records.isEmpty()) {
-        records.add(basis.record(found.plus(moved).including(named), during.fromMillis(), share));
+        records.add(
+            now.basis().record(found.plus(moved).including(named), during.fromMillis(), share));
       } else {
         records.add(record(Op.ADD, "0", during.toMillis(), share));
       }
     }
     for (Series other : lookAlikes) {
-      records.add(basis.record(noneOf(other).including(named), during.fromMillis(), List.of()));
+      records.add(
+          now.basis().record(noneOf(other).including(named), during.fromMillis(), List.of()));
     }
     return records;
   }

@@ -27,6 +27,10 @@ import muster.proof.merge.Spelling;
 record SumHistory(CheckedRead read, Series sum) {
   private static final int MAX_UNSEEN_OF_A_UNIT = 20;
 
+  static SumHistory of(CheckedRead read, Stocktake found) {
+    return new SumHistory(read, new Series(found.kind(), found.key(), Op.ADD));
+  }
+
   /**
    * Whether a record that changes the sum is dated after the one time, and no later than the other.
    */

@@ -71,6 +71,15 @@ public final class Cancellation {
           .toList();
     }
 
+    /** Whether some of what the decisions took would come back, but not all. */
+    boolean isPartial() {
+      List<Item> returned = uncancelled().stream().map(take -> Take.of(take).item()).toList();
+      return !returned.isEmpty()
+          && !decisions.stream()
+              .flatMap(one -> Objects.requireNonNull(parsed(one)).take().stream())
+              .allMatch(text -> returned.contains(Take.parse(text).item()));
+    }
+
     Taken and(Taken more) {
       return new Taken(
           Stream.concat(decisions.stream(), more.decisions.stream()).toList(),
@@ -254,6 +263,14 @@ public final class Cancellation {
         new OwnKnowledge(
             log, Stream.concat(Stream.of(Keys.one(Decision.KIND, ref)), taken).toList());
     CheckedRead read = CheckedRead.of(hub, List.of(), known, fresh);
+    Map<String, Taken> byUnit = takenIn(read, own);
+    // A lying hub could leave out one of a decision's takes, or call it cancelled.
+    return byUnit.values().stream().anyMatch(Taken::isPartial)
+        ? takenIn(read.confirming(fresh), own)
+        : byUnit;
+  }
+
+  private Map<String, Taken> takenIn(CheckedRead read, Map<String, Taken> own) throws IOException {
     Map<String, Taken> byUnit = new TreeMap<>();
     for (Report decision : takingDecisions(read)) {
       List<Report> takes = takesOf(decision, read);

@@ -33,6 +33,15 @@ import org.jspecify.annotations.Nullable;
  * is {@link #confirmed}, they are one hub's word, so prove the {@link #rows} that a write rests on.
  */
 public final class CheckedRead {
+  /** No other hub has signed the same answer. */
+  public static final class Unconfirmed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unconfirmed(String message) {
+      super(message);
+    }
+  }
+
   private final HubReads hub;
   private final Checker checker;
   private final Map<Question, Reading> firstPages;
@@ -67,16 +76,15 @@ public final class CheckedRead {
   /** A read of which other hubs must confirm each answer, within {@code fresh} for each. */
   public static CheckedRead confirmed(HubReads hub, OwnKnowledge known, Duration fresh)
       throws IOException {
-    CheckedRead bare =
-        attempt(
-            known, fresh, options -> read(hub, List.of(), known, options.withConfirmable(true)));
+    return attempt(
+            known, fresh, options -> read(hub, List.of(), known, options.withConfirmable(true)))
+        .confirming(fresh);
+  }
+
+  /** At the same frontier, but each answer throws {@link Unconfirmed} unless it is confirmed. */
+  public CheckedRead confirming(Duration wait) {
     return new CheckedRead(
-        hub,
-        bare.checker,
-        Map.of(),
-        bare.file,
-        bare.proof,
-        ProvedRows.takesHubsWord(bare.proof) ? null : fresh);
+        hub, checker, Map.of(), file, proof, ProvedRows.takesHubsWord(proof) ? null : wait);
   }
 
   private static CheckedRead attempt(
@@ -174,7 +182,7 @@ public final class CheckedRead {
     ConfirmationReply reply = hub.confirm(one, wait, false);
     try {
       if (checker.check(reply.addTo(one)).orThrow().lacksConfirmation()) {
-        throw new IOException(
+        throw new Unconfirmed(
             "Nothing was written, since no other hub confirmed the answer. "
                 + Objects.requireNonNullElse(reply.reason(), "Ask another hub."));
       }

@@ -7,6 +7,7 @@ import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.Grants;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 import muster.protocol.unit.UnitLog.Stretch;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class DenialCheck {
       }
       position = kept.before().size();
       for (FieldRecord record : kept.records()) {
-        leastBytes += WriteGrant.bytesOf(record);
+        leastBytes += QuotaCharge.of(unit, record);
         if (isWrongAbout(
             record, position++, leastBytes, before == null ? allBytes : leastBytes, told)) {
           return true;
@@ -92,7 +93,7 @@ final class DenialCheck {
       if (kept == null) {
         return null;
       }
-      bytes -= kept.records().stream().mapToLong(WriteGrant::bytesOf).sum();
+      bytes -= kept.records().stream().mapToLong(record -> QuotaCharge.of(unit, record)).sum();
       next += kept.records().size();
     }
     return bytes;

@@ -9,6 +9,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Series;
 import muster.proof.roster.Grants;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.Roster;
 import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,7 @@ public final class GrantCheck {
 
   /** Takes each record in turn, as it will be signed. */
   FieldRecord admit(FieldRecord record, Roster roster, boolean isCarried) {
-    addedBytes += WriteGrant.bytesOf(record);
+    addedBytes += QuotaCharge.of(unit, record);
     if (record.kind().equals(PHONE_REVOCATION)
         || (isCarried && faresAsItsOriginal(record, roster))) {
       return record;

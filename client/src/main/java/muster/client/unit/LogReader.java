@@ -9,7 +9,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.roster.Grants;
-import muster.proof.roster.WriteGrant;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.OwnLogMessage.AskRecords;
@@ -115,7 +115,8 @@ final class LogReader {
       if (stretch == null) {
         break;
       }
-      long bytes = stretch.records().stream().mapToLong(WriteGrant::bytesOf).sum();
+      long bytes =
+          stretch.records().stream().mapToLong(record -> QuotaCharge.of(unit, record)).sum();
       used = new Grants.Used(stretch.after().size(), used.bytes() + bytes);
     }
     return used;

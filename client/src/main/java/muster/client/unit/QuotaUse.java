@@ -13,6 +13,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.roster.Grants;
 import muster.proof.roster.Grants.Used;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,8 @@ public record QuotaUse(Used atLeast, Used exact) {
         atLeast.records(),
         size,
         (record, position) ->
-            use[0] = use[0].plus(position, position + 1, WriteGrant.bytesOf(record)));
+            use[0] =
+                use[0].plus(position, position + 1, QuotaCharge.of(folder.self().id(), record)));
     return use[0].plus(size, size, 0);
   }
 

@@ -2,7 +2,6 @@ package muster.client.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -30,7 +29,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hub that signs false answers to the questions that it was asked, to have a unit act on them.
@@ -125,18 +123,6 @@ class ForgedRowsTest {
                   "supply", "water", Op.ADD, real.timeMillis(), "", List.of(), more, new byte[0]));
         });
     requireRefused(() -> desk.count(WATER, 500));
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/liar-hides-take-during-count.md")
-  void aTakeDuringACountCannotBeHidden() throws IOException {
-    whileItReads(-100);
-    tell(Query.Newest.class, _ -> List.of());
-
-    var _ = catchIOException(() -> desk.count(WATER, 500));
-
-    desk.flush();
-    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(400);
   }
 
   private void whileItReads(int amount) {

@@ -29,12 +29,12 @@ final class QuerySource implements AutoCloseable {
   private static final int KEPT_FINDINGS = 4096;
 
   private final BufferedStore store;
-  private final Scope scope;
+  private Scope scope;
   private final Map<Long, IndexedLog> logs;
   private final KindTables tables;
   private final long since;
   private final Relations relations;
-  private final Verdicts verdicts;
+  private Verdicts verdicts;
   private final SheetReader sheets = new SheetReader(this);
   private final BoundedCache<RecordAddress, FieldRecord> records =
       new BoundedCache<>(KEPT_RECORD_BYTES, record -> RECORD_OVERHEAD_BYTES + record.encodedSize());
@@ -100,6 +100,10 @@ final class QuerySource implements AutoCloseable {
   /** It must come before any read, since all that is judged depends on it. */
   QuerySource answering(Query query) {
     version = query.version();
+    if (version == QueryVersion.V1) {
+      scope = scope.inFirstVersion();
+      verdicts = new Verdicts(this, scope, null);
+    }
     return this;
   }
 

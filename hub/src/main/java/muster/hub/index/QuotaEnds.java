@@ -5,16 +5,19 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.QueryVersion;
 import muster.proof.roster.Grants;
+import muster.proof.roster.QuotaCharge;
+import muster.proof.roster.WriteGrant;
 
 /**
- * Finds where logs pass their quotas. It reads only a log that has passed its own, and that once,
- * as far as the quota. Thread-safe.
+ * Finds where logs pass their quotas. It reads only a log that has passed its own, once for each
+ * version, as far as the quota. Thread-safe.
  */
 final class QuotaEnds {
   private static final int READ_BYTES = 1 << 20;
 
-  private record Limit(int segment, long quotaBytes) {}
+  private record Limit(int segment, long quotaBytes, QueryVersion version) {}
 
   private final Map<Limit, Grants.Used> counted = new ConcurrentHashMap<>();
 
@@ -22,18 +25,23 @@ final class QuotaEnds {
    * The first position on a span's branch that does not fit. If they all do, it may be any later
    * one.
    */
-  long of(IndexedLog log, Span span, long quotaBytes) {
+  long of(IndexedLog log, Span span, long quotaBytes, QueryVersion version) {
     if (log.segments().stream().mapToLong(BranchSegment::bytes).sum() <= quotaBytes) {
       return Long.MAX_VALUE;
     }
-    Limit limit = new Limit(span.segment(), quotaBytes);
+    Limit limit = new Limit(span.segment(), quotaBytes, version);
     Grants.Used used = counted.getOrDefault(limit, Grants.Used.NOTHING);
     Iterator<FieldRecord> next = Collections.emptyIterator();
     while (used.bytes() <= quotaBytes && used.records() < span.end()) {
       if (!next.hasNext()) {
         next = log.carrier(span.segment()).read(used.records(), span.end(), READ_BYTES).iterator();
       }
-      used = used.plus(next.next());
+      FieldRecord record = next.next();
+      used =
+          used.plus(
+              version == QueryVersion.V1
+                  ? WriteGrant.bytesOf(record)
+                  : QuotaCharge.of(log.unit(), record));
     }
     counted.put(limit, used);
     return used.bytes() <= quotaBytes ? Long.MAX_VALUE : used.records() - 1;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import muster.proof.log.Entry;
 import muster.proof.merge.Revocation;
 import muster.proof.roster.Roster;
@@ -39,6 +40,7 @@ final class Scope {
   private final Roster roster;
   private boolean countsPending;
   private @Nullable Scope withPending;
+  private @Nullable Scope inFirstVersion;
 
   /** An empty scope, with room for about so many segments. {@link Scopes} fills it. */
   Scope(Roster roster, int segments) {
@@ -146,28 +148,37 @@ final class Scope {
   /** A full scope, with each unit's {@link Roster#pendingGrant}. */
   synchronized Scope withPending() {
     if (withPending == null) {
-      withPending = roster.hasPendingGrants() ? copyWithPending() : this;
+      withPending = roster.hasPendingGrants() ? copy(true, this::withPendingGrant) : this;
     }
     return withPending;
   }
 
-  private Scope copyWithPending() {
-    Scope wider = new Scope(roster, 0);
-    wider.countsPending = true;
-    wider.withSeveralSegments.putAll(withSeveralSegments);
-    wider.lackingCutOff.addAll(lackingCutOff);
-    wider.units = units;
-    wider.ends = ends;
-    wider.standingEnds = standingEnds;
-    wider.inUnitOrder = inUnitOrder;
-    wider.segmentCount = segmentCount;
-    grants.forEach((id, limits) -> {
-      WriteGrant pending = roster.pendingGrant(id);
-      wider.grants.put(
-          id,
-          pending == null ? limits : limits.with(pending, Objects.requireNonNull(unit(id)).all()));
-    });
-    return wider;
+  /** A full scope, with quotas as queries of version 1 charge them. */
+  synchronized Scope inFirstVersion() {
+    if (inFirstVersion == null) {
+      inFirstVersion = hasGrants() ? copy(false, (_, limits) -> limits.inFirstVersion()) : this;
+    }
+    return inFirstVersion;
+  }
+
+  private GrantScope withPendingGrant(long id, GrantScope limits) {
+    WriteGrant pending = roster.pendingGrant(id);
+    return pending == null ? limits : limits.with(pending, Objects.requireNonNull(unit(id)).all());
+  }
+
+  private Scope copy(boolean pending, BiFunction<Long, GrantScope, GrantScope> otherGrants) {
+    Scope copy = new Scope(roster, 0);
+    copy.countsPending = pending;
+    copy.withSeveralSegments.putAll(withSeveralSegments);
+    copy.lackingCutOff.addAll(lackingCutOff);
+    copy.units = units;
+    copy.ends = ends;
+    copy.standingEnds = standingEnds;
+    copy.inUnitOrder = inUnitOrder;
+    copy.segmentCount = segmentCount;
+    copy.grants.putAll(grants);
+    copy.grants.replaceAll(otherGrants);
+    return copy;
   }
 
   boolean hasGrants() {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -19,9 +21,14 @@ import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
+import muster.proof.roster.Grants;
+import muster.proof.roster.KeyArea;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +103,41 @@ class SecondVersionTwinTest {
       }
     }
     assertThat(noticed).isGreaterThan(SEEDS / 10);
+  }
+
+  @Test
+  void onlyVersion1ChargesAQuotaForTheOriginsOfAUnitsOwnCopies() {
+    RandomLogs logs = new RandomLogs(0);
+    Roster roster = logs.upTo(0).roster();
+    long unit = roster.units().getFirst().id();
+    FieldRecord add =
+        FieldRecord.of(
+            KEY.kind(), KEY.text(), Op.ADD, 9, "", List.of(), new byte[] {'1'}, new byte[0]);
+    List<FieldRecord> copies =
+        IntStream.range(0, 100)
+            .mapToObj(at -> add.copyOf(new RecordId(unit, at, Hash.ZERO)))
+            .toList();
+    long quotaBytes = copies.size() * WriteGrant.bytesOf(add);
+    var grant = new WriteGrant(List.of(KeyArea.EVERYTHING), List.of(), List.of(), quotaBytes);
+    Cut at =
+        RandomLogs.cut(
+            List.of(new Log(unit, List.of(), List.of()).plus(copies)),
+            roster
+                .apply(new RosterChange.SetRelease(ReleaseLevel.V0_4).toRecord(0))
+                .apply(new RosterChange.SetGrants(List.of(unit), Grants.only(grant)).toRecord(0)));
+    Index index = logs.index(new MemoryHome());
+    IndexTest.catchUp(index, logs.holdings(at));
+
+    for (QueryVersion version :
+        List.of(QueryVersion.LATEST, QueryVersion.V1, QueryVersion.LATEST)) {
+      Query values = new Query.Values(KEY, Page.FIRST.in(version));
+      Result.Sum sum = (Result.Sum) IndexTest.assertPagesMatch(index, values, at, "sum").getFirst();
+      assertThat(sum.total())
+          .isEqualTo(
+              version == QueryVersion.V1
+                  ? quotaBytes / WriteGrant.bytesOf(copies.getFirst())
+                  : copies.size());
+    }
   }
 
   /** Each step changes one record's worth, which is where a kept verdict is most easily wrong. */

@@ -27,58 +27,54 @@ public final class FrontierRecords {
   /** How many series are sorted in the heap at once. */
   private static final int SERIES_AT_ONCE = 16_384;
 
+  private record Rules(QueryVersion version, boolean countsPending) {}
+
   private record BranchOf(long unit, int index) {}
 
   private final HeldRecords held;
   private final Frontier frontier;
   private final Roster roster;
   private final boolean hasSuspects;
-  private final Map<Long, UnitBranches> units;
-  private final QueryVersion version;
-  private final boolean countsPending;
+  private final Map<Long, UnitBranches> units = new HashMap<>();
+  private final Rules rules;
+  private final Map<Rules, FrontierRecords> underOtherRules = new HashMap<>();
 
   /**
    * @param roster the frontier's own: only its cut-offs, grants and names are used
    * @throws IllegalArgumentException if the records of an entry are not held
    */
   public FrontierRecords(HeldRecords held, Frontier frontier, Roster roster) {
-    this(held, frontier, roster, false);
+    this(held, frontier, roster, new Rules(QueryVersion.LATEST, false));
   }
 
-  private FrontierRecords(
-      HeldRecords held, Frontier frontier, Roster roster, boolean countsPending) {
-    this.countsPending = countsPending;
+  private FrontierRecords(HeldRecords held, Frontier frontier, Roster roster, Rules rules) {
     this.held = held;
     this.frontier = frontier;
     this.roster = roster;
-    units = new HashMap<>();
-    version = QueryVersion.LATEST;
+    this.rules = rules;
     frontier.entries().forEach(entry -> unit(entry.unit()));
     hasSuspects = units.values().stream().anyMatch(UnitBranches::isSuspect);
   }
 
-  private FrontierRecords(FrontierRecords same, QueryVersion version) {
-    held = same.held;
-    frontier = same.frontier;
-    roster = same.roster;
-    hasSuspects = same.hasSuspects;
-    units = same.units;
-    countsPending = same.countsPending;
-    this.version = version;
-  }
-
   /** The same records, by the rules of that version. */
   FrontierRecords in(QueryVersion other) {
-    return new FrontierRecords(this, other);
+    return under(new Rules(other, false));
   }
 
   /** As a {@link Query.WithPending} sees them. */
   FrontierRecords withPending() {
-    return new FrontierRecords(held, frontier, roster, true).in(version);
+    return under(new Rules(version(), true));
+  }
+
+  private FrontierRecords under(Rules other) {
+    return other.equals(rules)
+        ? this
+        : underOtherRules.computeIfAbsent(
+            other, _ -> new FrontierRecords(held, frontier, roster, other));
   }
 
   QueryVersion version() {
-    return version;
+    return rules.version;
   }
 
   public Roster roster() {
@@ -91,7 +87,7 @@ public final class FrontierRecords {
         unit,
         _ -> {
           List<Entry> entries = unit == UnitId.ROSTER ? List.of() : frontier.entriesOf(unit);
-          return new UnitBranches(held, unit, entries, roster, countsPending);
+          return new UnitBranches(held, unit, entries, roster, version(), rules.countsPending);
         });
   }
 
@@ -217,7 +213,7 @@ public final class FrontierRecords {
   Stream<PlacedRecord> superseding(PlacedRecord record) {
     List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
     allCopiesOf(record)
-        .filter(copy -> version != QueryVersion.V1 || stands(copy))
+        .filter(copy -> version() != QueryVersion.V1 || stands(copy))
         .forEach(copy -> ids.add(copy.id()));
     return ids.stream()
         .distinct()

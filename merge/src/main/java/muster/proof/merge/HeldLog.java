@@ -7,6 +7,7 @@ import java.util.Map;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 import muster.proof.scratch.ScratchSpace;
 import muster.proof.tree.Merkle;
@@ -16,10 +17,11 @@ import muster.proof.tree.Peaks;
 public final class HeldLog {
   private static final int PAGE_RECORDS = 256;
 
-  /** The last peak after the record, the address at which it is kept or 0, and the bytes so far. */
-  private static final int SLOT_BYTES = Hash.BYTES + 2 * Long.BYTES;
+  /** The last peak after the record, its address or 0, and the bytes and charges so far. */
+  private static final int SLOT_BYTES = Hash.BYTES + 3 * Long.BYTES;
 
   private static final int BYTES_OFFSET = Hash.BYTES + Long.BYTES;
+  private static final int CHARGED_OFFSET = BYTES_OFFSET + Long.BYTES;
 
   private final int number;
   private final long unit;
@@ -29,6 +31,7 @@ public final class HeldLog {
   private final OldTakes oldTakes = new OldTakes();
   private Peaks peaks = Peaks.EMPTY;
   private long bytes;
+  private long chargedBytes;
 
   HeldLog(int number, long unit, ScratchSpace space) {
     this.number = number;
@@ -66,6 +69,8 @@ public final class HeldLog {
     peaks = peaks.append(record.leafHash());
     bytes += WriteGrant.bytesOf(record);
     space.setLong(slot(size() - 1) + BYTES_OFFSET, bytes);
+    chargedBytes += QuotaCharge.of(unit, record);
+    space.setLong(slot(size() - 1) + CHARGED_OFFSET, chargedBytes);
     space.setHash(slot(size() - 1), peaks.hashes().getLast());
   }
 
@@ -74,8 +79,9 @@ public final class HeldLog {
   }
 
   /** What a quota counts, up to and with that record. */
-  long bytesThrough(long position) {
-    return space.longAt(slot(position) + BYTES_OFFSET);
+  long bytesThrough(long position, QueryVersion version) {
+    return space.longAt(
+        slot(position) + (version == QueryVersion.V1 ? BYTES_OFFSET : CHARGED_OFFSET));
   }
 
   long addressOf(long position) {

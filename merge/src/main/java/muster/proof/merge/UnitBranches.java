@@ -36,15 +36,22 @@ public final class UnitBranches {
   private final List<HeldLog> logs = new ArrayList<>();
   private final long[] standing;
   private final boolean suspect;
+  private final QueryVersion version;
   private final @Nullable Grants grants;
   private final @Nullable WriteGrant pending;
   private final List<Covering> ended;
 
   UnitBranches(
-      HeldRecords held, long unit, List<Entry> entries, Roster roster, boolean countsPending) {
+      HeldRecords held,
+      long unit,
+      List<Entry> entries,
+      Roster roster,
+      QueryVersion version,
+      boolean countsPending) {
     Revocation revocation = Revocation.of(roster, unit);
     this.held = held;
     this.entries = entries;
+    this.version = version;
     for (Entry entry : entries) {
       HeldLog log = held.holding(entry);
       if (log == null && entry.size() == 0) {
@@ -91,7 +98,7 @@ public final class UnitBranches {
     }
     long position = record.id().position();
     Predicate<WriteGrant> passes =
-        test.and(grant -> record.log().bytesThrough(position) <= grant.quotaBytes());
+        test.and(grant -> record.log().bytesThrough(position, version) <= grant.quotaBytes());
     return passes.test(grants.present()) || endedOver(record.log(), position).anyMatch(passes);
   }
 

@@ -5,7 +5,6 @@ import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 
 /**
  * All that one unit is granted. A record is denied unless one of these grants allows it. The
@@ -26,8 +25,8 @@ public record Grants(WriteGrant present, List<Ended> ended, Used used) {
   public record Used(long records, long bytes) {
     public static final Used NOTHING = new Used(0, 0);
 
-    public Used plus(FieldRecord next) {
-      return new Used(records + 1, bytes + WriteGrant.bytesOf(next));
+    public Used plus(long nextRecordsBytes) {
+      return new Used(records + 1, bytes + nextRecordsBytes);
     }
 
     public void write(Encoder out) {

@@ -15,7 +15,8 @@ import muster.proof.log.SheetVersion;
  * What a unit may do.
  *
  * @param supersedes where it may supersede or copy other units' records, and replace sheets
- * @param quotaBytes the most that the {@link #bytesOf} its records may come to, on any one branch
+ * @param quotaBytes the most that the {@link QuotaCharge}s of its records may come to, on any one
+ *     branch
  */
 public record WriteGrant(
     List<KeyArea> writes, List<KeyArea> supersedes, List<KeyArea> counts, long quotaBytes) {
@@ -36,6 +37,7 @@ public record WriteGrant(
     counts = List.copyOf(counts);
   }
 
+  /** With its attachments. Queries of version 1 charge this for every record. */
   public static long bytesOf(FieldRecord record) {
     List<Attachment> files = record.details().attachments();
     return record.encodedSize()

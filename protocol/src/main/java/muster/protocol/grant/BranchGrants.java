@@ -10,6 +10,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Revocation;
 import muster.proof.roster.Grants;
+import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
@@ -54,7 +55,7 @@ final class BranchGrants {
     LogPositions denied = before.denied();
     LogPositions supersedesDenied = before.supersedesDenied();
     for (FieldRecord record : branch.read(position, size, READ_BYTES)) {
-      bytes += WriteGrant.bytesOf(record);
+      bytes += QuotaCharge.of(branch.unit(), record);
       if (!isGranted(position, bytes, grant -> grant.allows(branch.unit(), record))) {
         denied = denied.plus(position);
       } else if (!maySupersede(position, bytes, record.supersedes())) {
