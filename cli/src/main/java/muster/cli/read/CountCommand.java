@@ -77,7 +77,7 @@ public final class CountCommand implements Callable<Integer> {
       names = "--includes",
       paramLabel = "NAME",
       description =
-          "The name, id or record id of a later record whose goods were counted. May be repeated.")
+          "The name, id, ref or record id of a later record whose goods were counted. May be repeated.")
   private List<String> includes = new ArrayList<>();
 
   @Option(

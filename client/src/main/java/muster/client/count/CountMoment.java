@@ -74,7 +74,8 @@ record CountMoment(CountBasis basis, ReadWait.Moves moves) {
           Question.historyOf(sum.kind(), sum.key()),
           row -> {
             if (row instanceof Report one && one.series().op() == Op.ADD) {
-              if (one.details().row() instanceof SheetRow part) {
+              SheetRow part = one.details().row();
+              if (part != null) {
                 sheets.add(part.sheet());
               }
               if (isTakenOver || one.op() == Op.COUNT || !during.has(one)) {

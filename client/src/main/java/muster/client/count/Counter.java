@@ -67,9 +67,11 @@ public final class Counter {
     if (request.restLater()) {
       HubReads asked = required(hub, "--rest-later needs --hub, to see what has come.");
       CheckedRead now = readNow(found.keys(), asked, fresh);
+      SumHistory history = SumHistory.of(now, found);
       found =
-          found.including(
-              SumHistory.of(now, found).enteredAgain(seen, timeMillis, found.includes()));
+          found
+              .including(history.enteredAgain(seen, timeMillis, found.includes()))
+              .including(history.takesAmong(found.includes(), seen));
       seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
     }
     return write(found, seen.recordInPlaceOf(request.replaces(), found, timeMillis), seen);

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.decision.CheckedRead;
 import muster.client.decision.OwnLog;
+import muster.client.decision.Take;
 import muster.client.read.HubReads;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
@@ -132,6 +133,9 @@ record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
             .filter(ReadWait::isPlain)
             .filter(move -> Collections.disjoint(counted, sameFactBy(move)))
             .filter(move -> !found.includes().contains(move.requestId()))
+            .filter(move ->
+                found.includes().stream()
+                    .noneMatch(ref -> Take.subtractsFor(ref).test(move.requestId())))
             .toList();
     requireNoTwin(added, sum);
     return new Moves(added);

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import muster.client.decision.CheckedRead;
+import muster.client.decision.Take;
 import muster.client.input.RefusedException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
@@ -60,15 +61,11 @@ record SumHistory(CheckedRead read, Series sum) {
    */
   List<String> enteredAgain(CountBasis before, long countedMillis, List<String> included)
       throws IOException {
-    Predicate<Report> isSurelyOld =
-        record ->
-            before.reaches(record)
-                && read.proof().frontier().entriesOf(record.id().unit()).size() == 1;
     Set<String> since = new HashSet<>();
     Set<String> handles = new HashSet<>();
     visit(record -> {
       String name = record.details().name();
-      if (!isSurelyOld.test(record)) {
+      if (!isSurelyIn(before, record)) {
         handles.add(name.isEmpty() ? record.requestId() : name);
         if (!name.isEmpty() && record.timeMillis() <= countedMillis) {
           since.add(name);
@@ -79,12 +76,53 @@ record SumHistory(CheckedRead read, Series sum) {
     Set<String> again = new TreeSet<>();
     if (!since.isEmpty()) {
       visit(record -> {
-        if (isSurelyOld.test(record) && since.contains(record.details().name())) {
+        if (isSurelyIn(before, record) && since.contains(record.details().name())) {
           again.add(record.details().name());
         }
       });
     }
     return List.copyOf(again);
+  }
+
+  /**
+   * The ids of the takes since an earlier proof whose refs are among these texts. A ref never
+   * stands for a take that has yet to come, since the text may be the name of a delivery.
+   */
+  List<String> takesAmong(List<String> included, CountBasis before) throws IOException {
+    if (included.isEmpty()) {
+      return List.of();
+    }
+    List<Report> since = new ArrayList<>();
+    visit(record -> {
+      if (!isSurelyIn(before, record)) {
+        since.add(record);
+      }
+    });
+    List<String> takes = new ArrayList<>();
+    for (String text : included) {
+      Predicate<String> subtracts = Take.subtractsFor(text);
+      List<String> ids =
+          since.stream()
+              .filter(record -> subtracts.test(record.requestId()))
+              .map(take -> take.id().text())
+              .toList();
+      if (!ids.isEmpty()
+          && since.stream()
+              .anyMatch(one ->
+                  one.requestId().equals(text) || one.details().name().equals(Table.tidy(text)))) {
+        throw new RefusedException(
+            "%s is the ref of a take, and also names another record."
+                .formatted(KeyDoubt.spelt(text)),
+            "Nothing was written. Give the record id, from `muster query --history`.");
+      }
+      takes.addAll(ids);
+    }
+    return takes;
+  }
+
+  private boolean isSurelyIn(CountBasis earlier, Report record) {
+    return earlier.reaches(record)
+        && read.proof().frontier().entriesOf(record.id().unit()).size() == 1;
   }
 
   /** With the rest said to be later, a misspelt name would have its goods added with no doubt. */

@@ -34,6 +34,8 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -220,14 +222,14 @@ public final class Cancellation {
     List<Report> found = new ArrayList<>();
     List<String> ids = Take.everyIdOf(ref);
     if (hasUsedAny(folder, ids)) {
-      String start = Take.subtractionsOf(ref);
+      Predicate<String> subtracts = Take.subtractsFor(ref);
       KeptRecords.walk(
           folder.disk(),
           end.unit(),
           end.size(),
           (record, id) -> {
-            if (record.requestId().startsWith(start)
-                || (ids.contains(record.requestId()) && record.key().equals(ref))) {
+            if (subtracts.test(record.requestId())
+                || (ids.contains(record.requestId()) && isOfRef(Series.of(record)))) {
               found.add(Report.of(id, record, false, Report.Status.COUNTED, false));
             } else if (record.details().role() == RecordRole.CANCEL) {
               found.replaceAll(one ->
@@ -292,18 +294,29 @@ public final class Cancellation {
 
   /** Also repeats, spare copies and denied ones, since their takes may count. */
   private List<Report> takingDecisions(CheckedRead read) throws IOException {
-    List<Report> taking = new ArrayList<>();
+    Set<String> spellings = new TreeSet<>(Set.of(ref));
     read.visit(
-        Question.historyOf(Decision.KIND, ref),
-        row -> {
-          if (row instanceof Report one
-              && one.op() == Op.LOG
-              && one.status() != Report.Status.EXCLUDED
-              && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock)) {
-            taking.add(one);
-          }
-        });
+        Question.of(new Question.DoubtsOn(Decision.KIND, ref)),
+        row -> spellings.add(row.series().key()));
+    List<Report> taking = new ArrayList<>();
+    for (String spelling : spellings) {
+      read.visit(
+          Question.historyOf(Decision.KIND, spelling),
+          row -> {
+            if (row instanceof Report one
+                && one.op() == Op.LOG
+                && one.status() != Report.Status.EXCLUDED
+                && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock)) {
+              taking.add(one);
+            }
+          });
+    }
     return taking;
+  }
+
+  private boolean isOfRef(Series series) {
+    return series.kind().equals(Decision.KIND)
+        && Spelling.fold(series.key()).equals(Spelling.fold(ref));
   }
 
   private List<Report> takesOf(Report decision, CheckedRead read) throws IOException {
@@ -321,10 +334,11 @@ public final class Cancellation {
       Keys keys = Take.parse(text).item().keys();
       int found = takes.size();
       for (String unit : holders) {
-        read.visit(
-            Question.of(
-                new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
-            row -> takes.add((Report) row));
+        for (String start : Take.everyStartOf(decision.series().key())) {
+          read.visit(
+              Question.of(new Question.RequestedOn(keys.kind(), keys.text(), unit, start)),
+              row -> takes.add((Report) row));
+        }
       }
       if (takes.size() == found) {
         // Only a history lists one that is denied or excluded.
@@ -333,7 +347,7 @@ public final class Cancellation {
             row -> {
               if (row instanceof Report take
                   && take.id().unit() == writer
-                  && take.requestId().startsWith(Take.subtractionsOf(ref))) {
+                  && Take.subtractsFor(decision.series().key()).test(take.requestId())) {
                 takes.add(take);
               }
             });
@@ -354,7 +368,7 @@ public final class Cancellation {
                 // A take of 0.2 has no request id.
                 && (take.requestId().isEmpty()
                     ? take.timeMillis() == decision.timeMillis()
-                    : take.requestId().startsWith(Take.subtractionsOf(ref)))
+                    : Take.subtractsFor(decision.series().key()).test(take.requestId()))
                 && (take.id().unit() == writer
                     || roster.predecessors(take.id().unit()).contains(writer));
     List<Report> kept =
@@ -367,8 +381,7 @@ public final class Cancellation {
                 .distinct()
                 .filter(one -> !kept.contains(one.marked(Report.Status.COUNTED, false)))
                 .toList());
-    if (!Keys.one(Decision.KIND, ref).contains(decision.series())
-        || !takes.stream().allMatch(isItsTake)) {
+    if (!isOfRef(decision.series()) || !takes.stream().allMatch(isItsTake)) {
       throw ProvedRows.falseAnswer("it lists a record of another ref or unit");
     }
   }

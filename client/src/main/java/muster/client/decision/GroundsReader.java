@@ -165,7 +165,9 @@ final class GroundsReader {
         new TreeSet<>(granted != null ? granted : hub.allKinds(ReadOptions.RECENT.citing(proof)));
     terms.items().forEach(item -> kinds.add(item.keys().kind()));
     for (String kind : kinds) {
-      searches.add(search(proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
+      for (String start : Take.everyStartOf(terms.ref())) {
+        searches.add(search(proof, Keys.all(kind), start));
+      }
     }
     return searches;
   }

@@ -3,6 +3,8 @@ package muster.client.decision;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Take(Item item, BigInteger amount) {
   private static final String ID_PREFIX = "take:";
   private static final int KEY_DIGITS = 16;
+  private static final Pattern SMALL_LETTERS = Pattern.compile("[a-z]+");
   private static final Pattern FORM = Pattern.compile("([^:]+:.*[^:<>!])=([1-9][0-9]{0,17})");
 
   /** Throws {@link IllegalArgumentException} with advice. */
@@ -76,9 +79,24 @@ public record Take(Item item, BigInteger amount) {
     return ID_PREFIX + hex(ref);
   }
 
-  /** What the request ids of its subtractions start with. */
+  /**
+   * What the request ids of its subtractions start with, however it is spelt. Release 0.4.0 and
+   * earlier went by the spelling, and agree with this on a ref in capitals.
+   */
   static String subtractionsOf(String ref) {
-    return exactIdOf(ref) + ":";
+    Matcher small = SMALL_LETTERS.matcher(Spelling.fold(ref));
+    return exactIdOf(small.replaceAll(run -> run.group().toUpperCase(Locale.ROOT))) + ":";
+  }
+
+  /** With the start that those releases gave them. */
+  static List<String> everyStartOf(String ref) {
+    return Stream.of(subtractionsOf(ref), exactIdOf(ref) + ":").distinct().toList();
+  }
+
+  /** A test of whether a request id is that of one of the ref's subtractions. */
+  public static Predicate<String> subtractsFor(String ref) {
+    List<String> starts = everyStartOf(ref);
+    return requestId -> starts.stream().anyMatch(requestId::startsWith);
   }
 
   /** Whether this is such a decision, or one of its subtractions. */
