@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import muster.io.os.RunningClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -42,7 +43,7 @@ final class HubRace<T> {
 
   private final class Attempt {
     final HubConnection hub;
-    long quietSinceNanos = System.nanoTime();
+    long quietSinceNanos = RunningClock.PROCESS.nanos();
     boolean probing;
     boolean replaced;
     boolean ended;
@@ -57,7 +58,7 @@ final class HubRace<T> {
   private final Iterator<HubConnection> untried;
   private final Rules<T> rules;
   private final ReadConnection.Call<T> call;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = RunningClock.PROCESS.nanos();
 
   /** All other state belongs to the calling thread, which runs these. */
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
@@ -151,7 +152,7 @@ final class HubRace<T> {
       if (attempt.ended || attempt.replaced) {
         continue;
       }
-      long quietNanos = System.nanoTime() - attempt.quietSinceNanos;
+      long quietNanos = RunningClock.PROCESS.nanos() - attempt.quietSinceNanos;
       // On a thin link, a probe waits behind the very answer that is coming.
       long leftNanos =
           attempt.probing
@@ -172,7 +173,7 @@ final class HubRace<T> {
   }
 
   private void startNext() {
-    boolean late = !attempts.isEmpty() && System.nanoTime() - startNanos > rules.limit.toNanos();
+    boolean late = !attempts.isEmpty() && RunningClock.PROCESS.nanos() - startNanos > rules.limit.toNanos();
     if (late || !untried.hasNext()) {
       return;
     }
@@ -209,7 +210,7 @@ final class HubRace<T> {
       return;
     }
     attempt.probing = true;
-    attempt.quietSinceNanos = System.nanoTime();
+    attempt.quietSinceNanos = RunningClock.PROCESS.nanos();
     start(() -> {
       try {
         boolean promising = rules.probe.at(attempt.hub);
@@ -222,7 +223,7 @@ final class HubRace<T> {
 
   private void probed(Attempt attempt, boolean promising) {
     attempt.probing = false;
-    attempt.quietSinceNanos = System.nanoTime();
+    attempt.quietSinceNanos = RunningClock.PROCESS.nanos();
     if (!promising) {
       widen();
     }

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.io.os.RunningClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,10 +98,10 @@ final class RosterSubmit implements Callable<Integer> {
   }
 
   private RosterCopies await(HubClient client, Entry change) throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     while (true) {
       RosterCopies copies = client.rosterCopies(change);
-      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+      Duration waited = RunningClock.PROCESS.since(startNanos);
       boolean done = copies.handedOver() || waited.compareTo(HAND_OVER_PATIENCE) > 0;
       if ((copies.saved() && done) || waited.compareTo(wait) >= 0) {
         return copies;

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.io.os.RunningClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,7 +88,7 @@ final class SubmissionCheck {
     }
     List<Roster> held = heldAt(client);
     int needed = check(client, held, change).presentQuorum().receipts();
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     while (true) {
       // In this order, since a hub can go back to 0.3 until it holds the level.
       List<String> lacking = client.rosterCopies(change.at(size).entry()).waitingFor();
@@ -96,7 +97,7 @@ final class SubmissionCheck {
       if (hubs.size() >= needed) {
         return hubs;
       }
-      if (System.nanoTime() - startNanos >= SIGNING_PATIENCE.toNanos()) {
+      if (RunningClock.PROCESS.nanos() - startNanos >= SIGNING_PATIENCE.toNanos()) {
         throw CommandFailure.failed(
             "A hub of 0.3 would ignore this change, and can prove until %d hubs run 0.4 and have it turned on. Only %d are in reach, so it was not signed."
                 .formatted(needed, hubs.size()),
@@ -126,11 +127,11 @@ final class SubmissionCheck {
   private static void requireEnoughHubs(
       HubClient client, List<Roster> held, Roster change, Duration wait, String step)
       throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     for (var lack = check(client, held, change).lack();
         lack.isPresent();
         lack = check(client, held, change).lack()) {
-      if (System.nanoTime() - startNanos >= wait.toNanos()) {
+      if (RunningClock.PROCESS.nanos() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
             lack.get().text() + " It would stop saving or proving, so it was not " + step + ".",
             lack.get().advice());

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.io.os.RunningClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -143,7 +144,7 @@ public final class Submitter implements Closeable {
 
   /** Waits until the records {@code [from, to)} are saved, or the time is up. */
   public Sent await(long from, long to, Duration wait) throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     Duration nextProgress = PROGRESS_EVERY;
     long savedBefore = from;
     while (true) {
@@ -176,7 +177,7 @@ public final class Submitter implements Closeable {
   /** The same, and then for the attachments of the records from {@code attachedFrom} on. */
   Sent awaitWithAttachments(long from, long to, long attachedFrom, Duration wait)
       throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     UnitStatus status = await(from, to, wait).status();
     boolean recordsSaved = status.saved() >= to;
     Duration nextProgress = PROGRESS_EVERY;
@@ -205,7 +206,7 @@ public final class Submitter implements Closeable {
 
   /** Waits until the unit is {@linkplain Unit#settle settled} or revoked, or the time is up. */
   UnitHandle.Settled settle(Duration wait) throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     while (true) {
       Duration left = wait.minus(since(startNanos));
       UnitHandle.Settled settled = settleTurn(left.isNegative() ? Duration.ZERO : left);
@@ -219,7 +220,7 @@ public final class Submitter implements Closeable {
 
   /** The unit, once it is free or is served by {@code muster unit}. */
   UnitHandle handle() throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = RunningClock.PROCESS.nanos();
     boolean told = false;
     while (true) {
       try {
@@ -359,7 +360,7 @@ public final class Submitter implements Closeable {
   }
 
   private static Duration since(long startNanos) {
-    return Duration.ofNanos(System.nanoTime() - startNanos);
+    return RunningClock.PROCESS.since(startNanos);
   }
 
   private static void sleep(Duration time) throws InterruptedIOException {

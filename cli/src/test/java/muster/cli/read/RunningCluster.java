@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.io.os.RunningClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -92,10 +93,10 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public static <T> T eventually(Callable<T> look, Predicate<T> wanted) throws Exception {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    long deadlineNanos = RunningClock.PROCESS.nanos() + PATIENCE.toNanos();
     T seen = look.call();
     while (!wanted.test(seen)) {
-      assertThat(System.nanoTime() - deadlineNanos).as("still %s", seen).isNegative();
+      assertThat(RunningClock.PROCESS.nanos() - deadlineNanos).as("still %s", seen).isNegative();
       Thread.sleep(20);
       seen = look.call();
     }

@@ -1,5 +1,6 @@
 package muster.client.unit;
 
+import muster.io.os.RunningClock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -7,12 +8,12 @@ import java.util.List;
 /** The end of a wait that is made of several. */
 record Deadline(long startNanos, Duration timeout) {
   static Deadline after(Duration timeout) {
-    return new Deadline(System.nanoTime(), timeout);
+    return new Deadline(RunningClock.PROCESS.nanos(), timeout);
   }
 
   /** It is never negative. */
   Duration left() {
-    Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
+    Duration left = timeout.minusNanos(RunningClock.PROCESS.nanos() - startNanos);
     return left.isNegative() ? Duration.ZERO : left;
   }
 

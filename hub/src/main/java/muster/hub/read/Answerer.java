@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.io.os.RunningClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -166,7 +167,7 @@ final class Answerer {
   }
 
   private boolean isIndexed(ReadPoint proof, Duration wait) {
-    return index.reaches(proof.frontier(), proof.roster(), wait);
+    return RunningClock.PROCESS.await(wait, left -> index.reaches(proof.frontier(), proof.roster(), left));
   }
 
   private Answer ask(Query query, ReadPoint proof) {

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.io.os.RunningClock;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -101,20 +102,23 @@ final class ProofService implements AutoCloseable {
   @Nullable SharedProof await(Need need, Duration wait) throws InterruptedException {
     newProof.run();
     CompletableFuture<SharedProof> proof = builder.meeting(need);
-    try (var _ = ReadLimiter.lend()) {
-      return Caller.await(
-              () -> {
-                try {
-                  return Optional.of(proof.get(wait.toNanos(), TimeUnit.NANOSECONDS));
-                } catch (TimeoutException _) {
-                  return Optional.<SharedProof>empty();
-                }
-              })
-          .orElse(null);
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("A proof could not be built", e.getCause());
+    try {
+      return RunningClock.PROCESS.await(wait, left -> isDoneWithin(left, proof)) ? await(proof) : null;
     } finally {
       proof.cancel(false);
+    }
+  }
+
+  private static boolean isDoneWithin(Duration wait, Future<?> task) throws InterruptedException {
+    try (var _ = ReadLimiter.lend()) {
+      return Caller.await(() -> {
+        try {
+          task.get(wait.toNanos(), TimeUnit.NANOSECONDS);
+          return true;
+        } catch (ExecutionException | TimeoutException _) {
+          return task.isDone();
+        }
+      });
     }
   }
 
