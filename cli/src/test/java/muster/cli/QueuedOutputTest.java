@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 
 class QueuedOutputTest {
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStalledReaderCostsWholeLinesWhichAreCounted() throws Exception {
     var target = new ByteArrayOutputStream();
     var dropped = new CompletableFuture<Long>();

@@ -1,5 +1,7 @@
 package muster.hub;
 
+import java.time.Duration;
+import muster.io.os.RunningClock;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -61,7 +63,7 @@ public final class Hub implements AutoCloseable {
   static final Logger LOG = System.getLogger("muster.hub");
 
   /** A new hub whose disk is full has no view until there is room, and starts all the same. */
-  private static final int FIRST_VIEW_SECONDS = 10;
+  private static final Duration FIRST_VIEW_WAIT = Duration.ofSeconds(10);
 
   private static final int MAX_PREPARED_KEYS = 20_000;
 
@@ -172,7 +174,7 @@ public final class Hub implements AutoCloseable {
       commitLostMark();
     }
     prepareKeys(roster);
-    firstView.completeOnTimeout(null, FIRST_VIEW_SECONDS, TimeUnit.SECONDS).join();
+    RunningClock.PROCESS.await(FIRST_VIEW_WAIT, left -> firstView.thenApply(_ -> true).completeOnTimeout(false, left.toNanos(), TimeUnit.NANOSECONDS).join());
     boolean lost = view != null && view.standing().lost();
     RosterPort listener =
         own(new RosterPort(network, options.listen(), folder.enrolled(), roster, lost, () -> view));

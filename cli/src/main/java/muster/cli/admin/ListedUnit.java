@@ -116,7 +116,7 @@ interface ListedUnit {
   /** Null if no source lists the unit. Of several files, it takes the one that starts earliest. */
   static @Nullable ListedUnit find(Sources sources, Hash cluster, UnitInfo unit)
       throws IOException {
-    Path hub = sources.hub();
+    Path hub = sources.caughtUpHub();
     if (hub != null) {
       return new AtHub(hub, unit, Hubs.use(hub, HubClient::frontier).entriesOf(unit.id()));
     }

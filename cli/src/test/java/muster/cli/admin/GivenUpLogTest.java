@@ -1,5 +1,7 @@
 package muster.cli.admin;
 
+import muster.hub.HubFolder;
+import muster.testkit.DiskCopies;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -54,6 +56,8 @@ class GivenUpLogTest extends OnAFreshCluster {
     }
     site.stop(HUBS);
     for (String hub : HUBS) {
+      // A log that has been idle for a while has columns, from which the hubs would mend it.
+      DiskCopies.delete(HubFolder.open(site.dir(hub)).columns());
       Path segment = site.firstSegment(hub);
       Files.writeString(
           segment,
@@ -67,9 +71,7 @@ class GivenUpLogTest extends OnAFreshCluster {
       assertThatThrownBy(() -> log.read(1, 2, 1)).isInstanceOf(DamagedException.class);
     }
     site.sign("set", "--force", "--give-up").exitedWith(0);
-    eventually(
-        () -> muster("roster", "submit", site.dir("h0"), site.change, "--wait=0s"),
-        ran -> ran.exitCode() != 1);
+    site.submit("h0").exitedWith(0);
     long unit = site.view("h0").roster().unitNamed("u0").id();
     for (String hub : HUBS) {
       eventually(() -> Branch.longest(site.view(hub).holdings().branches(unit)), size -> size == 1);

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static muster.cli.read.RunningCluster.withLongerWaits;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,8 +35,7 @@ class RewriteTest extends OnAFreshCluster {
         .exitedWith(0);
     site.submit("h2").exitedWith(0);
     site.add("restored", "0s", 4000).exitedWith(3);
-    eventually(
-        () -> muster("flush", restored, "--wait=5s").exitedWith(3).err(),
+    withLongerWaits(wait -> muster("flush", restored, wait).exitedWith(3).err(),
         said -> said.contains("muster carry"));
 
     Files.writeString(Files.createDirectory(restored.resolve(".carry-killed")).resolve("file"), "");

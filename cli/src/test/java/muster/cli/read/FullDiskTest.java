@@ -30,9 +30,8 @@ class FullDiskTest {
         eventually(peer::status, status -> status.safeToStop() && status.hubsSaving() == 3);
 
         full.set(true);
-        HubStatus status = eventually(peer::status, now -> !now.safeToStop());
-        assertThat(status.hubsInReach()).isEqualTo(3);
-        assertThat(status.hubsSaving()).isEqualTo(2);
+        HubStatus status = eventually(peer::status, now -> now.hubsInReach() == 3 && now.hubsSaving() == 2);
+assertThat(status.safeToStop()).isFalse();
 
         cluster.hub(1).close();
         eventually(peer::status, now -> now.hubsInReach() == 2);

@@ -1,5 +1,7 @@
 package muster.cli.read;
 
+import java.util.function.Function;
+import static muster.cli.read.RunningCluster.withLongerWaits;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -178,12 +180,8 @@ class MovingReadersTest {
     cluster.hub(2).close();
     Path input = Files.writeString(work.resolve("one.jsonl"), road(1).replace('\'', '"'));
     muster("append", cluster.folder.unit(1), input, "--wait", "1s");
-    Reading alone =
-        eventually(
-            () -> {
-              muster("flush", cluster.folder.unit(1), "--wait", "1s");
-              return client.query(ROADS, ReadOptions.RECENT.withFresh(Duration.ofMillis(100)));
-            },
+    withLongerWaits(wait -> muster("flush", cluster.folder.unit(1), wait).out(), out -> out.contains("accepted"));
+Reading alone = eventually(() -> client.query(ROADS, ReadOptions.RECENT.withFresh(Duration.ofMillis(100))),
             reading -> keys(reading).contains("R1"));
     assertThat(alone.hub()).isEqualTo("h0");
     cluster.cutOff(0, true);
@@ -326,30 +324,25 @@ class MovingReadersTest {
         "60s");
   }
 
-  /** From then on, h0 keeps its connections open and answers no read. */
-  private void freezeAfterQueries(int queries) throws IOException {
-    cluster.hub(0).close();
-    cluster.start(
-        0,
-        real ->
-            (Reads)
-                Proxy.newProxyInstance(
-                    Reads.class.getClassLoader(),
-                    real.getClass().getInterfaces(),
-                    (_, method, arguments) -> {
-                      if (queriesUntilFrozen.addAndGet(method.getName().equals("query") ? -1 : 0)
-                          < 0) {
-                        new CountDownLatch(1).await();
-                      }
-                      try {
-                        return method.invoke(real, arguments);
-                      } catch (InvocationTargetException e) {
-                        throw Objects.requireNonNull(e.getCause());
-                      }
-                    }));
-    cluster.awaitCurrent(0);
-    queriesUntilFrozen.set(queries);
-  }
+  /** From then on, h0 keeps its connections open and answers no read. Until then no other hub does, so the reader cannot leave h0 for being slow. */
+private void freezeAfterQueries(int queries) throws IOException {
+CountDownLatch frozen = new CountDownLatch(1);
+restartHolding(0, method -> {
+ if (queriesUntilFrozen.addAndGet(method.equals("query") ? -1 : 0) >= 0) { return new CountDownLatch(0); }
+ frozen.countDown();
+ return new CountDownLatch(1); });
+restartHolding(1, _ -> frozen);
+restartHolding(2, _ -> frozen);
+cluster.awaitCurrent(0);
+queriesUntilFrozen.set(queries);
+}
+
+private void restartHolding(int hub, Function<String, CountDownLatch> gateOfMethod) throws IOException {
+cluster.hub(hub).close();
+cluster.start(hub, real -> (Reads) Proxy.newProxyInstance(Reads.class.getClassLoader(), real.getClass().getInterfaces(), (_, method, arguments) -> {
+gateOfMethod.apply(method.getName()).await();
+try { return method.invoke(real, arguments); } catch (InvocationTargetException e) { throw Objects.requireNonNull(e.getCause()); } }));
+}
 
   private int stop(String hub) {
     int index = Integer.parseInt(hub.substring(1));

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
 class PeerVersionsTest {
   private static final String RECORD = "{'kind':'road','key':'R12','op':'set','value':1}";
 

@@ -107,9 +107,12 @@ class QueryFormatsTest {
   }
 
   @Test
-  void anEmptyAnswerThatIsProvisionalSaysSo() {
+  void anEmptyAnswerThatIsProvisionalSaysSo() throws IOException {
     assertThat(csv(0, "--kind=none")).isEmpty();
-    assertThat(csv(3, "--kind=none", "--fresh=0"))
+    cluster.cutOff(0, true);
+List<NamedCsvRecord> rows;
+try { rows = csv(3, "--kind=none", "--fresh=0"); } finally { cluster.cutOff(0, false); cluster.awaitCurrent(0); }
+assertThat(rows)
         .singleElement()
         .satisfies(row -> assertThat(row.getField("status")).isEqualTo("provisional"))
         .satisfies(row -> assertThat(row.getField("warning")).isNotEmpty());

@@ -1,5 +1,8 @@
 package muster.cli.read;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.Set;
 import muster.io.os.RunningClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,9 +90,22 @@ public final class RunningCluster implements AutoCloseable {
   public static Ran muster(Object... arguments) {
     var out = new StringWriter();
     var err = new StringWriter();
-    String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
+    String[] words = patient(Arrays.stream(arguments).map(Object::toString).toList());
     int exitCode = Main.run(Commands.product(), new PrintWriter(out), new PrintWriter(err), words);
     return new Ran(exitCode, out.toString(), err.toString());
+  }
+
+  /** A command that writes what it has read would give a busy hub only five seconds. */
+  private static String[] patient(List<String> words) {
+    List<String> names = words.stream().map(word -> word.replaceFirst("=.*", "")).toList();
+    boolean hurried = names.contains("--hub") && !names.contains("--fresh") && Set.of("count", "decide", "resolve").contains(words.getFirst());
+    return Stream.concat(words.stream(), hurried ? Stream.of("--fresh=60s") : Stream.empty()).toArray(String[]::new);
+  }
+
+  /** For a command that uses up its {@code --wait}. That grows, since no short one is sure to do. */
+  public static <T> T withLongerWaits(Function<String, T> command, Predicate<T> wanted) throws Exception {
+    AtomicInteger seconds = new AtomicInteger();
+    return eventually(() -> command.apply("--wait=" + seconds.incrementAndGet() + "s"), wanted);
   }
 
   public static <T> T eventually(Callable<T> look, Predicate<T> wanted) throws Exception {

@@ -39,7 +39,7 @@ class SampleTest {
     for (int index = 0; index < 3; index++) {
       cluster.awaitCurrent(index);
     }
-    eventually(() -> muster("sample", hub, "--unit=u0"), ran -> ran.exitCode() == 0);
+    onceAnswered("sample", hub, "--unit=u0");
   }
 
   @AfterAll
@@ -48,19 +48,19 @@ class SampleTest {
   }
 
   @Test
-  void theVerdictComesWithItsBoundAndSaysWhatItIsNot() {
-    JsonNode found = muster("sample", hub, "--unit=u0", "--json").exitedWith(0).json();
+  void theVerdictComesWithItsBoundAndSaysWhatItIsNot() throws Exception {
+    JsonNode found = onceAnswered("sample", hub, "--unit=u0", "--json").json();
     assertThat(found.path("verdict").asText()).isEqualTo("available");
     assertThat(found.path("error_bound").asDouble()).isEqualTo(0x1p-20);
     assertThat(found.path("sampled_share").asDouble()).isEqualTo(1);
     assertThat(found.at("/stripes/0/unit").asText()).isEqualTo("u0");
-    assertThat(muster("sample", hub).exitedWith(0).out())
+    assertThat(onceAnswered("sample", hub).out())
         .contains("available: ", "not a completeness check");
   }
 
   @Test
-  void aUnitThatHasWrittenNothingHasNothingToSample() {
-    assertThat(muster("sample", hub, "--unit=u1").exitedWith(0).out())
+  void aUnitThatHasWrittenNothingHasNothingToSample() throws Exception {
+    assertThat(onceAnswered("sample", hub, "--unit=u1").out())
         .contains("Nothing to sample");
   }
 
@@ -135,7 +135,11 @@ class SampleTest {
     }
   }
 
-  private static ColumnFiles shelf(Path folder) throws IOException {
+  /** A sample is at risk until the columns are made, and whenever a peer is late. */
+private static RunningCluster.Ran onceAnswered(Object... command) throws Exception {
+return eventually(() -> muster(command), ran -> ran.exitCode() != 3).exitedWith(0); }
+
+private static ColumnFiles shelf(Path folder) throws IOException {
     return new ColumnFiles(folder, FolderDisk.at(work));
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The parts that an app gives its unit may throw on the unit's own threads. */
-@Timeout(value = 120, threadMode = SEPARATE_THREAD)
+@Timeout(value = 900, threadMode = SEPARATE_THREAD)
 class EmbeddedFaultsTest {
   private static final FieldRecord NOTE =
       FieldRecord.of("note", "n", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[0]);

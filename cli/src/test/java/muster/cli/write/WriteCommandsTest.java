@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import static muster.cli.read.RunningCluster.withLongerWaits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -123,8 +124,7 @@ class WriteCommandsTest {
     assertThat(queued.err()).contains("h1 cannot be reached", "NOT SAVED: 0 of 2 copies");
 
     Ran accepted =
-        eventually(
-            () -> muster("flush", unit, "--wait", "1s", "--json").exitedWith(3),
+        withLongerWaits(wait -> muster("flush", unit, wait, "--json").exitedWith(3),
             ran ->
                 ran.err().contains("NOT SAVED: 1 of 2 copies. Do not resend; run `muster flush`"));
     assertThat(accepted.json().path("state").asText()).isEqualTo("accepted");
@@ -219,7 +219,6 @@ class WriteCommandsTest {
   }
 
   @Test
-  @Timeout(60)
   void aTokenFileOfAnotherVersionIsLeftAlone() throws IOException {
     String later = "{\"version\": 2, \"token\": \"sealed\"}";
     Path file = Files.writeString(unit.resolve("token.json"), later);

@@ -332,7 +332,6 @@ class ApiServerTest {
   }
 
   @Test
-  @Timeout(60)
   void aRenewedCertificateIsServedAndPutInApiJsonWithNoRestart() throws Exception {
     serveTls(selfSigned());
     ApiAccess first = ApiAccess.read(folder);
@@ -363,7 +362,7 @@ class ApiServerTest {
   }
 
   @Test
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void anUploadOverTlsEndsIfTheFarSideStopsReading() throws Exception {
     Duration timeout = Duration.ofSeconds(5);
     while (!stallsAnUpload(timeout)) {

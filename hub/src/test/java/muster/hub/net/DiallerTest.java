@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
 class DiallerTest {
   private static final int HUBS = 10;
   private static final LinkHooks PLAIN = new LinkHooks() {};

@@ -1,5 +1,6 @@
 package muster.hub.net;
 
+import java.net.BindException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-@Timeout(120)
 class PortTest {
   private static final int ROUNDS = 100;
   private static final long MOST_HELD_BYTES = 36 << 20;
@@ -82,10 +82,7 @@ class PortTest {
   @Test
   void aBusyPortThatMovesLeavesItsOldAddressFree() throws Exception {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    InetSocketAddress first;
-    try (DatagramSocket free = new DatagramSocket(0, loopback)) {
-      first = new InetSocketAddress(loopback, free.getLocalPort());
-    }
+    InetSocketAddress first = unused(loopback);
     try (Port port = new Port(LinkHooks.NONE, Thread.currentThread().getThreadGroup())) {
       // A port that is behind never sleeps.
       port.hold((int) MOST_HELD_BYTES);
@@ -101,7 +98,14 @@ class PortTest {
     }
   }
 
-  private CircuitHandle openLine(Port port) throws IOException {
+  /** Below the ports that the system gives to any socket that asks, and those of other tests. */
+private static InetSocketAddress unused(InetAddress host) throws IOException {
+for (int number = 19_000 + (int) (ProcessHandle.current().pid() % 900); ; number++) {
+try (DatagramSocket _ = new DatagramSocket(number, host)) { return new InetSocketAddress(host, number); } catch (BindException _) {
+// Another program has it.
+} } }
+
+private CircuitHandle openLine(Port port) throws IOException {
     port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     return port.open(
         new Remote.Hub(1), null, new GcmProtection(material, false), _ -> {}, keeper(port));

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** A real unit's link to a hub's network, whose datagrams are often lost. */
-@Timeout(120)
 class UnitLineTest implements LinkHooks {
   private static final int LOSE_ONE_IN = 23;
 

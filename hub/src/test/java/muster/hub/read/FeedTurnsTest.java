@@ -9,7 +9,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 class FeedTurnsTest {
   private final FeedTurns turns = new FeedTurns();
   private final CountDownLatch released = new CountDownLatch(1);

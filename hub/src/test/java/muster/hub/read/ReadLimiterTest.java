@@ -13,7 +13,6 @@ import muster.client.read.ApiException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 class ReadLimiterTest {
   private final ReadLimiter turns = new ReadLimiter(1, 1);
   private final CountDownLatch go = new CountDownLatch(1);

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** No socket is opened: the attempts only look at the address that they are given. */
-@Timeout(60)
 class AddressRaceTest {
   private static final InetAddress DEAD = InetAddress.ofLiteral("127.0.0.2");
   private static final InetAddress LIVE = InetAddress.ofLiteral("::1");

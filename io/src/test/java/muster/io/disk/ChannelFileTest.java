@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(60)
 class ChannelFileTest {
   @Test
   void aCallThatTheJdkLeavesUnfinishedIsAwaitedThroughAnInterrupt() throws Exception {

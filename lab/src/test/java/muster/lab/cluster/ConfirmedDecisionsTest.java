@@ -379,7 +379,7 @@ class ConfirmedDecisionsTest {
     holdUp(0, WATER.formatted(100));
     save(1, WATER.formatted(1));
 
-    decide(Exit.NOT_YET, "--take=supply:water=201", "--wait=0", "--fresh=20s");
+    decide(Exit.NOT_YET, "--take=supply:water=201", "--wait=0");
   }
 
   @Test

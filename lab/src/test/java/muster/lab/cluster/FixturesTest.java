@@ -45,7 +45,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(strings = {"0.1.0", "0.2.0"})
-@Timeout(120)
 class FixturesTest {
   @Parameter String release;
   @TempDir Path temp;

@@ -1,5 +1,6 @@
 package muster.lab.cluster;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static muster.lab.cluster.Typed.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,8 @@ class FloodedHubsTest {
   private final Roster roster = Roster.of(plan.signedRoster().records());
   private final long stolen = roster.units().get(1).id();
   private final AtomicReference<Message> lie = new AtomicReference<>(new Message.Ping());
+ private final AtomicInteger decisions = new AtomicInteger();
+ private volatile boolean over;
 
   FloodedHubsTest() throws IOException {}
 
@@ -79,29 +82,29 @@ class FloodedHubsTest {
               stolen);
       succeed("append", cluster.unit(0), record, "--wait=60s");
       CompletableFuture<Void> flood = CompletableFuture.runAsync(() -> flood(messages));
-      int decisions = 0;
+      
       while (!flood.isDone()) {
-        Path hub = cluster.hub(decisions++ % LIAR);
+        Path hub = cluster.hub(decisions.getAndIncrement() % LIAR);
         succeed("append", cluster.unit(0), record, "--wait=60s");
         succeed(
             "decide",
             cluster.unit(0),
             "--hub=" + hub,
-            "--ref=T" + decisions,
+            "--ref=T" + decisions, "--fresh=60s", "--wait=60s",
             "--require=road:R12:state=closed");
       }
       flood.get();
-      assertThat(decisions).isGreaterThan(LIAR);
+      assertThat(decisions).hasValueGreaterThan(LIAR);
       for (int hub = 0; hub < LIAR; hub++) {
         succeed("prove", cluster.hub(hub), "--fresh=60s", "-o", temp.resolve("proof"));
       }
     } finally {
-      muster("down", root);
+      over = true; muster("down", root);
     }
   }
 
   private void flood(ExtremeMessages messages) {
-    for (int round = 0; round < ROUNDS; round++) {
+    for (int round = 0; round < ROUNDS || (decisions.get() <= LIAR && !over); round++) {
       for (Class<?> type : ExtremeMessages.types()) {
         byte[] frame = messages.frame(type, round);
         lie.set(Wire.decode(frame));

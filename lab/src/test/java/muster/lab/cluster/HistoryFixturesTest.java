@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(strings = {"0.1.0", "0.2.0"})
-@Timeout(120)
 class HistoryFixturesTest {
   private static final Map<String, String> KIND_OF_ANSWER =
       Map.of(

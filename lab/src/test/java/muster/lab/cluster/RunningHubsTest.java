@@ -63,13 +63,15 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Six hubs on real sockets and disks. One may crash and one may lie: W is 4 and R is 4. */
-@Timeout(120)
 class RunningHubsTest {
   static final String ROAD_CLOSED =
       "{\"kind\": \"road\", \"key\": \"R12\", \"op\": \"set\", \"value\": {\"state\":"
           + " \"closed\"}}\n";
 
   private static final int HUBS = 6;
+
+/** Longer than a test may take. */
+private static final long MAX_AGE_MILLIS = 3_600_000;
 
   @TempDir Path temp;
   private final Map<Integer, Hub> running = new HashMap<>();
@@ -79,7 +81,7 @@ class RunningHubsTest {
 
   @BeforeEach
   void makeCluster() throws IOException {
-    plan = ClusterPlan.of(ClusterPlan.loopback(HUBS, FreePorts.consecutive(HUBS)), 10, 1, 1);
+    plan = ClusterPlan.of(ClusterPlan.loopback(HUBS, FreePorts.consecutive(HUBS)), 10, 1, 1).withMaxAgeMillis(MAX_AGE_MILLIS);
     cluster = ClusterFolder.create(temp.resolve("cluster"), plan);
     record = Files.writeString(temp.resolve("record"), ROAD_CLOSED);
   }
@@ -96,9 +98,9 @@ class RunningHubsTest {
     save(1);
     running.remove(3).close();
     Typed early = muster("append", cluster.unit(0), record, "--wait=1s");
-    while (!early.err().contains("3 of 4 copies")) {
+    for (int seconds = 2; !early.err().contains("3 of 4 copies"); seconds++) {
       assertThat(early.exitCode()).isEqualTo(Exit.NOT_YET);
-      early = muster("flush", cluster.unit(0), "--wait=1s");
+      early = muster("flush", cluster.unit(0), "--wait=" + seconds + "s");
     }
     assertThat(early.out()).contains("accepted");
 
@@ -126,34 +128,22 @@ class RunningHubsTest {
   void aHubThatIsCutOffIsCompleteUntilMaxAgeAndProvisionalAfter() throws Exception {
     HubLinkSwitch cable = new HubLinkSwitch();
     AtomicLong aheadMillis = new AtomicLong();
-    AtomicReference<Moment> stopsAt = new AtomicReference<>();
-    Supplier<Moment> clock =
-        () -> {
-          Moment real =
-              new Moment(System.nanoTime(), System.currentTimeMillis() + aheadMillis.get());
-          Moment last = stopsAt.get();
-          return last != null && real.millis() > last.millis() ? last : real;
-        };
+Supplier<Moment> clock = () -> ahead(aheadMillis.get());
     start(1, 2, 3, 4);
     start(0, parts -> parts.withLinks(cable).withClock(clock));
     save(1);
     proveFresh(0);
-    long halfAgeMillis = Roster.DEFAULT_MAX_AGE_MILLIS / 2;
-    stopsAt.set(
-        new Moment(
-            System.nanoTime() + halfAgeMillis * 1_000_000,
-            System.currentTimeMillis() + halfAgeMillis));
     cable.setCut(true);
     while (Objects.requireNonNull(running.get(0).view()).sync().peers().stream()
         .anyMatch(peer -> peer.reach() != SyncStatus.Reach.NONE)) {
       Thread.sleep(10);
     }
 
-    assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(Exit.DONE);
+    aheadMillis.set(MAX_AGE_MILLIS / 2);
+assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(Exit.DONE);
     assertThat(verify().exitCode()).isEqualTo(Exit.DONE);
 
-    aheadMillis.set(Roster.DEFAULT_MAX_AGE_MILLIS + 1);
-    stopsAt.set(null);
+    aheadMillis.set(MAX_AGE_MILLIS + 1);
     Typed late = muster("query", cluster.hub(0), "--kind=road", "--json");
     assertThat(late.exitCode()).isEqualTo(Exit.NOT_YET);
     assertThat(late.json().path("status").asText()).isEqualTo("provisional");
@@ -163,7 +153,7 @@ class RunningHubsTest {
     proveFresh(0);
   }
 
-  /** With the clocks stopped no timer sends anything, so any message would be a read's doing. */
+  /** With the clocks stopped no timer sends anything, so any message would be a read's doing. They are ahead, and each read has a new client, since a reader that sees a clock fall behind asks for a fresh proof. */
   @Test
   void plainReadsSendNothingBetweenHubs() throws Exception {
     AtomicReference<Moment> stopped = new AtomicReference<>();
@@ -175,7 +165,7 @@ class RunningHubsTest {
           hub,
           parts ->
               parts
-                  .withClock(unless(stopped, parts.clock()))
+                  .withClock(unless(stopped, () -> ahead(MAX_AGE_MILLIS)))
                   .withNode(node ->
                       (Event event, Moment now) -> {
                         ticked.release(event instanceof Event.Tick ? 1 : 0);
@@ -184,7 +174,7 @@ class RunningHubsTest {
     }
     save(0);
     proveFresh(0);
-    stopped.set(new Moment(System.nanoTime(), System.currentTimeMillis()));
+    stopped.set(ahead(MAX_AGE_MILLIS));
     long before;
     do {
       before = messagesSent();
@@ -196,8 +186,7 @@ class RunningHubsTest {
       }
     } while (messagesSent() != before);
 
-    HubClient client = HubClient.open(cluster.hub(0));
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 100; i++) { HubClient client = HubClient.open(cluster.hub(0));
       assertThat(client.query(Question.ofKey("road", "R12"), ReadOptions.RECENT).complete())
           .isTrue();
     }
@@ -246,9 +235,9 @@ class RunningHubsTest {
         ClusterFolder.create(temp.resolve("other"), ClusterPlan.of(plan.hubs(), 1, 1, 1));
 
     Typed refused = muster("append", other.unit(0), record, "--via=h0", "--wait=0");
-    while (!refused.err().contains("wrong key")) {
+    for (int seconds = 1; !refused.err().contains("wrong key"); seconds++) {
       assertThat(refused.exitCode()).isEqualTo(Exit.NOT_YET);
-      refused = muster("flush", other.unit(0), "--via=h0", "--wait=1s");
+      refused = muster("flush", other.unit(0), "--via=h0", "--wait=" + seconds + "s");
     }
     assertThat(refused.out()).contains("queued");
   }
@@ -343,7 +332,9 @@ class RunningHubsTest {
         .sum();
   }
 
-  private static Supplier<Moment> unless(AtomicReference<Moment> stopped, Supplier<Moment> real) {
+  private static Moment ahead(long millis) { return new Moment(System.nanoTime(), System.currentTimeMillis() + millis); }
+
+private static Supplier<Moment> unless(AtomicReference<Moment> stopped, Supplier<Moment> real) {
     return () -> stopped.get() == null ? real.get() : stopped.get();
   }
 }

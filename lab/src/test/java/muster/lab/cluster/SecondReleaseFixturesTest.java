@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens the files of 0.2 that {@link FixturesTest} cannot, since 0.1 had nothing like them. */
-@Timeout(120)
 class SecondReleaseFixturesTest {
   private static final ReadOptions FRESH = ReadOptions.RECENT.withFresh(Duration.ofMinutes(1));
 

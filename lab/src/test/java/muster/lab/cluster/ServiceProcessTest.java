@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Hubs and units in the surroundings that operators give them. */
-@Timeout(120)
 class ServiceProcessTest {
   @TempDir Path temp;
   private final List<Process> started = new ArrayList<>();

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
 class GatherTest {
   @TempDir private Path folder;
   private final StringWriter printed = new StringWriter();

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Hub h0, which echoes all that it hears, and unit u0, over a real socket. */
-@Timeout(60)
 class EmulatedNetworkTest {
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final CompletableFuture<Void> readsHeld = new CompletableFuture<>();

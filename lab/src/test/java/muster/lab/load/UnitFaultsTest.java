@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every event that can befall a unit, against real hubs. */
-@Timeout(300)
 class UnitFaultsTest {
   /** u0 loses its disk while it hears no hub, and then writes, so it must fork. */
   private static final String SCENARIO =

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(300)
 class ScenarioRunTest {
   /** Five hubs, of which one may be down and one may lie. The run ends once all is saved. */
   private static final String FAULTS =

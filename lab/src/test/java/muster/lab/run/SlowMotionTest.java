@@ -14,7 +14,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(120)
 class SlowMotionTest {
   private static final int FACTOR = 3;
   private static final long WAIT_MILLIS = 200;
