@@ -1,10 +1,9 @@
 package muster.hub;
 
-import java.time.Duration;
-import muster.io.os.RunningClock;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -45,6 +44,7 @@ import muster.hub.transfer.Introducer;
 import muster.hub.transfer.TransferRoutes;
 import muster.io.address.AddressBook;
 import muster.io.folder.NodeFolder;
+import muster.io.os.RunningClock;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -174,7 +174,13 @@ public final class Hub implements AutoCloseable {
       commitLostMark();
     }
     prepareKeys(roster);
-    RunningClock.PROCESS.await(FIRST_VIEW_WAIT, left -> firstView.thenApply(_ -> true).completeOnTimeout(false, left.toNanos(), TimeUnit.NANOSECONDS).join());
+    RunningClock.PROCESS.await(
+        FIRST_VIEW_WAIT,
+        left ->
+            firstView
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, left.toNanos(), TimeUnit.NANOSECONDS)
+                .join());
     boolean lost = view != null && view.standing().lost();
     RosterPort listener =
         own(new RosterPort(network, options.listen(), folder.enrolled(), roster, lost, () -> view));

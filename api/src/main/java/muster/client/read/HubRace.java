@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.io.os.RunningClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -15,6 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import muster.api.Words;
+import muster.io.os.RunningClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,7 +173,8 @@ final class HubRace<T> {
   }
 
   private void startNext() {
-    boolean late = !attempts.isEmpty() && RunningClock.PROCESS.nanos() - startNanos > rules.limit.toNanos();
+    boolean late =
+        !attempts.isEmpty() && RunningClock.PROCESS.nanos() - startNanos > rules.limit.toNanos();
     if (late || !untried.hasNext()) {
       return;
     }

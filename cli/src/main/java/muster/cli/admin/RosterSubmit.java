@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.io.os.RunningClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import muster.cli.read.Hubs;
 import muster.client.read.HubClient;
 import muster.client.read.Ingested;
 import muster.client.read.RosterCopies;
+import muster.io.os.RunningClock;
 import muster.io.transfer.SignedRoster;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;

@@ -39,18 +39,22 @@ final class Sources {
       description = "Compare with the roster in a proof, an export or a change. May be repeated.")
   private List<Path> seen = new ArrayList<>();
 
-private boolean hasWaited;
+  private boolean hasWaited;
 
   @Nullable Path hub() {
     return hub;
   }
 
   /** The hub, once it has had a few seconds to bring its plain reads up to all that is saved. */
-@Nullable Path caughtUpHub() throws IOException {
-if (hub != null && !hasWaited) { hasWaited = true; Hubs.use(hub, client -> Hubs.currentFrontier(client) != null); }
-return hub; }
+  @Nullable Path caughtUpHub() throws IOException {
+    if (hub != null && !hasWaited) {
+      hasWaited = true;
+      Hubs.use(hub, client -> Hubs.currentFrontier(client) != null);
+    }
+    return hub;
+  }
 
-boolean isEmpty() {
+  boolean isEmpty() {
     return hub == null && seen.isEmpty();
   }
 

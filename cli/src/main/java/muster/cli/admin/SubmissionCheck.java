@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.io.os.RunningClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.hub.transfer.ChangeCheck;
+import muster.io.os.RunningClock;
 import muster.io.transfer.SignedRoster;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;

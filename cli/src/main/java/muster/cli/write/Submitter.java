@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.io.os.RunningClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -25,6 +24,7 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.client.unit.WriteState;
+import muster.io.os.RunningClock;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.HubInfo;

@@ -124,7 +124,8 @@ class ExportIngestTest extends OnAFreshCluster {
     for (int copy = 0; copy < 8; copy++) {
       muster("flush", site.dir("copy" + copy), "--wait", "60s").exitedWith(0);
     }
-    RunningCluster.withLongerWaits(wait -> muster("flush", site.dir("copy8"), wait).err(),
+    RunningCluster.withLongerWaits(
+        wait -> muster("flush", site.dir("copy8"), wait).err(),
         said -> said.contains("muster export"));
 
     ingest("h0", export("copy8", "ninth")).exitedWith(0);

@@ -1,7 +1,5 @@
 package muster.cli.admin;
 
-import muster.hub.HubFolder;
-import muster.testkit.DiskCopies;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -10,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import muster.hub.HubFolder;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
+import muster.testkit.DiskCopies;
 import org.junit.jupiter.api.Test;
 
 /** A record has rotted at every hub, and the authority has given up the rest of its log. */
@@ -71,7 +71,8 @@ class GivenUpLogTest extends OnAFreshCluster {
       assertThatThrownBy(() -> log.read(1, 2, 1)).isInstanceOf(DamagedException.class);
     }
     site.sign("set", "--force", "--give-up").exitedWith(0);
-    site.submit("h0").exitedWith(0);
+    // Hubs wait max_age for a copy, and may need as long again to take over.
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait=10m").exitedWith(0);
     long unit = site.view("h0").roster().unitNamed("u0").id();
     for (String hub : HUBS) {
       eventually(() -> Branch.longest(site.view(hub).holdings().branches(unit)), size -> size == 1);

@@ -1,8 +1,7 @@
 package muster.cli.admin;
 
-import static muster.cli.read.RunningCluster.withLongerWaits;
-import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
+import static muster.cli.read.RunningCluster.withLongerWaits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -35,7 +34,8 @@ class RewriteTest extends OnAFreshCluster {
         .exitedWith(0);
     site.submit("h2").exitedWith(0);
     site.add("restored", "0s", 4000).exitedWith(3);
-    withLongerWaits(wait -> muster("flush", restored, wait).exitedWith(3).err(),
+    withLongerWaits(
+        wait -> muster("flush", restored, wait).exitedWith(3).err(),
         said -> said.contains("muster carry"));
 
     Files.writeString(Files.createDirectory(restored.resolve(".carry-killed")).resolve("file"), "");

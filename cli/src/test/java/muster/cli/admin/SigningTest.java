@@ -175,19 +175,25 @@ class SigningTest extends OnAFreshCluster {
   }
 
   @Test
-void aRevocationWaitsForAHubThatLacksASavedRecord() throws IOException {
-site.start("h0", "h1").add("u0", "60s", 5, 900).exitedWith(0);
-site.stop("h0", "h1");
-site.start("h2");
-ApiProxy.Route route = request -> {
-if (request.toString().contains("fresh_ms") && site.runningHubs() == 1) { site.start("h0").total("h2"); }
-return site.dir("h2"); };
+  void aRevocationWaitsForAHubThatLacksASavedRecord() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 5, 900).exitedWith(0);
+    site.stop("h0", "h1");
+    site.start("h2");
+    ApiProxy.Route route =
+        request -> {
+          if (request.toString().contains("fresh_ms") && site.runningHubs() == 1) {
+            site.start("h0").total("h2");
+          }
+          return site.dir("h2");
+        };
 
-try (var proxy = new ApiProxy(root, route)) {
-assertThat(site.sign("revoke", "u0", "--keep", 1, "--hub", proxy.access).exitedWith(0).out()).contains("the total changes by -900");
-} }
+    try (var proxy = new ApiProxy(root, route)) {
+      assertThat(site.sign("revoke", "u0", "--keep", 1, "--hub", proxy.access).exitedWith(0).out())
+          .contains("the total changes by -900");
+    }
+  }
 
-/** Hubs of 0.1 know no {@code NAME@ORDINAL}. */
+  /** Hubs of 0.1 know no {@code NAME@ORDINAL}. */
   @Test
   void aRevocationAsksForAUnitByItsPlainName() throws IOException {
     site.start("h0", "h1").add("u0", "60s", 5, 900).exitedWith(0);

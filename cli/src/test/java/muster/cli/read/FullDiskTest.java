@@ -30,8 +30,9 @@ class FullDiskTest {
         eventually(peer::status, status -> status.safeToStop() && status.hubsSaving() == 3);
 
         full.set(true);
-        HubStatus status = eventually(peer::status, now -> now.hubsInReach() == 3 && now.hubsSaving() == 2);
-assertThat(status.safeToStop()).isFalse();
+        HubStatus status =
+            eventually(peer::status, now -> now.hubsInReach() == 3 && now.hubsSaving() == 2);
+        assertThat(status.safeToStop()).isFalse();
 
         cluster.hub(1).close();
         eventually(peer::status, now -> now.hubsInReach() == 2);

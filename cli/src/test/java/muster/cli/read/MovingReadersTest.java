@@ -1,10 +1,9 @@
 package muster.cli.read;
 
-import java.util.function.Function;
-import static muster.cli.read.RunningCluster.withLongerWaits;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
+import static muster.cli.read.RunningCluster.withLongerWaits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import muster.client.read.ApiAccess;
@@ -180,8 +180,12 @@ class MovingReadersTest {
     cluster.hub(2).close();
     Path input = Files.writeString(work.resolve("one.jsonl"), road(1).replace('\'', '"'));
     muster("append", cluster.folder.unit(1), input, "--wait", "1s");
-    withLongerWaits(wait -> muster("flush", cluster.folder.unit(1), wait).out(), out -> out.contains("accepted"));
-Reading alone = eventually(() -> client.query(ROADS, ReadOptions.RECENT.withFresh(Duration.ofMillis(100))),
+    withLongerWaits(
+        wait -> muster("flush", cluster.folder.unit(1), wait).out(),
+        out -> out.contains("accepted"));
+    Reading alone =
+        eventually(
+            () -> client.query(ROADS, ReadOptions.RECENT.withFresh(Duration.ofMillis(100))),
             reading -> keys(reading).contains("R1"));
     assertThat(alone.hub()).isEqualTo("h0");
     cluster.cutOff(0, true);
@@ -324,25 +328,46 @@ Reading alone = eventually(() -> client.query(ROADS, ReadOptions.RECENT.withFres
         "60s");
   }
 
-  /** From then on, h0 keeps its connections open and answers no read. Until then no other hub does, so the reader cannot leave h0 for being slow. */
-private void freezeAfterQueries(int queries) throws IOException {
-CountDownLatch frozen = new CountDownLatch(1);
-restartHolding(0, method -> {
- if (queriesUntilFrozen.addAndGet(method.equals("query") ? -1 : 0) >= 0) { return new CountDownLatch(0); }
- frozen.countDown();
- return new CountDownLatch(1); });
-restartHolding(1, _ -> frozen);
-restartHolding(2, _ -> frozen);
-cluster.awaitCurrent(0);
-queriesUntilFrozen.set(queries);
-}
+  /**
+   * From then on, h0 keeps its connections open and answers no read. Until then no other hub does,
+   * so the reader cannot leave h0 for being slow.
+   */
+  private void freezeAfterQueries(int queries) throws IOException {
+    CountDownLatch frozen = new CountDownLatch(1);
+    restartHolding(
+        0,
+        method -> {
+          if (queriesUntilFrozen.addAndGet(method.equals("query") ? -1 : 0) >= 0) {
+            return new CountDownLatch(0);
+          }
+          frozen.countDown();
+          return new CountDownLatch(1);
+        });
+    restartHolding(1, _ -> frozen);
+    restartHolding(2, _ -> frozen);
+    cluster.awaitCurrent(0);
+    queriesUntilFrozen.set(queries);
+  }
 
-private void restartHolding(int hub, Function<String, CountDownLatch> gateOfMethod) throws IOException {
-cluster.hub(hub).close();
-cluster.start(hub, real -> (Reads) Proxy.newProxyInstance(Reads.class.getClassLoader(), real.getClass().getInterfaces(), (_, method, arguments) -> {
-gateOfMethod.apply(method.getName()).await();
-try { return method.invoke(real, arguments); } catch (InvocationTargetException e) { throw Objects.requireNonNull(e.getCause()); } }));
-}
+  private void restartHolding(int hub, Function<String, CountDownLatch> gateOfMethod)
+      throws IOException {
+    cluster.hub(hub).close();
+    cluster.start(
+        hub,
+        real ->
+            (Reads)
+                Proxy.newProxyInstance(
+                    Reads.class.getClassLoader(),
+                    real.getClass().getInterfaces(),
+                    (_, method, arguments) -> {
+                      gateOfMethod.apply(method.getName()).await();
+                      try {
+                        return method.invoke(real, arguments);
+                      } catch (InvocationTargetException e) {
+                        throw Objects.requireNonNull(e.getCause());
+                      }
+                    }));
+  }
 
   private int stop(String hub) {
     int index = Integer.parseInt(hub.substring(1));

@@ -521,8 +521,8 @@ class OwnRecordsTest {
         Files.writeString(
             temp.resolve("notes"), (WATER.formatted(1).replace('\'', '"') + "\n").repeat(3));
     muster("append", owner, notes, "--via=h2", "--wait=0").exitedWith(3);
-    RunningCluster.withLongerWaits(wait -> muster("flush", owner, "--via=h2", wait),
-        ran -> ran.out().contains("accepted"));
+    RunningCluster.withLongerWaits(
+        wait -> muster("flush", owner, "--via=h2", wait), ran -> ran.out().contains("accepted"));
     Path change = temp.resolve("change");
     muster(
             "roster",

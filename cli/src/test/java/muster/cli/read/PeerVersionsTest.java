@@ -15,7 +15,6 @@ import muster.io.folder.NodeFolder;
 import muster.io.tls.Tls;
 import muster.proof.roster.HubInfo;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class PeerVersionsTest {

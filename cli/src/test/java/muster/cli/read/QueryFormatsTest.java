@@ -110,9 +110,14 @@ class QueryFormatsTest {
   void anEmptyAnswerThatIsProvisionalSaysSo() throws IOException {
     assertThat(csv(0, "--kind=none")).isEmpty();
     cluster.cutOff(0, true);
-List<NamedCsvRecord> rows;
-try { rows = csv(3, "--kind=none", "--fresh=0"); } finally { cluster.cutOff(0, false); cluster.awaitCurrent(0); }
-assertThat(rows)
+    List<NamedCsvRecord> rows;
+    try {
+      rows = csv(3, "--kind=none", "--fresh=0");
+    } finally {
+      cluster.cutOff(0, false);
+      cluster.awaitCurrent(0);
+    }
+    assertThat(rows)
         .singleElement()
         .satisfies(row -> assertThat(row.getField("status")).isEqualTo("provisional"))
         .satisfies(row -> assertThat(row.getField("warning")).isNotEmpty());

@@ -1,9 +1,5 @@
 package muster.cli.read;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.Set;
-import muster.io.os.RunningClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,7 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -39,6 +38,7 @@ import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
 import muster.hub.read.Reads;
 import muster.io.folder.ClusterPlan;
+import muster.io.os.RunningClock;
 import muster.proof.log.FieldRecord;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +98,19 @@ public final class RunningCluster implements AutoCloseable {
   /** A command that writes what it has read would give a busy hub only five seconds. */
   private static String[] patient(List<String> words) {
     List<String> names = words.stream().map(word -> word.replaceFirst("=.*", "")).toList();
-    boolean hurried = names.contains("--hub") && !names.contains("--fresh") && Set.of("count", "decide", "resolve").contains(words.getFirst());
-    return Stream.concat(words.stream(), hurried ? Stream.of("--fresh=60s") : Stream.empty()).toArray(String[]::new);
+    boolean hurried =
+        names.contains("--hub")
+            && !names.contains("--fresh")
+            && Set.of("count", "decide", "resolve").contains(words.getFirst());
+    return Stream.concat(words.stream(), hurried ? Stream.of("--fresh=60s") : Stream.empty())
+        .toArray(String[]::new);
   }
 
-  /** For a command that uses up its {@code --wait}. That grows, since no short one is sure to do. */
-  public static <T> T withLongerWaits(Function<String, T> command, Predicate<T> wanted) throws Exception {
+  /**
+   * For a command that uses up its {@code --wait}. That grows, since no short one is sure to do.
+   */
+  public static <T> T withLongerWaits(Function<String, T> command, Predicate<T> wanted)
+      throws Exception {
     AtomicInteger seconds = new AtomicInteger();
     return eventually(() -> command.apply("--wait=" + seconds.incrementAndGet() + "s"), wanted);
   }

@@ -60,8 +60,7 @@ class SampleTest {
 
   @Test
   void aUnitThatHasWrittenNothingHasNothingToSample() throws Exception {
-    assertThat(onceAnswered("sample", hub, "--unit=u1").out())
-        .contains("Nothing to sample");
+    assertThat(onceAnswered("sample", hub, "--unit=u1").out()).contains("Nothing to sample");
   }
 
   @Test
@@ -136,10 +135,11 @@ class SampleTest {
   }
 
   /** A sample is at risk until the columns are made, and whenever a peer is late. */
-private static RunningCluster.Ran onceAnswered(Object... command) throws Exception {
-return eventually(() -> muster(command), ran -> ran.exitCode() != 3).exitedWith(0); }
+  private static RunningCluster.Ran onceAnswered(Object... command) throws Exception {
+    return eventually(() -> muster(command), ran -> ran.exitCode() != 3).exitedWith(0);
+  }
 
-private static ColumnFiles shelf(Path folder) throws IOException {
+  private static ColumnFiles shelf(Path folder) throws IOException {
     return new ColumnFiles(folder, FolderDisk.at(work));
   }
 }

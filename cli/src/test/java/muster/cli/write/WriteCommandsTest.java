@@ -1,9 +1,9 @@
 package muster.cli.write;
 
-import static muster.cli.read.RunningCluster.withLongerWaits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
+import static muster.cli.read.RunningCluster.withLongerWaits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,7 +54,6 @@ import muster.proof.log.Op;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,7 +123,8 @@ class WriteCommandsTest {
     assertThat(queued.err()).contains("h1 cannot be reached", "NOT SAVED: 0 of 2 copies");
 
     Ran accepted =
-        withLongerWaits(wait -> muster("flush", unit, wait, "--json").exitedWith(3),
+        withLongerWaits(
+            wait -> muster("flush", unit, wait, "--json").exitedWith(3),
             ran ->
                 ran.err().contains("NOT SAVED: 1 of 2 copies. Do not resend; run `muster flush`"));
     assertThat(accepted.json().path("state").asText()).isEqualTo("accepted");

@@ -1,9 +1,9 @@
 package muster.client.unit;
 
-import muster.io.os.RunningClock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import muster.io.os.RunningClock;
 
 /** The end of a wait that is made of several. */
 record Deadline(long startNanos, Duration timeout) {

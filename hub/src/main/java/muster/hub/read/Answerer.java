@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.io.os.RunningClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import muster.client.read.Question;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.OutdatedQueryException;
 import muster.hub.index.QueryIndex;
+import muster.io.os.RunningClock;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -167,7 +167,8 @@ final class Answerer {
   }
 
   private boolean isIndexed(ReadPoint proof, Duration wait) {
-    return RunningClock.PROCESS.await(wait, left -> index.reaches(proof.frontier(), proof.roster(), left));
+    return RunningClock.PROCESS.await(
+        wait, left -> index.reaches(proof.frontier(), proof.roster(), left));
   }
 
   private Answer ask(Query query, ReadPoint proof) {

@@ -1,8 +1,6 @@
 package muster.hub.read;
 
-import muster.io.os.RunningClock;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -12,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import muster.io.os.RunningClock;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +102,9 @@ final class ProofService implements AutoCloseable {
     newProof.run();
     CompletableFuture<SharedProof> proof = builder.meeting(need);
     try {
-      return RunningClock.PROCESS.await(wait, left -> isDoneWithin(left, proof)) ? await(proof) : null;
+      return RunningClock.PROCESS.await(wait, left -> isDoneWithin(left, proof))
+          ? await(proof)
+          : null;
     } finally {
       proof.cancel(false);
     }

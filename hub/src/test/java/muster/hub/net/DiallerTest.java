@@ -19,7 +19,6 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.node.Event;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiallerTest {

@@ -1,13 +1,10 @@
 package muster.hub.net;
 
-import java.util.function.BooleanSupplier;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -21,8 +18,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +51,6 @@ import muster.transport.circuit.Packet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -278,8 +277,8 @@ class NetworkTest {
             });
     connect(hubKeys.get(1), Purpose.HUB);
     detour.countsSilence = true;
- until(() -> h0.has(new Event.PeerDown(1)));
- detour.countsSilence = false;
+    until(() -> h0.has(new Event.PeerDown(1)));
+    detour.countsSilence = false;
     h0.run(_ -> crawl.cancel(false));
     rest.transferTo(slow);
 
@@ -331,13 +330,25 @@ class NetworkTest {
   private static final class Detour implements LinkHooks {
     final AtomicInteger fullPackets = new AtomicInteger();
     volatile boolean open;
-volatile boolean countsSilence;
+    volatile boolean countsSilence;
 
-/** A test's own end of a link sends no pings, and may be held up for any time. */
-@Override public void opened(Channel channel, Consumer<Boolean> holdReads) {
-Future<?> stirring = channel.eventLoop().scheduleWithFixedDelay(() -> { if (!countsSilence && channel.isActive()) { channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER); } }, 1, 1, TimeUnit.SECONDS);
-var _ = channel.closeFuture().addListener(_ -> stirring.cancel(false));
-}
+    /** A test's own end of a link sends no pings, and may be held up for any time. */
+    @Override
+    public void opened(Channel channel, Consumer<Boolean> holdReads) {
+      Future<?> stirring =
+          channel
+              .eventLoop()
+              .scheduleWithFixedDelay(
+                  () -> {
+                    if (!countsSilence && channel.isActive()) {
+                      channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+                    }
+                  },
+                  1,
+                  1,
+                  TimeUnit.SECONDS);
+      var _ = channel.closeFuture().addListener(_ -> stirring.cancel(false));
+    }
 
     @Override
     public void leaving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
@@ -395,9 +406,13 @@ var _ = channel.closeFuture().addListener(_ -> stirring.cancel(false));
     }
   }
 
-  private static void until(BooleanSupplier condition) throws InterruptedException { while (!condition.getAsBoolean()) { Thread.sleep(20); } }
+  private static void until(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
+  }
 
-private Socket dial() throws IOException {
+  private Socket dial() throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), ports.getFirst());
     toClose.add(socket);
     socket.setSoTimeout(60_000);

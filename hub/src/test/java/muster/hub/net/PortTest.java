@@ -1,9 +1,9 @@
 package muster.hub.net;
 
-import java.net.BindException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,7 +13,6 @@ import muster.transport.circuit.Circuit;
 import muster.transport.circuit.GcmProtection;
 import muster.transport.circuit.TrafficClass;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -99,13 +98,17 @@ class PortTest {
   }
 
   /** Below the ports that the system gives to any socket that asks, and those of other tests. */
-private static InetSocketAddress unused(InetAddress host) throws IOException {
-for (int number = 19_000 + (int) (ProcessHandle.current().pid() % 900); ; number++) {
-try (DatagramSocket _ = new DatagramSocket(number, host)) { return new InetSocketAddress(host, number); } catch (BindException _) {
-// Another program has it.
-} } }
+  private static InetSocketAddress unused(InetAddress host) throws IOException {
+    for (int number = 19_000 + (int) (ProcessHandle.current().pid() % 900); ; number++) {
+      try (DatagramSocket _ = new DatagramSocket(number, host)) {
+        return new InetSocketAddress(host, number);
+      } catch (BindException _) {
+        // Another program has it.
+      }
+    }
+  }
 
-private CircuitHandle openLine(Port port) throws IOException {
+  private CircuitHandle openLine(Port port) throws IOException {
     port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     return port.open(
         new Remote.Hub(1), null, new GcmProtection(material, false), _ -> {}, keeper(port));

@@ -11,7 +11,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import muster.client.read.ApiException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class ReadLimiterTest {
   private final ReadLimiter turns = new ReadLimiter(1, 1);

@@ -45,7 +45,9 @@ public final class RunningClock {
     return Duration.ofNanos(nanos() - startNanos);
   }
 
-  /** Waits again for the time that a stall has taken. A wait that gives up early is not repeated. */
+  /**
+   * Waits again for the time that a stall has taken. A wait that gives up early is not repeated.
+   */
   public <E extends Exception> boolean await(Duration timeout, TimedWait<E> wait) throws E {
     long startNanos = nanos();
     for (Duration left = timeout; ; ) {

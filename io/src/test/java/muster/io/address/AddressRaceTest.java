@@ -17,7 +17,6 @@ import muster.io.address.AddressRace.Attempt;
 import muster.io.disk.FolderDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** No socket is opened: the attempts only look at the address that they are given. */

@@ -17,12 +17,14 @@ class RunningClockTest {
   @Test
   void aWaitThatAStallHasUsedUpGoesOn() {
     boolean came =
-        clock.await(TIMEOUT, left -> {
-          turns.add(left);
-          run(Duration.ofSeconds(1));
-          realNanos += Duration.ofHours(1).toNanos();
-          return turns.size() == 3;
-        });
+        clock.await(
+            TIMEOUT,
+            left -> {
+              turns.add(left);
+              run(Duration.ofSeconds(1));
+              realNanos += Duration.ofHours(1).toNanos();
+              return turns.size() == 3;
+            });
 
     assertThat(came).isTrue();
     assertThat(turns).containsExactly(TIMEOUT, Duration.ofMillis(3_500), Duration.ofMillis(2_250));

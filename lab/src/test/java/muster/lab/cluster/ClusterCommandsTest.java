@@ -20,7 +20,6 @@ import muster.proof.roster.HubInfo;
 import muster.testkit.DiskCopies;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterCommandsTest {

@@ -1,6 +1,5 @@
 package muster.lab.cluster;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static muster.lab.cluster.Typed.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import muster.cli.Exit;
 import muster.cli.cluster.ClusterFolder;
@@ -59,8 +59,8 @@ class FloodedHubsTest {
   private final Roster roster = Roster.of(plan.signedRoster().records());
   private final long stolen = roster.units().get(1).id();
   private final AtomicReference<Message> lie = new AtomicReference<>(new Message.Ping());
- private final AtomicInteger decisions = new AtomicInteger();
- private volatile boolean over;
+  private final AtomicInteger decisions = new AtomicInteger();
+  private volatile boolean over;
 
   FloodedHubsTest() throws IOException {}
 
@@ -82,7 +82,7 @@ class FloodedHubsTest {
               stolen);
       succeed("append", cluster.unit(0), record, "--wait=60s");
       CompletableFuture<Void> flood = CompletableFuture.runAsync(() -> flood(messages));
-      
+
       while (!flood.isDone()) {
         Path hub = cluster.hub(decisions.getAndIncrement() % LIAR);
         succeed("append", cluster.unit(0), record, "--wait=60s");
@@ -90,7 +90,9 @@ class FloodedHubsTest {
             "decide",
             cluster.unit(0),
             "--hub=" + hub,
-            "--ref=T" + decisions, "--fresh=60s", "--wait=60s",
+            "--ref=T" + decisions,
+            "--fresh=60s",
+            "--wait=60s",
             "--require=road:R12:state=closed");
       }
       flood.get();
@@ -99,7 +101,8 @@ class FloodedHubsTest {
         succeed("prove", cluster.hub(hub), "--fresh=60s", "-o", temp.resolve("proof"));
       }
     } finally {
-      over = true; muster("down", root);
+      over = true;
+      muster("down", root);
     }
   }
 

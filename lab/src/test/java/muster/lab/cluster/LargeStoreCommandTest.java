@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import muster.cli.Exit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class LargeStoreCommandTest {

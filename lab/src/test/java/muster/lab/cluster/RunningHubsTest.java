@@ -59,7 +59,6 @@ import muster.testkit.DiskCopies;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Six hubs on real sockets and disks. One may crash and one may lie: W is 4 and R is 4. */
@@ -70,8 +69,8 @@ class RunningHubsTest {
 
   private static final int HUBS = 6;
 
-/** Longer than a test may take. */
-private static final long MAX_AGE_MILLIS = 3_600_000;
+  /** Longer than a test may take. */
+  private static final long MAX_AGE_MILLIS = 3_600_000;
 
   @TempDir Path temp;
   private final Map<Integer, Hub> running = new HashMap<>();
@@ -81,7 +80,9 @@ private static final long MAX_AGE_MILLIS = 3_600_000;
 
   @BeforeEach
   void makeCluster() throws IOException {
-    plan = ClusterPlan.of(ClusterPlan.loopback(HUBS, FreePorts.consecutive(HUBS)), 10, 1, 1).withMaxAgeMillis(MAX_AGE_MILLIS);
+    plan =
+        ClusterPlan.of(ClusterPlan.loopback(HUBS, FreePorts.consecutive(HUBS)), 10, 1, 1)
+            .withMaxAgeMillis(MAX_AGE_MILLIS);
     cluster = ClusterFolder.create(temp.resolve("cluster"), plan);
     record = Files.writeString(temp.resolve("record"), ROAD_CLOSED);
   }
@@ -128,7 +129,7 @@ private static final long MAX_AGE_MILLIS = 3_600_000;
   void aHubThatIsCutOffIsCompleteUntilMaxAgeAndProvisionalAfter() throws Exception {
     HubLinkSwitch cable = new HubLinkSwitch();
     AtomicLong aheadMillis = new AtomicLong();
-Supplier<Moment> clock = () -> ahead(aheadMillis.get());
+    Supplier<Moment> clock = () -> ahead(aheadMillis.get());
     start(1, 2, 3, 4);
     start(0, parts -> parts.withLinks(cable).withClock(clock));
     save(1);
@@ -140,7 +141,7 @@ Supplier<Moment> clock = () -> ahead(aheadMillis.get());
     }
 
     aheadMillis.set(MAX_AGE_MILLIS / 2);
-assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(Exit.DONE);
+    assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(Exit.DONE);
     assertThat(verify().exitCode()).isEqualTo(Exit.DONE);
 
     aheadMillis.set(MAX_AGE_MILLIS + 1);
@@ -153,7 +154,11 @@ assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(
     proveFresh(0);
   }
 
-  /** With the clocks stopped no timer sends anything, so any message would be a read's doing. They are ahead, and each read has a new client, since a reader that sees a clock fall behind asks for a fresh proof. */
+  /**
+   * With the clocks stopped no timer sends anything, so any message would be a read's doing. They
+   * are ahead, and each read has a new client, since a reader that sees a clock fall behind asks
+   * for a fresh proof.
+   */
   @Test
   void plainReadsSendNothingBetweenHubs() throws Exception {
     AtomicReference<Moment> stopped = new AtomicReference<>();
@@ -186,7 +191,8 @@ assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(
       }
     } while (messagesSent() != before);
 
-    for (int i = 0; i < 100; i++) { HubClient client = HubClient.open(cluster.hub(0));
+    for (int i = 0; i < 100; i++) {
+      HubClient client = HubClient.open(cluster.hub(0));
       assertThat(client.query(Question.ofKey("road", "R12"), ReadOptions.RECENT).complete())
           .isTrue();
     }
@@ -332,9 +338,11 @@ assertThat(muster("prove", cluster.hub(0), "-o", proof()).exitCode()).isEqualTo(
         .sum();
   }
 
-  private static Moment ahead(long millis) { return new Moment(System.nanoTime(), System.currentTimeMillis() + millis); }
+  private static Moment ahead(long millis) {
+    return new Moment(System.nanoTime(), System.currentTimeMillis() + millis);
+  }
 
-private static Supplier<Moment> unless(AtomicReference<Moment> stopped, Supplier<Moment> real) {
+  private static Supplier<Moment> unless(AtomicReference<Moment> stopped, Supplier<Moment> real) {
     return () -> stopped.get() == null ? real.get() : stopped.get();
   }
 }

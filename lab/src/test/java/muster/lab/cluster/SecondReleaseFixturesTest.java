@@ -17,7 +17,6 @@ import muster.client.read.ReadOptions;
 import muster.hub.Hub;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens the files of 0.2 that {@link FixturesTest} cannot, since 0.1 had nothing like them. */

@@ -20,7 +20,6 @@ import muster.cli.cluster.FreePorts;
 import muster.lab.LabMain;
 import muster.proof.codec.MalformedException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class GatherTest {

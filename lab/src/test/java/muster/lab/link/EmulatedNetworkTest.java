@@ -27,7 +27,6 @@ import muster.lab.scenario.Timeline;
 import muster.lab.scenario.World;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** Hub h0, which echoes all that it hears, and unit u0, over a real socket. */
 class EmulatedNetworkTest {

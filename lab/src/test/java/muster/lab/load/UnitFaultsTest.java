@@ -14,7 +14,6 @@ import muster.lab.history.HistoryFile;
 import muster.lab.history.Observation;
 import muster.lab.history.Observation.Opened;
 import muster.lab.history.Observation.Tip;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

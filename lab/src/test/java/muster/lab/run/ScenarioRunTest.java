@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.lab.LabMain;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScenarioRunTest {
