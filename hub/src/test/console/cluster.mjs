@@ -32,7 +32,8 @@ async function stepClock(page) {
   }
 }
 
-export async function startCluster() {
+/** `beforeHubs` gets the cluster's folder, and a way to queue records at a unit while no hub runs. */
+export async function startCluster(beforeHubs = () => {}) {
   const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
   const path = `${folder}/cluster`;
   const shape = ['--hubs', '3', '--units', '5', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
@@ -44,9 +45,6 @@ export async function startCluster() {
   const desk = createServer((_, reply) => reply.end('A dashboard')).listen(0, '127.0.0.1');
   await once(desk, 'listening');
   const origin = `http://127.0.0.1:${desk.address().port}`;
-  await muster('up', path, '--api-origin', origin);
-  const hub = `${path}/hubs/h0`;
-  const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
   let files = 0;
 
   async function append(unit, records, wait) {
@@ -54,6 +52,11 @@ export async function startCluster() {
     writeFileSync(file, records.map((record) => (typeof record === 'string' ? record : JSON.stringify(record))).join('\n'));
     await muster('append', `${path}/units/${unit}`, file, '--wait', wait);
   }
+
+  await beforeHubs(path, (unit, ...records) => assert.rejects(append(unit, records, '0s'), { code: 3 }));
+  await muster('up', path, '--api-origin', origin);
+  const hub = `${path}/hubs/h0`;
+  const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
 
   return {
     path,
@@ -64,12 +67,6 @@ export async function startCluster() {
     origin,
 
     save: (unit, ...records) => append(unit, records, '5m'),
-
-    /** The hubs are paused meanwhile, so the unit cannot learn which ids another copy of it has used. */
-    async queueWhileAway(unit, ...records) {
-      this.signal('SIGSTOP', 'h0', 'h1', 'h2');
-      await assert.rejects(append(unit, records, '0s'), { code: 3 }).finally(() => this.signal('SIGCONT', 'h0', 'h1', 'h2'));
-    },
 
     signal(signal, ...hubs) {
       for (const name of hubs) process.kill(parseInt(readFileSync(`${path}/hubs/${name}/pid`, 'utf8')), signal);

@@ -40,9 +40,10 @@ const alter = (page, path, change) =>
   });
 
 before(async () => {
-  cluster = await startCluster();
-  cpSync(`${cluster.path}/units/u2`, `${cluster.path}/units/restored`, { recursive: true });
-  await cluster.queueWhileAway('restored', set('ferry', 'reused', 'closed', { id: '7' }));
+  cluster = await startCluster((path, queue) => {
+    cpSync(`${path}/units/u2`, `${path}/units/restored`, { recursive: true });
+    return queue('restored', set('ferry', 'reused', 'closed', { id: '7' }));
+  });
   await cluster.save('u0',
     set('road', 'R12', { state: 'open' }),
     set('bridge', 'B1', { state: 'open' }),

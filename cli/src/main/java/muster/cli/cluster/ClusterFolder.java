@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -158,8 +160,11 @@ public record ClusterFolder(Path path) {
     });
     int groupSize = Math.max(1, Math.ceilDiv(units.size(), MAX_ROSTER_COPIES));
     units.stream().gather(Gatherers.windowFixed(groupSize)).forEach(groups::add);
-    // In parallel, because each folder waits for several syncs.
+    // In parallel, because each folder waits for several syncs. A stream that throws leaves its
+    // other threads writing, so a failure waits until they are done.
+    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
     groups.parallelStream()
+        .filter(_ -> failures.isEmpty())
         .forEach(group -> {
           try {
             String name = group.getFirst();
@@ -173,9 +178,12 @@ public record ClusterFolder(Path path) {
               first.createSibling(Objects.requireNonNull(nodes.get(other)), plan.keyOf(other));
             }
           } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            failures.add(e);
           }
         });
+    if (!failures.isEmpty()) {
+      throw failures.remove();
+    }
     FolderDisk.at(path).replace(TrustFile.NAME, TrustFile.encode(clusterId));
   }
 
