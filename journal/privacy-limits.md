@@ -5,7 +5,7 @@ Each of these was suspected from the manual or the code, and then tried.
 | Lead | Result |
 |---|---|
 | A unit that was away writes a sealed kind in the clear | [Fixed](protecting-late.md) |
-| So does a unit of 0.3 | It stays. Refusing to seal while one is seen would have all other units write in the clear too, and a hub that refused its record would block its later reports |
+| So does a unit of 0.3 | [Fixed](bugs/old-unit-writes-sealed-kind-in-clear.md) |
 | `erased` says "Erased" while plain records remain | [Fixed](bugs/erased-passes-over-plain-records.md), [also in other spellings](bugs/erase-misses-look-alike-of-kind-and-key.md) |
 | A decision that quotes a hidden field outlives an erasure | `erase` names it |
 | Cluster tokens never expire | [Fixed](bugs/cluster-tokens-never-expire.md) |

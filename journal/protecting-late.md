@@ -25,7 +25,17 @@ the replacement forks too, since keys are random. A fork can contest a `set` key
 Each file's header has the log before it, so no single rename can change several. They are drafted beside the old ones, a note marks the drafts whole, and any opening finishes the renames.
 The note has the log's new end, so `status` does not call a half-replaced outbox damaged. Cutting the log back and appending again was not built, since recovery rightly takes a synced record that is missing for damage.
 
-## What still leaks
+## Hiding the origin
 
-An origin is a root of the plain log, so its holder can test a guess of the first replaced value, and with that one known, of the next. A keyed origin would hide this. But it would not match an original that
-some hub has, and a delivery would then count twice. A random tag in the first record that is queued with no link would salt all later roots, but would change records that are never replaced. Neither was built.
+An origin is a root of the plain log. Its holder can test a guess of the first replaced value, and with that one known, of the next.
+A hub must be able to match a copy with its original, so either the match ignores the secret, or the original has something that cannot be guessed.
+
+| Option | Why not, or why |
+|---|---|
+| A keyed or random origin | It would not match an original that some hub has, and a delivery would count twice. A unit that was restored with `cp` cannot know that no hub has one |
+| Match by position and time | Queries of version 1 could not, and would count both |
+| A salt in every plain record | It is 41 bytes on each report of every cluster, to protect records that a hub would have taken in the clear when they were written |
+| A salt in each append that is made with no link, once for each kind | Built, and taken out again. It did hide the origins, since a root covers all earlier records. But most salted records are never replaced, so hubs no longer held byte for byte what apps had sent, even in a cluster that protects nothing. The history checker relies on that, and four tests of quotas failed |
+
+A salt needs no new format: every release ignores a tag among the ids that a record supersedes. Rows may list none, which showed only in the parser. A blob would make two equal imports differ, and a request id on a `set`
+would switch off a rule of `hidden_report`. So a `set` row had its salt as a name, and any other as a request id.

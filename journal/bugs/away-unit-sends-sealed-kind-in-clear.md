@@ -13,4 +13,4 @@ So did a program that called `submit` before any hub had answered.
 **Tests.** `AwayUnitTest`, and `UnsentRewriteTest` for a power cut or an error at each call. The first takes the place of `SealedKindsTest.whatAUnitQueuedWhileItWasAwayIsSealedBeforeItIsSent`.
 `SealedKindsTest.aUnitThatWritesInTheClearRaisesAnAlertThatOutlastsARestart` relied on the leak, and now brings its plain record by `export` and `ingest`, with the same assertions.
 
-**Cost.** The backlog is written once more, during which the unit takes no append. The copies state hashes against which a guess can be tested, as those of `carry` do.
+**Cost.** The backlog is written once more, during which the unit takes no append. The copies [state hashes that confirm a guess](late-copies-confirm-a-guess.md).

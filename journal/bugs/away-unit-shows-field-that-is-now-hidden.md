@@ -7,7 +7,7 @@
 **Cause.** `Protector.isExposed` did not compare a record's clear part with the rule.
 
 **Fix.** It does, and the copy that replaces the record lacks those fields. This needs no key, since the ciphertext has the whole value and is not bound to the clear part.
-The script also shows that [a dropped reader opens the record](dropped-reader-opens-queued-record.md), and still fails for that.
+The script also showed that [a dropped reader opened the record](dropped-reader-opens-queued-record.md).
 
 **Test.** `AwayUnitTest.aFieldThatIsNoLongerClearIsNotSentInTheClear`.
 

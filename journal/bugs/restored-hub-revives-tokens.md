@@ -6,13 +6,13 @@
 
 **Cause.** Only the hub's folder knew of either change.
 
-**Fix.** `--restored` replaces the `hub` token too, unless its file is the very one that the hub last started with. It tells by the inode's time of change, which no copying tool can set.
-Replacing it whenever `last-write` shows no older `data/` would cut off every copy of `api.json` after a restore of only an index, or of data with no later write.
+**Fix.** `--restored` replaces the `hub` token with the hub's other own tokens, unless `last-write` shows that only `data/` is old.
+The first fix spared it if its inode's time of change was the one that the hub had noted. No copying tool can set that, but a rolled-back snapshot keeps it.
 
-**Test.** `EraseTest.aRestoredFolderHasANewOwnTokenAndRestoredDataKeepsIt`.
+**Tests.** `EraseTest.aRestoredFolderHasANewOwnTokenAndRestoredDataKeepsIt` and `aRolledBackSnapshotHasANewOwnToken`. The first used to start an untouched folder with `--restored` and expect the old token to work.
+That is exactly what a snapshot looks like, so it now puts back an older `data/`.
 
-**Cost.** Copies of `api.json` must be made again after the whole folder is restored.
+**Cost.** Copies of `api.json` must be made again after the whole folder is restored, and after `--restored` on data that had no later write.
 
-**What stays,** as [a limit](../../docs/limits.md#hubs-and-proofs): a rolled-back snapshot keeps the time of change, and the cluster token still comes back. A restored hub takes no cluster token until it has
-recovered from its peers, and each of those accepts this one anyway. Refusing all cluster tokens after a restore would therefore shut out honest readers, and not the thief. Peers could keep a hub's
-revocations for it. That needs a new message and store, and fails for the hub that is cut off, which is what local revocation is for. It was not built.
+**The cluster token has no fix,** and is [a limit](../../docs/limits.md#hubs-and-proofs). A hub revokes one by itself when it is cut off. Take two histories that differ only in that revocation, and restore the same backup in both.
+Every disk is then the same, so the hub must treat the token alike. Refusing it in both would shut out every honest reader, and not the thief: a restored hub takes no cluster token until it reaches its peers, and each of those accepts this one.

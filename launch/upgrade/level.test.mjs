@@ -115,3 +115,18 @@ test('an old dispatcher with a grant takes nothing on a go, and its override is 
   assert.match(site.run(NEW, `${decide(2)} --ref=THIRD`, { exits: [1] }).text, /a take outside its dispatcher's grant/);
   await eventually(async () => assert.equal((await site.status(hub(0))).denied.units[0].unit, 'u0'));
 });
+
+test('no hub takes a sealed kind in the clear from an old unit, which seals it once upgraded', async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=1 --crashes=0 --liars=0 --seal=casualty', NEW);
+  await site.start(NEW, 'hub', hub(0));
+  append(site, OLD, unit(0), water(1));
+  queue(site, OLD, unit(0), { kind: 'casualty', key: 'C-1', op: 'set', value: 'MARKED-NAME' }, water(20));
+  await eventually(() => assert.match(site.run(OLD, `flush ${unit(0)} --wait=3s`, NOT_YET).text, /upgrade the unit/));
+
+  site.run(NEW, `flush ${unit(0)} --wait=60s`);
+
+  const query = `query ${hub(0)} --kind=casualty --history --fresh=60s`;
+  assert.doesNotMatch(site.run(NEW, query).text, /MARKED-NAME/);
+  assert.match(site.run(NEW, `${query} --reader=c/reader`).text, /MARKED-NAME/);
+  assert.equal(waterAt(site, NEW, hub(0)), 21);
+});

@@ -12,7 +12,7 @@ import muster.proof.log.RecordKey;
 import org.bouncycastle.crypto.hpke.HPKEContext;
 
 /**
- * AES-128-GCM under a key that serves one record only, so each of its two parts has a fixed nonce.
+ * AES-128-GCM under a key that serves one record only, so each of its parts has a fixed nonce.
  */
 final class BodyCipher {
   static final int TAG_BYTES = 16;
@@ -22,8 +22,15 @@ final class BodyCipher {
       ThreadLocal.withInitial(() -> FileKey.cipherNamed("AES/GCM/NoPadding"));
 
   enum Piece {
-    VALUE,
-    BLOB
+    VALUE(0),
+    BLOB(1),
+    EARLIER_KEY(2);
+
+    private final byte nonce;
+
+    Piece(int nonce) {
+      this.nonce = (byte) nonce;
+    }
   }
 
   private final SecretKeySpec key;
@@ -78,7 +85,7 @@ final class BodyCipher {
   private byte[] run(int mode, Piece piece, byte[] header, byte[] input)
       throws GeneralSecurityException {
     byte[] nonce = new byte[NONCE_BYTES];
-    nonce[NONCE_BYTES - 1] = (byte) (piece == Piece.VALUE ? 0 : 1);
+    nonce[NONCE_BYTES - 1] = piece.nonce;
     Cipher cipher = CIPHERS.get();
     cipher.init(mode, key, new GCMParameterSpec(Byte.SIZE * TAG_BYTES, nonce));
     cipher.updateAAD(header);

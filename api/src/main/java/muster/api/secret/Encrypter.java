@@ -89,7 +89,7 @@ public final class Encrypter {
     Plaintext plain =
         Plaintext.open(
             BodyCipher.header(erasable.kind(), erasable.key(), erasable.timeMillis()),
-            protection,
+            protection.ciphertext().toArray(),
             Bytes.of(erasable.blob()),
             BodyCipher.erasable(Objects.requireNonNull(erasable.recordKey())));
     FieldRecord opened =
@@ -105,6 +105,21 @@ public final class Encrypter {
             erasable.details().withProtection(null));
     return lock(
         opened, rule, erasable.details().attachments(), plain.files(), protection.retryDigest());
+  }
+
+  /** A sealed record that has its key, under an {@link OuterSeal} to that key of its kind. */
+  public FieldRecord sealAgain(FieldRecord sealed, SealingKey kindKey) {
+    RecordProtection inner = Objects.requireNonNull(sealed.details().protection());
+    RecordKey key = RecordKey.random(RANDOM);
+    Agreed agreed = agreements.computeIfAbsent(kindKey, Agreed::with);
+    Bytes ciphertext =
+        new OuterSeal(Objects.requireNonNull(inner.sealing()), Objects.requireNonNull(sealed.recordKey()))
+            .putOn(
+                inner.ciphertext(),
+                BodyCipher.header(sealed.kind(), sealed.key(), sealed.timeMillis()),
+                BodyCipher.sealed(agreed.context, key));
+    var outer = new RecordProtection(key.hash(), agreed.sealing, inner.retryDigest(), ciphertext);
+    return sealed.withRecordKey(null).with(sealed.details().withProtection(outer)).withRecordKey(key);
   }
 
   /** Whether an encrypted record has a field in the clear that this rule hides. */

@@ -70,8 +70,7 @@ public final class Keyring {
    *
    * @throws MalformedException if nobody could open that record
    */
-  BodyCipher cipher(RecordProtection protection, RecordKey key) {
-    RecordProtection.Sealing sealing = protection.sealing();
+  BodyCipher cipher(RecordProtection.@Nullable Sealing sealing, RecordKey key) {
     if (sealing == null) {
       return BodyCipher.erasable(key);
     }

@@ -30,16 +30,8 @@ public record Plaintext(Bytes value, Hash blobHash, List<HiddenFile> files, @Nul
   /**
    * @throws MalformedException if its writer did not encrypt it as {@link Encrypter} does
    */
-  static Plaintext open(LockedRecord record, BodyCipher cipher) {
-    byte[] header = BodyCipher.header(record.kind(), record.key(), record.timeMillis());
-    return open(header, record.protection(), record.blob(), cipher);
-  }
-
-  static Plaintext open(
-      byte[] header, RecordProtection protection, @Nullable Bytes blob, BodyCipher cipher) {
-    Decoder in =
-        new Decoder(
-            cipher.decrypt(BodyCipher.Piece.VALUE, header, protection.ciphertext().toArray()));
+  static Plaintext open(byte[] header, byte[] ciphertext, @Nullable Bytes blob, BodyCipher cipher) {
+    Decoder in = new Decoder(cipher.decrypt(BodyCipher.Piece.VALUE, header, ciphertext));
     Bytes value = Bytes.read(in, FieldRecord.MAX_BYTES);
     Hash blobHash = Objects.requireNonNullElse(in.optional(Hash::read), Hash.ZERO);
     List<HiddenFile> files = in.list(Attachment.MAX_IN_A_RECORD, HiddenFile::read);

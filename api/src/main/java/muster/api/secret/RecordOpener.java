@@ -1,5 +1,6 @@
 package muster.api.secret;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,10 +96,29 @@ public record RecordOpener(@Nullable KeySource keys, Rings rings) {
   private static Opening open(LockedRecord record, KeyState state, Keyring ring) {
     try {
       return state instanceof KeyState.Held(RecordKey key)
-          ? Plaintext.open(record, ring.cipher(record.protection(), key))
+          ? open(record, key, ring)
           : Opening.Unopened.ERASED;
     } catch (MalformedException _) {
       return Opening.Unopened.DAMAGED;
+    }
+  }
+
+  private static Opening open(LockedRecord record, RecordKey key, Keyring ring) {
+    byte[] header = BodyCipher.header(record.kind(), record.key(), record.timeMillis());
+    byte[] ciphertext = record.protection().ciphertext().toArray();
+    BodyCipher cipher = ring.cipher(record.protection().sealing(), key);
+    try {
+      return Plaintext.open(header, ciphertext, record.blob(), cipher);
+    } catch (MalformedException sealedAgainOrDamaged) {
+      int end = ciphertext.length;
+      for (OuterSeal seal; (seal = OuterSeal.endingAt(end, ciphertext, header, cipher)) != null; ) {
+        if (ring.key(seal.sealing().keyId()) == null) {
+          return Opening.Unopened.SEALED;
+        }
+        cipher = ring.cipher(seal.sealing(), seal.key());
+        end -= OuterSeal.BYTES;
+      }
+      return Plaintext.open(header, Arrays.copyOf(ciphertext, end), record.blob(), cipher);
     }
   }
 }

@@ -1,5 +1,10 @@
 package muster.cli.admin;
 
+import muster.proof.merge.Retries;
+import muster.proof.log.Op;
+import muster.client.unit.UnitFolder;
+import muster.client.outbox.KeptRecords;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -192,20 +197,68 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/dropped-reader-opens-queued-record.md",
-      withExceptions = AssertionError.class)
-  void aDroppedReaderCannotOpenWhatWasStillQueued() throws IOException {
+  void aDroppedReaderCannotOpenWhatWasStillQueued(@TempDir Path outside) throws IOException {
     protect("--seal=u0");
     protect("--seal=u1");
     site.add("u0", "60s", 1).exitedWith(0);
     protect("--drop-reader=u1");
     try (Unit unit = away()) {
-      unit.append(record(REPORT));
+      Attachment face =
+          unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
+      unit.append(record(REPORT).with(Details.NONE.withAttachments(List.of(face))));
     }
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
 
     assertThat(opened().toString()).doesNotContain(NAME);
+    assertThat(query("--reader=" + site.dir("u0")).out()).contains(NAME);
+    Path photo = outside.resolve("photo");
+    String hash = opened().findPath("sha256").asText();
+    muster("fetch", site.dir("h1"), hash, "-o", photo, "--reader", site.dir("u0")).exitedWith(0);
+    assertThat(photo).hasContent(NAME);
+  }
+
+  @Test
+  void neitherACopyNorARetryStatesThePlainDigest() throws IOException {
+    protect("--seal=u1");
+    FieldRecord report = record(REPORT);
+    try (Unit unit = away()) {
+      unit.append(report);
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    site.append("u0", "60s", REPORT).exitedWith(0);
+
+    assertThat(log()).hasSize(2).map(Retries::digest).doesNotContain(Retries.digest(report));
+    assertThat(opened()).hasSize(1);
+    assertThat(query().out()).doesNotContain("reused_id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--op=log", "--op=set", "--op=add --value=beds"})
+  void anImportKeepsNoPlainHashOfARow(String how, @TempDir Path outside) throws IOException {
+    List<FieldRecord> plain = importAndThenSeal(outside, how);
+
+    List<FieldRecord> sent = log();
+    FieldRecord row = plain.getFirst();
+    assertThat(new String(sent.getLast().blob(), UTF_8)).doesNotContainPattern("\\[-?[0-9]");
+    if (row.op() == Op.LOG) {
+      assertThat(sent.get(1).details().name()).isNotEqualTo(plain.get(1).details().name());
+    } else if (row.op() == Op.ADD) {
+      assertThat(sent.get(1).blob()).isNotEqualTo(plain.get(1).blob());
+    }
+    importFrom(outside, how + " --wait=60s").exitedWith(0);
+    assertThat(log()).isEqualTo(sent);
+    assertThat(query().json().path("results")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-copies-confirm-a-guess.md",
+      withExceptions = AssertionError.class)
+  void norDoesItsSheetRecordConfirmAGuessOfAllRows(@TempDir Path outside) throws IOException {
+    List<FieldRecord> plain = importAndThenSeal(outside, "--op=log");
+
+    assertThat(log().getLast().details().sheet().version())
+        .isNotEqualTo(plain.getLast().details().sheet().version());
   }
 
   @Test
@@ -222,6 +275,94 @@ class AwayUnitTest extends OnAFreshCluster {
 
     assertThat(site.total("h1")).isEqualTo(101);
     flushed.exitedWith(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-copies-confirm-a-guess.md",
+      withExceptions = AssertionError.class)
+  void anOriginConfirmsNoGuess() throws IOException {
+    protect("--seal=u1");
+    FieldRecord report = record(REPORT);
+    try (Unit unit = away()) {
+      unit.append(report);
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(log().getFirst().details().origin().root()).isNotEqualTo(report.leafHash());
+  }
+
+  @Test
+  void aKilledUnitKeepsThePhotoOfAnAcceptedReport() throws IOException {
+    killOnceAPhotoIsAccepted();
+    assertThatSealingLeavesItWhole();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/killed-unit-deletes-accepted-photo.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatNeverHeardOfTheAcceptance() throws IOException {
+    killOnceAPhotoIsAccepted();
+    Files.delete(site.dir("u0").resolve("data/given-out"));
+    assertThatSealingLeavesItWhole();
+  }
+
+  private void killOnceAPhotoIsAccepted() throws IOException {
+    site.stop("h1", "h2");
+    Unit unit = Unit.open(site.dir("u0"));
+    try {
+      Attachment face =
+          unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
+      unit.append(
+          record(REPORT.replace("'id':'r1',", "")).with(Details.NONE.withAttachments(List.of(face))));
+      while (unit.progress().accepted() == 0) {
+        unit.flush(Duration.ofMillis(100));
+      }
+    } finally {
+      unit.abort();
+    }
+    site.stop("h0");
+  }
+
+  private void assertThatSealingLeavesItWhole() {
+    site.start("h1", "h2");
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    muster("flush", site.dir("u0"), "--via=h1", "--wait=60s").exitedWith(0);
+    site.start("h0").total("h0");
+
+    muster("export", site.dir("h0"), "-o", root.resolve("export")).exitedWith(0);
+  }
+
+  /** Returns the records as they were first queued. */
+  private List<FieldRecord> importAndThenSeal(Path folder, String how) throws IOException {
+    Files.writeString(folder.resolve("ward.csv"), "case,name,beds\nC-1," + NAME + ",1\nC-2,Ram,2\n");
+    protect("--seal=u1");
+    site.stop("h0", "h1", "h2");
+    importFrom(folder, how + " --wait=0s").exitedWith(3);
+    List<FieldRecord> plain = log();
+    site.start("h0", "h1", "h2");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    return plain;
+  }
+
+  private Ran importFrom(Path folder, String options) {
+    return muster(
+        Stream.concat(
+                Stream.of("import", site.dir("u0"), folder.resolve("ward.csv")),
+                Stream.of(("--kind=casualty --key=case " + options).split(" ")))
+            .toArray());
+  }
+
+  private List<FieldRecord> log() throws IOException {
+    List<FieldRecord> records = new ArrayList<>();
+    KeptRecords.visit(
+        UnitFolder.read(site.dir("u0"), UnitOptions.defaults()).disk(),
+        0,
+        Long.MAX_VALUE,
+        (record, _) -> records.add(record));
+    return records;
   }
 
   private Unit away() throws IOException {

@@ -312,6 +312,13 @@ class EraseTest extends OnAFreshCluster {
     String leaked = ApiAccess.read(site.dir("h0")).token();
     site.stop("h0");
     Path backup = site.copy("h0", "backup");
+    Path oldData = site.copy("h0", "second").resolve("data");
+    site.start("h0");
+    site.add("u0", "60s", 1).exitedWith(0);
+    site.total("h0");
+    site.stop("h0");
+    Files.move(site.dir("h0").resolve("data"), oldData.resolveSibling("newer"));
+    Files.move(oldData, site.dir("h0").resolve("data"));
     site.startRestored("h0");
     assertThat(statusOf("/v1/status", leaked)).isEqualTo(200);
 
@@ -322,6 +329,16 @@ class EraseTest extends OnAFreshCluster {
     site.startRestored("h0");
     assertThat(statusOf("/v1/status", leaked)).isEqualTo(401);
     assertThat(statusOf("/v1/status", ApiAccess.read(site.dir("h0")).token())).isEqualTo(200);
+  }
+
+  /** A snapshot that is rolled back has the very files that the hub once stopped with. */
+  @Test
+  void aRolledBackSnapshotHasANewOwnToken() throws Exception {
+    String leaked = ApiAccess.read(site.dir("h0")).token();
+    site.stop("h0");
+    site.startRestored("h0");
+
+    assertThat(statusOf("/v1/status", leaked)).isEqualTo(401);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package muster.client.carry;
 
+import muster.client.unit.RowHashes;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
@@ -73,8 +75,9 @@ public final class Rewriter {
                     from, Math.min(savedEnd.size(), from + RECORDS_PER_WAIT), wait, visitor);
               }
             };
+        RowHashes hashes = new RowHashes(folder.disk(), 0, folder.key(), unit.roster());
         unit.appendCarried(
-            savedEnd, copies(folder.disk(), old, savedEnd, saved, unit.roster(), notes));
+            savedEnd, copies(folder.disk(), old, savedEnd, saved, unit.roster(), notes).map(hashes::hideIn).iterator());
       }
       require(unit.settle(wait), "the copies are not saved");
       Importer.forgetImports(folder);
@@ -86,7 +89,7 @@ public final class Rewriter {
   }
 
   /** Copies of all that an outbox keeps, and that hubs whose log ends there may lack. */
-  public static Iterator<FieldRecord> copies(
+  public static Stream<FieldRecord> copies(
       Disk disk, Outbox old, Entry savedEnd, SavedLog saved, Roster roster, Consumer<String> notes)
       throws IOException {
     if (!roster.allows(ReleaseLevel.V0_4)) {
@@ -104,8 +107,7 @@ public final class Rewriter {
     CarriedLog log = new CarriedLog(disk, old, savedEnd.unit(), from, notes);
     return (forked ? log.allWithRows() : log.all())
         .filter(original -> misleading.spares(original, notes))
-        .map(CarriedLog.Original::copy)
-        .iterator();
+        .map(CarriedLog.Original::copy);
   }
 
   private static void require(@Nullable String obstacle, String lack) throws IOException {

@@ -1,5 +1,6 @@
 package muster.client.carry;
 
+import muster.client.unit.RowHashes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,10 +97,12 @@ public final class SuccessorCarry {
             "The log in " + old + " does not go on from the cut-off.",
             "Nothing was written. Name the copy of the folder that wrote the records which stand.");
       }
+      RowHashes hashes = new RowHashes(old.disk(), cutOff.size(), folder.key(), folder.roster());
       Iterator<FieldRecord> copies =
           new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), notes)
               .withoutRetries(firstUses -> readStanding(successor, cutOff, firstUses))
               .map(original -> copyOf(original, cutOff, folder.roster()))
+.map(hashes::hideIn)
               .iterator();
       return out.append(skipCarried(successor, copies), copies);
     }

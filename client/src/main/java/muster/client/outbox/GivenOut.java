@@ -32,7 +32,7 @@ public final class GivenOut {
     }
   }
 
-  /** It may fail unseen, as on a full disk, since a fork loses nothing. */
+  /** It may fail unseen, since a unit with a full disk must go on sending. */
   public static void raise(Disk disk, Outbox outbox, long unit, long size) {
     try {
       Peaks log = size > outbox.saved() && size > size(disk, outbox) ? outbox.peaksAt(size) : null;

@@ -72,6 +72,21 @@ final class IdCheck implements Closeable {
     }
   }
 
+  /** Must come before records are replaced, so that any opening notes their new digests. */
+  synchronized void uncoverFrom(long position, long logSize) throws IOException {
+    if (disk.list().contains(UsedIds.FILE_NAME)) {
+      used(logSize).uncoverFrom(position);
+    }
+  }
+
+  /** Notes those digests now. */
+  synchronized void reopen(long logSize) throws IOException {
+    try (UsedIds _ = used) {
+      used = null;
+    }
+    resume(logSize);
+  }
+
   /** Must come before records are deleted, since their ids could not be noted again. */
   synchronized void sync() {
     try {
@@ -101,9 +116,7 @@ final class IdCheck implements Closeable {
     }
   }
 
-  /**
-   * An imported row's id is a hash of its file, so it needs no place among the ids that apps give.
-   */
+  /** An imported row's id is a hash of its file, so it needs no place among the ids that apps give. */
   static boolean isChecked(FieldRecord record) {
     return !record.requestId().isEmpty() && !RecordVersions.isOfOldImport(record);
   }

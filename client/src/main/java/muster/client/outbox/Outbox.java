@@ -244,6 +244,7 @@ public final class Outbox implements UnitLog, Closeable {
     try {
       sync();
       rewrite(from, (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst());
+      idCheck.reopen(appended.size());
       sync();
     } finally {
       syncing.unlock();
@@ -264,6 +265,7 @@ public final class Outbox implements UnitLog, Closeable {
     try {
       UnsentRewrite.finish(disk);
       end = rewrite.draft(Objects.requireNonNull(segments.startOf(from)), queued);
+      idCheck.uncoverFrom(from, queued.size());
     } catch (IOException | RuntimeException e) {
       UnsentRewrite.finish(disk);
       throw e;

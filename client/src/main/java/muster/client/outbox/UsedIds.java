@@ -80,6 +80,13 @@ final class UsedIds implements Closeable {
     return covered;
   }
 
+  /** Has the next opening note the records from this position on again. */
+  void uncoverFrom(long position) throws IOException {
+    covered = Math.min(covered, position);
+    write(0, VERSION, covered, Long.MAX_VALUE, 0);
+    file.sync();
+  }
+
   /** The first use of an id, or null if it has none. */
   OutboxInspector.@Nullable FirstUse find(String requestId) throws IOException {
     return useAt(seek(idOf(requestId)));
@@ -91,8 +98,9 @@ final class UsedIds implements Closeable {
     long digest = Retries.digest(record);
     long offset = seek(id);
     OutboxInspector.FirstUse first = useAt(offset);
+    boolean isReplaced = first != null && first.position() == position && first.digest() != digest;
     // A missed record is noted late, and may be an earlier use than the one in the table.
-    if (first != null && first.position() <= position) {
+    if (first != null && first.position() <= position && !isReplaced) {
       return first.digest() == digest ? -1 : first.position();
     }
     markChanged();

@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import muster.client.unit.RowHashes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -295,7 +296,7 @@ final class CheckedRows implements Closeable {
   }
 
   private long toStore(long hashOfCells) {
-    return hiding == null ? hashOfCells : hiding.tag(new Encoder().text("").i64(hashOfCells));
+    return hiding == null ? hashOfCells : RowHashes.keyed(hashOfCells, hiding);
   }
 
   private String toStore(String digits) {

@@ -1,5 +1,6 @@
 package muster.client.unit;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ import muster.proof.roster.Roster;
 final class LateProtection {
   private static final long NONE = -1;
 
+  /** What the outbox had up to {@code end}, by that roster. */
+  private record QueuedImports(long end, Entry roster, RowHashes hashes) {}
+
   private final UnitFolder folder;
   private final Outbox outbox;
   private final Attachments attachments;
@@ -43,6 +47,8 @@ final class LateProtection {
   private long protectedUpTo;
 
   private Entry protectedUnder;
+  private @Nullable QueuedImports imports;
+  private long notedAccepted;
   private String trouble = "";
 
   LateProtection(UnitFolder folder, Outbox outbox, Attachments attachments) throws IOException {
@@ -71,7 +77,7 @@ final class LateProtection {
     firstExposed = NONE;
     for (long position = first; position < run.end(); position++) {
       FieldRecord record = run.records().get((int) (position - run.start()));
-      if (Protector.isExposed(record, roster, otherBranches)) {
+      if (Protector.isExposed(record, roster, otherBranches) || showsHashOfCells(record, position, roster)) {
         firstExposed = position;
         linkIsHeld = true;
         return false;
@@ -80,6 +86,36 @@ final class LateProtection {
     signedOnLink = Math.max(signedOnLink, run.end());
     trouble = first < run.end() ? "" : trouble;
     return true;
+  }
+
+  private boolean showsHashOfCells(FieldRecord record, long position, Roster roster) {
+    if (!RowHashes.hasHashOfCells(record) || roster.protection(record.kind()) == null) {
+      return false;
+    }
+    try {
+      if (imports == null || position >= imports.end || !imports.roster.equals(roster.entry())) {
+        imports =
+            new QueuedImports(
+                outbox.queued().size(),
+                roster.entry(),
+                new RowHashes(folder.disk(), givenOut, folder.key(), roster));
+      }
+      return imports.hashes.areIn(record);
+    } catch (IOException _) {
+      // Replacing the row reads the outbox again, and reports a failure.
+      return true;
+    }
+  }
+
+  /**
+   * Must come before anybody is told that a hub has accepted records. If they were replaced after a
+   * kill, the originals would count, and their plain files would be gone.
+   */
+  void noteAccepted(long accepted) {
+    if (accepted > notedAccepted && attachments.unsaved(notedAccepted, accepted) > 0) {
+      GivenOut.raise(folder.disk(), outbox, folder.self().id(), accepted);
+    }
+    notedAccepted = Math.max(notedAccepted, accepted);
   }
 
   /** Why records are held back, or nothing. */
@@ -105,6 +141,7 @@ final class LateProtection {
     }
     protectedUpTo = outbox.queued().size();
     protectedUnder = roster.entry();
+    imports = null;
     firstExposed = NONE;
     trouble = "";
     return true;
@@ -112,10 +149,10 @@ final class LateProtection {
 
   private void replaceFrom(long from, Roster roster, List<Roster> otherBranches)
       throws IOException {
-    long unit = folder.self().id();
+    RowHashes hashes = new RowHashes(folder.disk(), from, folder.key(), roster);
     Protector protector =
         new Protector(
-            folder.key(), unit, outbox, attachments.staged(), attachments::isLost, otherBranches);
+            folder.key(), from, outbox, attachments.staged(), attachments::isLost, otherBranches);
     List<NotedRecords> noted = new ArrayList<>();
     Map<RecordId, RecordId> origins = new HashMap<>();
     QuotaUse.forgetBeyond(from, folder);
@@ -123,7 +160,7 @@ final class LateProtection {
       outbox.replaceFrom(
           from,
           (record, id) ->
-              noteFiles(protector.protectCopy(copyOf(record, id, origins), roster), id, noted));
+              noteFiles(protector.protectCopy(hashes.hideIn(copyOf(record, id, origins)), roster), id, noted));
     } catch (IOException | RuntimeException e) {
       if (outbox.failure() == null) {
         for (NotedRecords each : noted) {

@@ -1,5 +1,7 @@
 package muster.client.unit;
 
+import java.util.function.UnaryOperator;
+import muster.client.outbox.OutboxInspector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,7 +33,10 @@ final class Protector {
   }
 
   private final SigningKey key;
-  private final long unit;
+
+  /** Records from this position on are being replaced, and their digests are never sent. */
+  private final long replacedFrom;
+
   private final Outbox outbox;
   private final StagedFiles staged;
   private final LostFiles lost;
@@ -41,14 +46,14 @@ final class Protector {
 
   Protector(
       SigningKey key,
-      long unit,
+      long replacedFrom,
       Outbox outbox,
       StagedFiles staged,
       LostFiles lost,
       List<Roster> otherBranches) {
     this.otherBranches = otherBranches;
     this.key = key;
-    this.unit = unit;
+    this.replacedFrom = replacedFrom;
     this.outbox = outbox;
     this.staged = staged;
     this.lost = lost;
@@ -65,17 +70,45 @@ final class Protector {
   static boolean isExposed(FieldRecord record, Roster roster, List<Roster> otherBranches) {
     return showsMoreThan(roster, record)
         || showsHiddenField(roster, record)
+        || ruleSinceDrop(roster, record) != null
+        || RowHashes.areShownBy(record, roster)
         || (!otherBranches.isEmpty()
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
-                        || (showsHiddenField(branch, record)
+                        || ((showsHiddenField(branch, record) || ruleSinceDrop(branch, record) != null || RowHashes.areShownBy(record, branch))
                             && isStricter(branch, roster, record.kind()))));
   }
 
   private static boolean showsHiddenField(Roster roster, FieldRecord record) {
     ProtectKind rule = record.isProtected() ? roster.protection(record.kind()) : null;
     return rule != null && Encrypter.showsHiddenField(record, rule);
+  }
+
+  /** The rule to seal a record by again, if a reader that has been dropped could open it. */
+  private static @Nullable ProtectKind ruleSinceDrop(Roster roster, FieldRecord record) {
+    RecordProtection has = record.details().protection();
+    if (has == null || has.sealing() == null || record.recordKey() == null) {
+      return null;
+    }
+    // A decision is sealed to another kind than its own, and each key opens those before it.
+    ProtectKind now = null;
+    for (ProtectKind change : roster.protectionChanges()) {
+      if (now == null && change.key() != null && change.key().id() == has.sealing().keyId()) {
+        now = Objects.requireNonNull(roster.protection(change.kind()));
+        if (change.key().equals(now.key())) {
+          return null;
+        }
+      }
+      if (now != null
+          && now.equals(roster.protection(change.kind()))
+          && !now.readers().containsAll(change.readers())) {
+        return now;
+      }
+    }
+    // The key of another branch may have had any readers.
+    ProtectKind own = now == null ? roster.protection(record.kind()) : null;
+    return own == null || own.key() == null ? null : own;
   }
 
   private static boolean showsMoreThan(Roster roster, FieldRecord record) {
@@ -99,17 +132,17 @@ final class Protector {
     if (showsHiddenField(roster, ready)) {
       ready = Encrypter.hideFields(ready, Objects.requireNonNull(roster.protection(ready.kind())));
     }
-    return ready.isProtected() && showsMoreThan(roster, ready)
-        ? sealed(ready, Objects.requireNonNull(roster.protection(ready.kind())))
-        : ready;
-  }
-
-  private FieldRecord sealed(FieldRecord erasable, ProtectKind rule) {
     encrypter = encrypter == null ? new Encrypter(key) : encrypter;
+    ProtectKind sinceDrop = ruleSinceDrop(roster, ready);
     try {
-      return encrypter.seal(erasable, rule);
+      if (sinceDrop != null) {
+        return encrypter.sealAgain(ready, Objects.requireNonNull(sinceDrop.key()));
+      }
+      return ready.isProtected() && showsMoreThan(roster, ready)
+          ? encrypter.seal(ready, Objects.requireNonNull(roster.protection(ready.kind())))
+          : ready;
     } catch (MalformedException tooLarge) {
-      return erasable;
+      return ready;
     }
   }
 
@@ -216,12 +249,9 @@ final class Protector {
   }
 
   private @Nullable Long firstDigest(FieldRecord record) throws IOException {
-    RecordId origin = record.details().origin();
-    if (origin != null && origin.unit() == unit) {
-      // Hubs may have its original on another branch of this log.
-      return Retries.digest(record);
-    }
-    return record.requestId().isEmpty() ? null : outbox.digestOf(record.requestId());
+    OutboxInspector.FirstUse first =
+        record.requestId().isEmpty() ? null : outbox.firstUse(record.requestId());
+    return first == null || first.position() >= replacedFrom ? null : first.digest();
   }
 
   private static boolean isCopy(FieldRecord record) {

@@ -368,7 +368,7 @@ class CarryTest {
             end.entry(),
             end::visit,
             cluster.roster(),
-            _ -> {}));
+            _ -> {}).iterator());
     atSavedEnd.flush();
   }
 

@@ -379,7 +379,7 @@ final class Depot {
             end,
             unit(unit).log()::visit,
             cluster.roster(),
-            this::tell);
+            this::tell).iterator();
     write(unit, Op.LOG, null, () -> unit(unit).appendCarried(end, copies));
     if (random.nextBoolean()) {
       cluster.hub.take(stuck.log());

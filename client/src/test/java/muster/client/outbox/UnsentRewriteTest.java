@@ -1,5 +1,7 @@
 package muster.client.outbox;
 
+import muster.proof.merge.Retries;
+import muster.proof.log.Op;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -100,6 +102,35 @@ class UnsentRewriteTest {
       }
     }
     assertThat(outcomes).hasSize(2);
+  }
+
+  @Test
+  void aRequestIdHasTheDigestOfWhicheverRecordAPowerCutLeaves() throws IOException {
+    FieldRecord plain =
+        FieldRecord.of("casualty", "p1", Op.LOG, 0, "r1", List.of(), new byte[] {'1'}, new byte[0]);
+    try (Outbox outbox = open(disk)) {
+      outbox.append(List.of(plain).iterator(), null);
+    }
+    for (int call = 0; ; call++) {
+      MemoryDisk failing = disk.afterPowerCut();
+      Outbox outbox = open(failing);
+      long failAt = failing.calls() + call;
+      failing.dieAtCall(failAt);
+      try {
+        outbox.replaceFrom(RECORDS, (record, id) -> record.copyOf(id).withBlob(new byte[1]));
+        assertThat(outbox.digestOf("r1")).isNotEqualTo(Retries.digest(plain));
+      } catch (IOException _) {
+        // Either log may stand.
+      }
+      boolean struck = failing.calls() >= failAt;
+
+      try (Outbox again = open(failing.afterPowerCut())) {
+        assertThat(again.digestOf("r1")).isEqualTo(Retries.digest(all(again).getLast()));
+      }
+      if (!struck) {
+        break;
+      }
+    }
   }
 
   private static boolean replaces(Outbox outbox) {

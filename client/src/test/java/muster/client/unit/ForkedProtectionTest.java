@@ -38,7 +38,7 @@ class ForkedProtectionTest {
     var protector =
         new Protector(
             PLAN.keyOf("u0"),
-            ScriptedHubs.UNIT,
+            Long.MAX_VALUE,
             rig.outbox,
             staged,
             _ -> false,

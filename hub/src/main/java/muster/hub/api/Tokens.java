@@ -36,8 +36,6 @@ public final class Tokens {
   /** The name of the token in the hub's own {@code api.json}. */
   public static final String OWN = "hub";
 
-  private static final String OWN_STAMP = OWN + ".stamp";
-
   /** A release that knows no kinds refuses this version, and so cannot widen a token. */
   private static final int VERSION = 2;
 
@@ -144,33 +142,15 @@ public final class Tokens {
     return true;
   }
 
-  /**
-   * For what may be an old copy of the folder, which knows of no later revocation. It spares only
-   * the hub's own token, if its file is the very one that the hub last started with. Returns the
-   * names.
-   */
+  /** For what may be an old copy of the folder, which knows of no later revocation. */
   public List<String> revokeRestored() throws IOException {
     List<String> revoked = new ArrayList<>();
     for (String name : names()) {
-      if (!(name.equals(OWN) && isOwnFileOriginal()) && revoke(name)) {
+      if (revoke(name)) {
         revoked.add(name);
       }
     }
     return revoked;
-  }
-
-  private boolean isOwnFileOriginal() {
-    try {
-      return ownFileStamp()
-          .equals(ApiJson.MAPPER.readValue(folder.resolve(OWN_STAMP).toFile(), String.class));
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  /** No copy of a file can be given its inode's time of change. */
-  private String ownFileStamp() throws IOException {
-    return Files.getAttribute(fileOf(OWN), "unix:ctime").toString();
   }
 
   /** Refuses a cluster token at this hub alone, for when the authority is out of reach. */
@@ -182,18 +162,6 @@ public final class Tokens {
 
   /** The token in {@code api.json} while it is good, so that copies outlive a restart. */
   String own(@Nullable String last) throws IOException {
-    String token = lastOrNew(last);
-    try {
-      if (!isOwnFileOriginal()) {
-        PrivateJson.replace(folder.resolve(OWN_STAMP), ownFileStamp());
-      }
-    } catch (IOException _) {
-      // A hub must start on a full disk. A restore then replaces the token, which is safe.
-    }
-    return token;
-  }
-
-  private String lastOrNew(@Nullable String last) throws IOException {
     try {
       if (last != null && grantOf(last).role() == Role.ADMIN) {
         return last;

@@ -1,5 +1,8 @@
 package muster.hub.net;
 
+import muster.proof.roster.Roster;
+import java.util.regex.Pattern;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +37,9 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
    */
   private static final long REFUSAL_MILLIS = 3_000;
 
+  /** These send what they have queued as it is, whatever the roster protects. */
+  private static final Pattern OLD_RELEASES = Pattern.compile("0\\.(3\\..*|4\\.0)");
+
   final long id;
   final UnitInfo unit;
   private final Hash cluster;
@@ -41,6 +47,8 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   private final Links links;
   private final Consumer<UnitSocket> closed;
   private final AtomicInteger waitingBytes = new AtomicInteger();
+  private final boolean runsOldRelease;
+  private volatile boolean turnedAway;
   private @Nullable UnitOutlet outlet;
 
   UnitSocket(
@@ -56,6 +64,8 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
     this.connection = connection;
     this.links = links;
     this.closed = closed;
+    String release = links.versions().getOrDefault(unit.key(), PeerVersion.UNKNOWN).version();
+    this.runsOldRelease = release != null && OLD_RELEASES.matcher(release).matches();
   }
 
   /** The hub sends no datagram until the unit has, and then answers where that came from. */
@@ -105,8 +115,26 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
     closed.accept(this);
   }
 
+  /** No head of the unit then reaches the hub, so readers are told that it is silent. */
+  private boolean refusesAsPlain(List<FieldRecord> records) {
+    Roster roster = links.roster().get();
+    for (FieldRecord record : records) {
+      if (roster != null && roster.protectionLackedBy(record) != null) {
+        turnedAway = true;
+        Refused refusal =
+            new Refused(
+                Refused.Cause.BUSY,
+                "%s is protected, and this unit would send it in the clear; upgrade the unit, and its records will be sent"
+                    .formatted(record.kind()));
+        links.threads().onLoop(() -> send(refusal, Wire.encode(refusal)));
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void check(byte[] frame, int bytes) {
-    if (!connection.isOpen()) {
+    if (turnedAway || !connection.isOpen()) {
       return;
     }
     try {
@@ -118,6 +146,10 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
         throw new MalformedException("that message is not one from a unit");
       }
       if (message instanceof UnitMessage.Append append) {
+        // An answer to a fill wants no receipts, and has only records that hubs took before.
+        if (runsOldRelease && append.wantsReceipts() && refusesAsPlain(append.run().records())) {
+          return;
+        }
         append.run().records().forEach(FieldRecord::leafHash);
         var _ = append.run().head().verifies(cluster, unit.key());
       }

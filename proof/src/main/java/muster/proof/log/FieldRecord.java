@@ -375,6 +375,12 @@ public final class FieldRecord {
     return ids.equals(listedIds) ? this : rewritten(ids, version() == 1 ? null : details);
   }
 
+  /** The same record in version 2, with another blob. */
+  public FieldRecord withBlob(byte[] other) {
+    return of(kind(), key(), op, timeMillis, requestId(), listedIds, value(), other, details)
+        .withRecordKey(recordKey);
+  }
+
   public FieldRecord withoutTags() {
     return listing(supersedes());
   }

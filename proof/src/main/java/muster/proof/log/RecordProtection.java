@@ -23,7 +23,17 @@ public record RecordProtection(
    * @param keyId the {@link SealingKey#id} of the kind's key
    * @param encapsulation HPKE's, to that key
    */
-  public record Sealing(long keyId, SealingKey encapsulation) {}
+  public record Sealing(long keyId, SealingKey encapsulation) {
+    public static final int BYTES = Long.BYTES + SealingKey.BYTES;
+
+    public static Sealing read(Decoder in) {
+      return new Sealing(in.i64(), SealingKey.read(in));
+    }
+
+    public void write(Encoder out) {
+      encapsulation.write(out.i64(keyId));
+    }
+  }
 
   /** One that hides nothing. */
   public RecordProtection(Hash keyHash) {
@@ -33,13 +43,13 @@ public record RecordProtection(
   public static RecordProtection read(Decoder in) {
     return new RecordProtection(
         Hash.read(in),
-        in.optional(from -> new Sealing(from.i64(), SealingKey.read(from))),
+        in.optional(Sealing::read),
         in.optional(Decoder::i64),
         Bytes.read(in, FieldRecord.MAX_BYTES));
   }
 
   public void write(Encoder out) {
-    out.hash(keyHash).optional(sealing, (one, to) -> one.encapsulation.write(to.i64(one.keyId)));
+    out.hash(keyHash).optional(sealing, Sealing::write);
     ciphertext.write(out.optional(retryDigest, (digest, to) -> to.i64(digest)));
   }
 }
