@@ -11,9 +11,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.RecordKey;
 import org.bouncycastle.crypto.hpke.HPKEContext;
 
-/**
- * AES-128-GCM under a key that serves one record only, so each of its parts has a fixed nonce.
- */
+/** AES-128-GCM under a key that serves one record only, so each of its parts has a fixed nonce. */
 final class BodyCipher {
   static final int TAG_BYTES = 16;
 

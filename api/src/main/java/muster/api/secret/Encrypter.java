@@ -113,13 +113,17 @@ public final class Encrypter {
     RecordKey key = RecordKey.random(RANDOM);
     Agreed agreed = agreements.computeIfAbsent(kindKey, Agreed::with);
     Bytes ciphertext =
-        new OuterSeal(Objects.requireNonNull(inner.sealing()), Objects.requireNonNull(sealed.recordKey()))
+        new OuterSeal(
+                Objects.requireNonNull(inner.sealing()), Objects.requireNonNull(sealed.recordKey()))
             .putOn(
                 inner.ciphertext(),
                 BodyCipher.header(sealed.kind(), sealed.key(), sealed.timeMillis()),
                 BodyCipher.sealed(agreed.context, key));
     var outer = new RecordProtection(key.hash(), agreed.sealing, inner.retryDigest(), ciphertext);
-    return sealed.withRecordKey(null).with(sealed.details().withProtection(outer)).withRecordKey(key);
+    return sealed
+        .withRecordKey(null)
+        .with(sealed.details().withProtection(outer))
+        .withRecordKey(key);
   }
 
   /** Whether an encrypted record has a field in the clear that this rule hides. */

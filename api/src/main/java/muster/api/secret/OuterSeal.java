@@ -17,7 +17,8 @@ record OuterSeal(Sealing sealing, RecordKey key) {
   static final int BYTES = Sealing.BYTES + RecordKey.BYTES + BodyCipher.TAG_BYTES;
 
   /** Null if no seal under that cipher ends there. */
-  static @Nullable OuterSeal endingAt(int end, byte[] ciphertext, byte[] header, BodyCipher cipher) {
+  static @Nullable OuterSeal endingAt(
+      int end, byte[] ciphertext, byte[] header, BodyCipher cipher) {
     byte[] last = Arrays.copyOfRange(ciphertext, Math.max(0, end - BYTES), end);
     try {
       return Decoder.whole(

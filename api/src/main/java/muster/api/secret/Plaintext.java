@@ -11,7 +11,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordProtection;
 import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.merge.Retries;
-import muster.proof.log.Op;
-import muster.client.unit.UnitFolder;
-import muster.client.outbox.KeptRecords;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,20 +10,26 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.cluster.ByteSearch;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.input.RecordJson;
+import muster.client.outbox.KeptRecords;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.WriteState;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Retries;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -315,7 +316,8 @@ class AwayUnitTest extends OnAFreshCluster {
       Attachment face =
           unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
       unit.append(
-          record(REPORT.replace("'id':'r1',", "")).with(Details.NONE.withAttachments(List.of(face))));
+          record(REPORT.replace("'id':'r1',", ""))
+              .with(Details.NONE.withAttachments(List.of(face))));
       while (unit.progress().accepted() == 0) {
         unit.flush(Duration.ofMillis(100));
       }
@@ -325,19 +327,21 @@ class AwayUnitTest extends OnAFreshCluster {
     site.stop("h0");
   }
 
-  private void assertThatSealingLeavesItWhole() {
+  private void assertThatSealingLeavesItWhole() throws IOException {
     site.start("h1", "h2");
     site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
     site.submit("h1").exitedWith(0);
     muster("flush", site.dir("u0"), "--via=h1", "--wait=60s").exitedWith(0);
-    site.start("h0").total("h0");
+    site.total("h1");
 
-    muster("export", site.dir("h0"), "-o", root.resolve("export")).exitedWith(0);
+    String hash = Hash.of(NAME.getBytes(UTF_8)).hex();
+    muster("fetch", site.dir("h1"), hash, "-o", root.resolve("photo")).exitedWith(0);
   }
 
   /** Returns the records as they were first queued. */
   private List<FieldRecord> importAndThenSeal(Path folder, String how) throws IOException {
-    Files.writeString(folder.resolve("ward.csv"), "case,name,beds\nC-1," + NAME + ",1\nC-2,Ram,2\n");
+    Files.writeString(
+        folder.resolve("ward.csv"), "case,name,beds\nC-1," + NAME + ",1\nC-2,Ram,2\n");
     protect("--seal=u1");
     site.stop("h0", "h1", "h2");
     importFrom(folder, how + " --wait=0s").exitedWith(3);

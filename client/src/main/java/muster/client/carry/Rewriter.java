@@ -1,17 +1,16 @@
 package muster.client.carry;
 
-import muster.client.unit.RowHashes;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Outbox;
 import muster.client.sheet.Importer;
 import muster.client.unit.LogVisitor;
+import muster.client.unit.RowHashes;
 import muster.client.unit.SecondOutbox;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
@@ -77,7 +76,10 @@ public final class Rewriter {
             };
         RowHashes hashes = new RowHashes(folder.disk(), 0, folder.key(), unit.roster());
         unit.appendCarried(
-            savedEnd, copies(folder.disk(), old, savedEnd, saved, unit.roster(), notes).map(hashes::hideIn).iterator());
+            savedEnd,
+            copies(folder.disk(), old, savedEnd, saved, unit.roster(), notes)
+                .map(hashes::hideIn)
+                .iterator());
       }
       require(unit.settle(wait), "the copies are not saved");
       Importer.forgetImports(folder);

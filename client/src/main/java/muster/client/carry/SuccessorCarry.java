@@ -1,6 +1,5 @@
 package muster.client.carry;
 
-import muster.client.unit.RowHashes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.read.Question;
+import muster.client.unit.RowHashes;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
@@ -102,7 +102,7 @@ public final class SuccessorCarry {
           new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), notes)
               .withoutRetries(firstUses -> readStanding(successor, cutOff, firstUses))
               .map(original -> copyOf(original, cutOff, folder.roster()))
-.map(hashes::hideIn)
+              .map(hashes::hideIn)
               .iterator();
       return out.append(skipCarried(successor, copies), copies);
     }

@@ -116,7 +116,9 @@ final class IdCheck implements Closeable {
     }
   }
 
-  /** An imported row's id is a hash of its file, so it needs no place among the ids that apps give. */
+  /**
+   * An imported row's id is a hash of its file, so it needs no place among the ids that apps give.
+   */
   static boolean isChecked(FieldRecord record) {
     return !record.requestId().isEmpty() && !RecordVersions.isOfOldImport(record);
   }

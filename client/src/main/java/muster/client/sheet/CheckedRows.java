@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import muster.client.unit.RowHashes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -30,6 +29,7 @@ import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.sheet.Totals.Label;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
+import muster.client.unit.RowHashes;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;

@@ -279,6 +279,7 @@ final class Driver implements UploadRunner.RecordSide {
       }
       case UnitEffect.StoreRoster store -> folder.storeRoster(store.run());
       case UnitEffect.Report report -> {
+        lateProtection.noteAccepted(report.progress().accepted());
         progress = report.progress();
         if (!stopped) {
           tellListener(report.progress());

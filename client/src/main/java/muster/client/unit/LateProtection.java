@@ -1,6 +1,5 @@
 package muster.client.unit;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps records that were queued before the unit heard that their kind is protected from leaving as
@@ -77,7 +77,8 @@ final class LateProtection {
     firstExposed = NONE;
     for (long position = first; position < run.end(); position++) {
       FieldRecord record = run.records().get((int) (position - run.start()));
-      if (Protector.isExposed(record, roster, otherBranches) || showsHashOfCells(record, position, roster)) {
+      if (Protector.isExposed(record, roster, otherBranches)
+          || showsHashOfCells(record, position, roster)) {
         firstExposed = position;
         linkIsHeld = true;
         return false;
@@ -160,7 +161,10 @@ final class LateProtection {
       outbox.replaceFrom(
           from,
           (record, id) ->
-              noteFiles(protector.protectCopy(hashes.hideIn(copyOf(record, id, origins)), roster), id, noted));
+              noteFiles(
+                  protector.protectCopy(hashes.hideIn(copyOf(record, id, origins)), roster),
+                  id,
+                  noted));
     } catch (IOException | RuntimeException e) {
       if (outbox.failure() == null) {
         for (NotedRecords each : noted) {

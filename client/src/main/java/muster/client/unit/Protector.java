@@ -1,7 +1,5 @@
 package muster.client.unit;
 
-import java.util.function.UnaryOperator;
-import muster.client.outbox.OutboxInspector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -13,13 +11,12 @@ import muster.client.attach.StagedFiles;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxInspector;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
 import muster.proof.log.RecordProtection;
-import muster.proof.merge.Retries;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
@@ -76,7 +73,9 @@ final class Protector {
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
-                        || ((showsHiddenField(branch, record) || ruleSinceDrop(branch, record) != null || RowHashes.areShownBy(record, branch))
+                        || ((showsHiddenField(branch, record)
+                                || ruleSinceDrop(branch, record) != null
+                                || RowHashes.areShownBy(record, branch))
                             && isStricter(branch, roster, record.kind()))));
   }
 

@@ -363,12 +363,13 @@ class CarryTest {
     atSavedEnd.appendCarried(
         end.entry(),
         Rewriter.copies(
-            stuck.folder().disk(),
-            stuck.outbox(),
-            end.entry(),
-            end::visit,
-            cluster.roster(),
-            _ -> {}).iterator());
+                stuck.folder().disk(),
+                stuck.outbox(),
+                end.entry(),
+                end::visit,
+                cluster.roster(),
+                _ -> {})
+            .iterator());
     atSavedEnd.flush();
   }
 

@@ -374,12 +374,13 @@ final class Depot {
     Entry end = unit(unit).end();
     Iterator<FieldRecord> copies =
         Rewriter.copies(
-            stuck.folder().disk(),
-            stuck.outbox(),
-            end,
-            unit(unit).log()::visit,
-            cluster.roster(),
-            this::tell).iterator();
+                stuck.folder().disk(),
+                stuck.outbox(),
+                end,
+                unit(unit).log()::visit,
+                cluster.roster(),
+                this::tell)
+            .iterator();
     write(unit, Op.LOG, null, () -> unit(unit).appendCarried(end, copies));
     if (random.nextBoolean()) {
       cluster.hub.take(stuck.log());

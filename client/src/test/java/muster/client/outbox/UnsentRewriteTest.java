@@ -1,7 +1,5 @@
 package muster.client.outbox;
 
-import muster.proof.merge.Retries;
-import muster.proof.log.Op;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,7 +10,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Retries;
 import muster.testkit.KeyedRecords;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,15 +1,15 @@
 package muster.hub.net;
 
-import muster.proof.roster.Roster;
-import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
 import muster.protocol.wire.AttachmentMessage;
