@@ -317,27 +317,7 @@ public final class HubClient implements HubReads {
 
   /** Whether enough hubs sign, now, for their shares of an attachment of that kind or of any. */
   public AttachmentStatus attachmentStatus(Hash hash, @Nullable String kind) throws IOException {
-    return attachmentStatus(hash, kind, AttachmentStatus::saved);
-  }
-
-  /** It leaves a hub that is cut off from the shares. */
-  private AttachmentStatus statusWhereReadable(Hash hash) throws IOException {
-    return attachmentStatus(
-        hash, null, status -> status.shares() >= Math.max(1, status.neededToRead()));
-  }
-
-  private AttachmentStatus attachmentStatus(
-      Hash hash, @Nullable String kind, Predicate<AttachmentStatus> good) throws IOException {
-    return connection.atBest(
-        good,
-        hub ->
-            json(
-                hub.open(
-                    "/v1/attachments/status/" + hash.hex(),
-                    kind == null ? Map.of() : Map.of("kind", kind),
-                    null,
-                    Duration.ZERO),
-                AttachmentStatus.class));
+    return new AttachmentRequests(connection).status(hash, kind);
   }
 
   /**
@@ -346,43 +326,12 @@ public final class HubClient implements HubReads {
    * @throws IOException also if the bytes have another hash, so use none until it has returned
    */
   public long fetch(Hash hash, OutputStream out) throws IOException {
-    AttachmentStatus status = statusWhereReadable(hash);
-    JsonNode record = status.record();
-    HiddenFile hidden =
-        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, hash, opener);
-    if (hidden == null) {
-      // A status that found no share says nothing of encryption. Only a plain file has the same
-      // hash once the hub has opened it.
-      return fetchChecked(hash, status.shares() == 0 ? Map.of("open", true) : Map.of(), out);
-    }
-    hidden.decrypt(ciphertext -> fetchAsStored(hash, ciphertext), out);
-    return hidden.plain().size();
+    return new AttachmentRequests(connection).fetch(hash, opener, out);
   }
 
   /** The same, but a protected record's file stays encrypted. */
   public long fetchAsStored(Hash hash, OutputStream out) throws IOException {
-    if (moves()) {
-      statusWhereReadable(hash);
-    }
-    return fetchChecked(hash, Map.of(), out);
-  }
-
-  private long fetchChecked(Hash hash, Map<String, @Nullable Object> parameters, OutputStream out)
-      throws IOException {
-    RunningHash seen = new RunningHash();
-    long size;
-    try (InputStream in =
-        connection.openAlike(hub ->
-            hub.open("/v1/attachments/" + hash.hex(), parameters, null, Duration.ofMinutes(2)))) {
-      size = seen.copy(in, out, Attachment.MAX_BYTES);
-    }
-    if (!seen.finish().equals(hash)) {
-      throw new IOException(
-          !parameters.isEmpty()
-              ? "The hub has only just found that attachment. Try again."
-              : "The hub sent bytes that do not have that hash. Ask another hub.");
-    }
-    return size;
+    return new AttachmentRequests(connection).fetchAsStored(hash, out);
   }
 
   /** Gives the hub part of an attachment, as docs/attachments.md says. It needs the role admin. */

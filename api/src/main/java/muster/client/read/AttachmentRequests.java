@@ -1,0 +1,90 @@
+package muster.client.read;
+
+import static muster.client.read.HubReplies.json;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Predicate;
+import muster.api.secret.HiddenFile;
+import muster.api.secret.ProtectedJson;
+import muster.api.secret.RecordOpener;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.RunningHash;
+import muster.proof.log.Attachment;
+import org.jspecify.annotations.Nullable;
+
+/** Asks hubs about attachments, and fetches them, for a {@link HubClient}. */
+record AttachmentRequests(ReadConnection connection) {
+  /** How a file is asked for, and what it means if other bytes come. */
+  private enum Form {
+    AS_STORED("The hub sent bytes that do not have that hash. Ask another hub."),
+
+    /** Only a plain file has the same hash once the hub has opened it. */
+    OPENED("The hub has only just found that attachment. Try again.");
+
+    final String onOtherHash;
+
+    Form(String onOtherHash) {
+      this.onOtherHash = onOtherHash;
+    }
+
+    Map<String, @Nullable Object> parameters() {
+      return this == OPENED ? Map.of("open", true) : Map.of();
+    }
+  }
+
+  AttachmentStatus status(Hash hash, @Nullable String kind) throws IOException {
+    return status(hash, kind, AttachmentStatus::saved);
+  }
+
+  private AttachmentStatus status(Hash hash, @Nullable String kind, Predicate<AttachmentStatus> good)
+      throws IOException {
+    String path = "/v1/attachments/status/" + hash.hex();
+    Map<String, @Nullable Object> parameters = kind == null ? Map.of() : Map.of("kind", kind);
+    return connection.atBest(
+        good, hub -> json(hub.open(path, parameters, null, Duration.ZERO), AttachmentStatus.class));
+  }
+
+  long fetch(Hash hash, RecordOpener opener, OutputStream out) throws IOException {
+    AttachmentStatus status = statusWhereReadable(hash);
+    JsonNode record = status.record();
+    HiddenFile hidden =
+        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, hash, opener);
+    if (hidden == null) {
+      // A status that found no share says nothing of encryption.
+      return copy(hash, status.shares() == 0 ? Form.OPENED : Form.AS_STORED, out);
+    }
+    hidden.decrypt(ciphertext -> copy(hash, Form.AS_STORED, ciphertext), out);
+    return hidden.plain().size();
+  }
+
+  long fetchAsStored(Hash hash, OutputStream out) throws IOException {
+    if (connection instanceof ClusterConnection) {
+      statusWhereReadable(hash);
+    }
+    return copy(hash, Form.AS_STORED, out);
+  }
+
+  /** It leaves a hub that is cut off from the shares. */
+  private AttachmentStatus statusWhereReadable(Hash hash) throws IOException {
+    return status(hash, null, status -> status.shares() >= Math.max(1, status.neededToRead()));
+  }
+
+  private long copy(Hash hash, Form form, OutputStream out) throws IOException {
+    RunningHash seen = new RunningHash();
+    String path = "/v1/attachments/" + hash.hex();
+    long size;
+    try (InputStream in =
+        connection.openAlike(hub -> hub.open(path, form.parameters(), null, Duration.ofMinutes(2)))) {
+      size = seen.copy(in, out, Attachment.MAX_BYTES);
+    }
+    if (!seen.finish().equals(hash)) {
+      throw new IOException(form.onOtherHash);
+    }
+    return size;
+  }
+}
