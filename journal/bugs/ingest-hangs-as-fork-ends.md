@@ -6,11 +6,12 @@
 
 **Cause.** When the roster changes branch, a new `AttachmentNode` takes the old one's place. The questions that the old one held were never answered. That is from reading the code, and fits the wait.
 
-**Fix.** They are put to the new node. The message that wakes the loop at that moment is queued again too. We took that part out as needless, and a run without it then showed why it is not:
-an ingest failed after 76 s with "too few hubs take their shares", as it would if a peer had dropped its request.
+**Fix.** A node that ends gives up all that it owes. This hub's questions are then put to the new node, and peers' requests are declined, so that they ask again at once.
+The new node is made before the loop acts on the message that woke it.
 
-A peer's request that the old node had already begun is still dropped, and costs its sender a timeout. So the test now waits until all three hubs have the resolved roster.
+Earlier fixes each left a part. Without that message, an ingest failed after 76 s with "too few hubs take their shares". Queueing it again could run a question twice.
+An offer that a peer's old node had already begun still cost its sender a minute, which failed the test in CI. The test then waited for the resolved roster at every hub, and no longer does.
 
-**Test.** `AttachmentLoopTest`.
+**Test.** `AttachmentLoopTest` and `ShareDiskFaultsTest.anOfferThatANodeHasBegunIsMadeAgainToTheNext`.
 
 **Cost.** None.

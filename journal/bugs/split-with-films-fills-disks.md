@@ -10,4 +10,4 @@
 
 **Test.** `SharedRoomTest.newSharesKeepRoomBackWhileAHubIsAway` and `ShareRoomTest`. The simulator missed it because its shares take no room on the disk of the records.
 
-**Cost.** A repair is first offered as a new file is, for the sake of hubs of 0.4.0. So a hub that refills its shares while another is away keeps room back for those too, until that one returns or is retired. Shares stored in the 4 s before a silent peer counts as away keep none back.
+**Cost.** At first [repairs kept room back too](refill-keeps-room-back.md). Shares stored in the 4 s before a silent peer counts as away keep none back.

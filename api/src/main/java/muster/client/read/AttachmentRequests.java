@@ -41,8 +41,8 @@ record AttachmentRequests(ReadConnection connection) {
     return status(hash, kind, AttachmentStatus::saved);
   }
 
-  private AttachmentStatus status(Hash hash, @Nullable String kind, Predicate<AttachmentStatus> good)
-      throws IOException {
+  private AttachmentStatus status(
+      Hash hash, @Nullable String kind, Predicate<AttachmentStatus> good) throws IOException {
     String path = "/v1/attachments/status/" + hash.hex();
     Map<String, @Nullable Object> parameters = kind == null ? Map.of() : Map.of("kind", kind);
     return connection.atBest(
@@ -79,7 +79,8 @@ record AttachmentRequests(ReadConnection connection) {
     String path = "/v1/attachments/" + hash.hex();
     long size;
     try (InputStream in =
-        connection.openAlike(hub -> hub.open(path, form.parameters(), null, Duration.ofMinutes(2)))) {
+        connection.openAlike(
+            hub -> hub.open(path, form.parameters(), null, Duration.ofMinutes(2)))) {
       size = seen.copy(in, out, Attachment.MAX_BYTES);
     }
     if (!seen.finish().equals(hash)) {

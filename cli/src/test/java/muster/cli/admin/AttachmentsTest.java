@@ -29,7 +29,7 @@ class AttachmentsTest extends OnAFreshCluster {
       "{'kind':'road','key':'R1','op':'set','value':'closed','attach':[%s]}";
 
   @Test
-  void aPhotoIsListedAndFetchedAtAnyHubByTokensOfItsKind() throws IOException {
+  void aPhotoIsListedAndFetchedAtAnyHubByTokensOfItsKind() throws Exception {
     site.start("h0", "h1", "h2");
     Path photo = photo("bridge.jpg", 3_000_000);
     attach("u0", "60s", photo).exitedWith(0);
@@ -46,16 +46,20 @@ class AttachmentsTest extends OnAFreshCluster {
         .isEqualTo(
             "{\"sha256\":\"%s\",\"size\":3000000,\"type\":\"image/jpeg\"}"
                 .formatted(hashOf(photo)));
-    assertThat(muster("sample", site.dir("h1")).out())
-        .contains("attachment of u0 seq 0: available");
-    muster("fetch", site.dir("h2"), hashOf(photo)).exitedWith(0);
+    eventually(
+        () -> muster("sample", site.dir("h1")).out(),
+        out -> out.contains("attachment of u0 seq 0: available"));
+    untilDone("fetch", site.dir("h2"), hashOf(photo));
     muster("fetch", site.dir("h2"), Hash.ZERO).exitedWith(3);
 
     site.stop("h0");
     assertFetched(token("road"), photo);
     Path refused = root.resolve("refused");
-    assertThat(muster("fetch", token("supply"), hashOf(photo), "-o", refused).exitedWith(1).err())
-        .contains("another kind");
+    Path token = token("supply");
+    eventually(
+            () -> muster("fetch", token, hashOf(photo), "-o", refused),
+            ran -> ran.exitCode() == 0 || ran.err().contains("another kind"))
+        .exitedWith(1);
     assertThat(refused).doesNotExist();
   }
 
@@ -79,7 +83,7 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
-  void anUnsentPhotoIsInABackupAndPassesToASuccessor() throws IOException {
+  void anUnsentPhotoIsInABackupAndPassesToASuccessor() throws Exception {
     Path photo = photo("bridge.jpg", 200_000);
     attach("u0", "0s", photo).exitedWith(3);
     muster("backup", site.dir("u0"), "-o", site.dir("copy")).exitedWith(0);
@@ -90,7 +94,7 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
-  void aCarryNamesThePhotoThatIsDamagedAndTakesTheRest() throws IOException {
+  void aCarryNamesThePhotoThatIsDamagedAndTakesTheRest() throws Exception {
     Path sound = photo("sound.jpg", 2_000);
     Path rotten = photo("rotten.jpg", 3_000);
     attach("u0", "0s", rotten).exitedWith(3);
@@ -113,7 +117,7 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
-  void aPhotoThatIsLateSurvivesTheLossOfTheOutboxAndReachesALaterExport() throws IOException {
+  void aPhotoThatIsLateSurvivesTheLossOfTheOutboxAndReachesALaterExport() throws Exception {
     Path photo = photo("bridge.jpg", 200_000);
     attach("u0", "0s", photo).exitedWith(3);
     muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
@@ -128,13 +132,12 @@ class AttachmentsTest extends OnAFreshCluster {
 
     Files.move(site.dir("u0").resolve("data"), root.resolve("aside"));
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
-    muster("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2"))
-        .exitedWith(0);
+    untilDone("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2"));
     assertThat(root.resolve("3.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
   }
 
   @Test
-  void andIsCarriedFromABranchOfTheSameUnit() throws IOException {
+  void andIsCarriedFromABranchOfTheSameUnit() throws Exception {
     site.copy("u0", "clone");
     Path photo = photo("bridge.jpg", 200_000);
     attach("clone", "0s", photo).exitedWith(3);
@@ -145,7 +148,7 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
-  void exportsOfUnitsAndHubsHaveTheFilesAndIngestSavesThem() throws IOException {
+  void exportsOfUnitsAndHubsHaveTheFilesAndIngestSavesThem() throws Exception {
     Path photo = photo("bridge.jpg", 2_500_000);
     attach("u0", "0s", photo).exitedWith(3);
     muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
@@ -154,10 +157,11 @@ class AttachmentsTest extends OnAFreshCluster {
     Path alone = Files.copy(root.resolve("stick"), root.resolve("alone"));
     assertThat(muster("ingest", site.dir("h0"), alone).exitedWith(3).err())
         .contains("neither saved nor in");
-    muster("ingest", site.dir("h0"), root.resolve("stick")).exitedWith(0);
-    muster("ingest", site.dir("h1"), root.resolve("stick")).exitedWith(0);
+    untilDone("ingest", site.dir("h0"), root.resolve("stick"));
+    untilDone("ingest", site.dir("h1"), root.resolve("stick"));
 
-    muster("export", site.dir("h2"), "-o", root.resolve("backup")).exitedWith(0);
+    site.total("h2");
+    untilDone("export", site.dir("h2"), "-o", root.resolve("backup"));
     assertThat(root.resolve("backup.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
   }
 
@@ -210,8 +214,10 @@ class AttachmentsTest extends OnAFreshCluster {
     site.start("h3", "h4");
     attach("u0", "60s", photo("road.jpg", 500)).exitedWith(0);
     Path early = root.resolve("early");
-    eventually(() -> muster("export", site.dir("h3"), "-o", early), ran -> ran.exitCode() == 0);
+    site.total("h3");
+    untilDone("export", site.dir("h3"), "-o", early);
     attach("u0", "60s", photo).exitedWith(0);
+    site.total("h3");
     site.sign("add", site.csv(List.of(keptHubs.split(",")))).exitedWith(0);
     String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
 
@@ -235,16 +241,11 @@ class AttachmentsTest extends OnAFreshCluster {
         .contains("The export lacks records");
 
     Path export = root.resolve("undone");
-    muster("export", site.dir("h3"), "-o", export).exitedWith(0);
+    untilDone("export", site.dir("h3"), "-o", export);
     site.stop("h3", "h4");
     site.sign("resolve-fork", "--seen", export, "--keep", kept, "--force").exitedWith(0);
-    muster("ingest", site.dir("h0"), site.change).exitedWith(0);
-    String resolved =
-        muster("roster", "show", site.authority, "--json").json().path("root").asText();
-    for (String hub : List.of("h0", "h1", "h2")) {
-      eventually(() -> site.view(hub).roster().entry().root().hex(), resolved::equals);
-    }
-    eventually(() -> muster("ingest", site.dir("h0"), export), ran -> ran.exitCode() == 0);
+    untilDone("ingest", site.dir("h0"), site.change);
+    untilDone("ingest", site.dir("h0"), export);
     assertFetched(site.dir("h0"), photo);
   }
 
@@ -302,7 +303,7 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
-  void emptyFilesOfManyProtectedRecordsAreSaved() throws IOException {
+  void emptyFilesOfManyProtectedRecordsAreSaved() throws Exception {
     Path empty = photo("failed.jpg", 0);
     site.start("h0", "h1", "h2");
     site.sign("kind", "road", "--erasable").exitedWith(0);
@@ -338,9 +339,14 @@ class AttachmentsTest extends OnAFreshCluster {
     return root.resolve(kind);
   }
 
-  private void assertFetched(Path hub, Path photo) throws IOException {
-    muster("fetch", hub, hashOf(photo), "-o", root.resolve("fetched")).exitedWith(0);
+  private void assertFetched(Path hub, Path photo) throws Exception {
+    untilDone("fetch", hub, hashOf(photo), "-o", root.resolve("fetched"));
     assertThat(root.resolve("fetched")).hasSameBinaryContentAs(photo);
+  }
+
+  /** A hub that a stalled peer has not answered in time tells its user to try again. */
+  private static void untilDone(Object... command) throws Exception {
+    eventually(() -> muster(command), ran -> ran.exitCode() == 0);
   }
 
   private static Hash hashOf(Path file) throws IOException {

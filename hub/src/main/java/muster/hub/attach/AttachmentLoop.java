@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +31,9 @@ import muster.io.disk.Disk;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.Erasures;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
@@ -65,6 +68,7 @@ public final class AttachmentLoop implements AutoCloseable {
   public record Wiring(
       BiConsumer<Integer, Message> toHub,
       BiConsumer<Long, Message> toUnit,
+      Predicate<VerifyingKey> runsThisRelease,
       Consumer<Event> post,
       Disk volume,
       LongSupplier recordBytes,
@@ -84,7 +88,7 @@ public final class AttachmentLoop implements AutoCloseable {
   private final Supplier<Moment> clock;
   private final Supplier<@Nullable HubView> views;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
-  private final Set<Runnable> onNodeEnd = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> onNodeEnd = new HashSet<>();
   private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
 
   /** The hubs of whose new links the node has yet to be told. */
@@ -202,12 +206,8 @@ public final class AttachmentLoop implements AutoCloseable {
 
   private <T> @Nullable T ask(Question<T> question, int tries) throws IOException {
     CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
-    Runnable giveUp = () -> answer.cancel(false);
-    onNodeEnd.add(giveUp);
     try {
-      if (offer(
-          0,
-          (node, _) -> question.put(node, value -> answer.complete(Optional.ofNullable(value))))) {
+      if (offer(0, (node, _) -> put(question, node, answer))) {
         return answer.get(ANSWER_SECONDS, TimeUnit.SECONDS).orElse(null);
       }
     } catch (InterruptedException _) {
@@ -219,10 +219,20 @@ public final class AttachmentLoop implements AutoCloseable {
       if (tries > 1 && !closed) {
         return ask(question, tries - 1);
       }
-    } finally {
-      onNodeEnd.remove(giveUp);
     }
     throw new ApiException(503, "The hub is busy with attachments. Try again, or ask another hub.");
+  }
+
+  private <T> void put(
+      Question<T> question, AttachmentNode node, CompletableFuture<Optional<T>> answer) {
+    Runnable giveUp = () -> answer.cancel(false);
+    onNodeEnd.add(giveUp);
+    question.put(
+        node,
+        value -> {
+          onNodeEnd.remove(giveUp);
+          answer.complete(Optional.ofNullable(value));
+        });
   }
 
   HubView view() {
@@ -265,10 +275,8 @@ public final class AttachmentLoop implements AutoCloseable {
         try {
           if (first != null && first.enrolled()) {
             drive(
-                new AttachmentNode(
-                    new AttachmentNode.Setup(
-                        first.hub(), key, disk, new Surroundings(wiring), new SecureRandom()),
-                    first.roster()),
+                new AttachmentNode.Setup(
+                    first.hub(), key, disk, new Surroundings(wiring), new SecureRandom()),
                 first.roster(),
                 wiring);
           }
@@ -278,35 +286,43 @@ public final class AttachmentLoop implements AutoCloseable {
               "Work on attachments has failed, and starts again. Report this line.",
               e);
         }
-        // The node has ended, and will not answer what it was asked.
-        List.copyOf(onNodeEnd).forEach(Runnable::run);
       }
     } catch (InterruptedException | Error e) {
       wiring.failed().accept(e);
     }
   }
 
-  private void drive(AttachmentNode node, Roster first, Wiring wiring) throws InterruptedException {
+  private void drive(AttachmentNode.Setup setup, Roster first, Wiring wiring)
+      throws InterruptedException {
+    AttachmentNode node = new AttachmentNode(setup, first);
     Roster last = first;
-    for (long restMillis = 0; !closed; restMillis = node.work()) {
-      Input input = inputs.poll(restMillis, TimeUnit.MILLISECONDS);
-      inputBytes.release(input == null ? 0 : input.bytes);
-      Roster roster = view().roster();
-      if (!roster.equals(last) && !roster.hasPrefix(last.entry())) {
-        if (input != null) {
-          // It goes to the node of the new branch.
-          inputs.add(new Input(0, input.action));
+    try {
+      for (long restMillis = 0; !closed; restMillis = node.work()) {
+        Input input = inputs.poll(restMillis, TimeUnit.MILLISECONDS);
+        inputBytes.release(input == null ? 0 : input.bytes);
+        Roster roster = view().roster();
+        if (!roster.equals(last) && !roster.hasPrefix(last.entry())) {
+          end(node);
+          node = new AttachmentNode(setup, roster);
         }
-        return;
+        last = roster;
+        node.see(roster, clock.get().millis());
+        if (input != null) {
+          input.action.accept(node, wiring);
+        }
+        refilling = node.refillingHubs();
+        progress = new Progress(roster, node.awaitedHubs(), node.hasHandedOver());
       }
-      last = roster;
-      node.see(roster, clock.get().millis());
-      if (input != null) {
-        input.action.accept(node, wiring);
-      }
-      refilling = node.refillingHubs();
-      progress = new Progress(roster, node.awaitedHubs(), node.hasHandedOver());
+    } finally {
+      end(node);
     }
+  }
+
+  /** Whoever waits for that node, here or at a peer, then asks the next. */
+  private void end(AttachmentNode node) {
+    onNodeEnd.forEach(Runnable::run);
+    onNodeEnd.clear();
+    node.end();
   }
 
   private final class Surroundings implements AttachmentHost {
@@ -325,6 +341,12 @@ public final class AttachmentLoop implements AutoCloseable {
     @Override
     public boolean reaches(int hub) {
       return linked.contains(hub);
+    }
+
+    @Override
+    public boolean runsThisRelease(int hub) {
+      HubInfo peer = view().roster().hub(hub);
+      return peer != null && wiring.runsThisRelease().test(peer.key());
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -38,6 +39,18 @@ public final class ShareFiles implements ShareDisk {
   private static final int MAX_CACHED_NAMES = 100_000;
   private static final String NOTE = "hand-over";
 
+  /** A folder that has changed so lately may change again and keep its time. */
+  private static final long COARSEST_TIME_MILLIS = 2_000;
+
+  /**
+   * A folder's shares.
+   *
+   * @param modified they hold while the folder keeps this time, or while the root does if the
+   *     folder is {@code absent}
+   */
+  private record Listed(
+      NavigableSet<ShareName> names, boolean absent, @Nullable FileTime modified) {}
+
   private interface Job<T> {
     T run() throws IOException;
   }
@@ -54,13 +67,14 @@ public final class ShareFiles implements ShareDisk {
   /** An empty file beside the folder, which tells a lost folder from one that never had a note. */
   private final Path usedMark;
 
-  private final BoundedCache<Integer, NavigableSet<ShareName>> listings =
-      new BoundedCache<>(MAX_CACHED_NAMES, names -> names.size() + 1);
+  private final BoundedCache<Integer, Listed> listings =
+      new BoundedCache<>(MAX_CACHED_NAMES, listed -> listed.names.size() + 1);
 
   /** Shares whose names may not survive a power cut, and so must not be signed for. */
   private final Set<ShareName> unsynced = new HashSet<>();
 
   private boolean failing;
+  private boolean vanished;
 
   public ShareFiles(Path root) {
     this(root, FolderDisk::at);
@@ -77,9 +91,10 @@ public final class ShareFiles implements ShareDisk {
   public Listing shares(ShareName after, Hash lastFile, int limit) {
     List<ShareName> names = new ArrayList<>();
     boolean whole = true;
+    FileTime ofRoot = timeOf(root);
     int lastFolder = folderOf(ShareName.before(lastFile));
     for (int folder = folderOf(after); folder <= lastFolder && names.size() < limit; folder++) {
-      NavigableSet<ShareName> listing = listing(folder);
+      NavigableSet<ShareName> listing = listing(folder, ofRoot);
       if (listing == null) {
         whole = false;
       } else {
@@ -93,16 +108,20 @@ public final class ShareFiles implements ShareDisk {
   }
 
   @Override
+  public boolean pollVanished() {
+    boolean found = vanished;
+    vanished = false;
+    return found;
+  }
+
+  @Override
   public byte @Nullable [] read(ShareName share, long offset, int length) throws IOException {
     try {
       if (unsynced.contains(share)) {
         throw new IOException("its folder could not be synced");
       }
-      byte[] bytes = read(pathOf(share), offset, length);
-      list(share, true);
-      return bytes;
+      return read(pathOf(share), offset, length);
     } catch (NoSuchFileException _) {
-      list(share, false);
       return null;
     } catch (EOFException _) {
       return null;
@@ -131,13 +150,13 @@ public final class ShareFiles implements ShareDisk {
     boolean gone =
         attempt(() -> {
           boolean deleted = Files.deleteIfExists(pathOf(share));
+          list(share, false);
           folders.at(pathOf(folderOf(share))).syncFolder();
           return deleted;
         })
             != null;
     if (gone) {
       unsynced.remove(share);
-      list(share, false);
     }
     return gone;
   }
@@ -215,27 +234,44 @@ public final class ShareFiles implements ShareDisk {
   }
 
   /** Null if it cannot be listed just now. */
-  private @Nullable NavigableSet<ShareName> listing(int folder) {
-    NavigableSet<ShareName> known = listings.get(folder);
-    List<String> names = known == null ? namesIn(pathOf(folder)) : null;
-    if (names != null) {
-      known =
-          names.stream()
-              .filter(NAME.asMatchPredicate())
-              .map(ShareName::parse)
-              .collect(Collectors.toCollection(TreeSet::new));
-      listings.put(folder, known);
+  private @Nullable NavigableSet<ShareName> listing(int folder, @Nullable FileTime ofRoot) {
+    Listed known = listings.get(folder);
+    if (known != null
+        && known.modified != null
+        && known.modified.equals(known.absent ? ofRoot : timeOf(pathOf(folder)))) {
+      return known.names;
     }
-    return known;
+    boolean absent = Files.notExists(pathOf(folder));
+    FileTime modified = absent ? ofRoot : timeOf(pathOf(folder));
+    boolean settled =
+        modified != null && System.currentTimeMillis() - modified.toMillis() > COARSEST_TIME_MILLIS;
+    List<String> texts = namesIn(pathOf(folder));
+    if (texts == null) {
+      return null;
+    }
+    NavigableSet<ShareName> names =
+        texts.stream()
+            .filter(NAME.asMatchPredicate())
+            .map(ShareName::parse)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (known != null && !names.containsAll(known.names)) {
+      vanished = true;
+      warn("shares have gone from " + pathOf(folder) + ", and other hubs will send them again");
+    }
+    listings.put(folder, new Listed(names, absent, settled ? modified : null));
+    return names;
   }
 
+  private @Nullable FileTime timeOf(Path folder) {
+    return attempt(() -> Files.getLastModifiedTime(folder));
+  }
+
+  /** Notes a change that this hub has made itself. */
   private void list(ShareName share, boolean present) {
-    NavigableSet<ShareName> known = listings.get(folderOf(share));
-    if (known != null && known.contains(share) != present) {
-      NavigableSet<ShareName> names = new TreeSet<>(known);
-      boolean _ = present ? names.add(share) : names.remove(share);
-      listings.put(folderOf(share), names);
-    }
+    Listed known = listings.get(folderOf(share));
+    NavigableSet<ShareName> names = known == null ? new TreeSet<>() : new TreeSet<>(known.names);
+    boolean _ = present ? names.add(share) : names.remove(share);
+    listings.put(folderOf(share), new Listed(names, false, null));
   }
 
   private @Nullable List<String> namesIn(Path folder) {

@@ -57,6 +57,7 @@ class AttachmentLoopTest {
           new AttachmentLoop.Wiring(
               (_, _) -> {},
               (_, _) -> {},
+              _ -> true,
               _ -> {},
               FolderDisk.at(folder),
               () -> 0,

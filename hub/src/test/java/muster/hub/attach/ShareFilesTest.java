@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
@@ -45,6 +46,23 @@ class ShareFilesTest {
     Files.delete(root.resolve("00"));
     Files.move(root.resolve("aside"), root.resolve("00"));
     assertThat(files.shares(ShareName.LEAST, 9)).isEqualTo(new Listing(List.of(NAME), true));
+  }
+
+  @Test
+  void aShareThatAnotherProgramDeletesIsNoLongerListed() throws IOException {
+    ShareFiles files = new ShareFiles(root);
+    assertThat(commit(files) && files.delete(NAME)).isTrue();
+    assertThat(files.shares(ShareName.LEAST, 9).names()).isEmpty();
+    assertThat(commit(files)).isTrue();
+    Files.setLastModifiedTime(root.resolve("00"), FileTime.fromMillis(0));
+    assertThat(files.shares(ShareName.LEAST, 9).names()).containsExactly(NAME);
+    assertThat(files.pollVanished()).isFalse();
+
+    Files.delete(root.resolve("00").resolve(NAME.text()));
+
+    assertThat(files.shares(ShareName.LEAST, 9).names()).isEmpty();
+    assertThat(files.pollVanished()).isTrue();
+    assertThat(files.pollVanished()).isFalse();
   }
 
   @Test

@@ -58,6 +58,9 @@ final class SimShares implements AttachmentHost {
     }
     AttachmentNode live = node;
     if (live == null || roster == null || !view.roster().hasPrefix(roster.entry())) {
+      if (live != null) {
+        live.end();
+      }
       live =
           new AttachmentNode(
               new AttachmentNode.Setup(view.hub(), hub.key(), disk, this, hub.world.random.split()),

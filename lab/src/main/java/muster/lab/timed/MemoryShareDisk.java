@@ -21,6 +21,7 @@ public final class MemoryShareDisk implements ShareDisk {
   boolean listingsFail;
   boolean writesFail;
   long bytesRead;
+  private boolean vanished;
 
   public void setFailing(boolean reads, boolean listings, boolean writes) {
     readsFail = reads;
@@ -31,6 +32,19 @@ public final class MemoryShareDisk implements ShareDisk {
   /** Whatever errors the disk gives. */
   public boolean has(ShareName share) {
     return shares.containsKey(share);
+  }
+
+  /** As if somebody deleted the files while the hub ran. */
+  void deleteSharesFromOutside() {
+    vanished |= !shares.isEmpty();
+    shares.clear();
+  }
+
+  @Override
+  public boolean pollVanished() {
+    boolean found = vanished;
+    vanished = false;
+    return found;
   }
 
   /** Drafts lose their ends, or have zeros there. */

@@ -96,11 +96,21 @@ final class ShareCluster {
 
     void start() {
       wantsRetiredUntilMillis = 0;
-      node =
-          new AttachmentNode(new AttachmentNode.Setup(id, key, disk, this, random.split()), roster);
+      node = newNode();
       hubs.stream()
           .filter(other -> other.node != null)
           .forEach(other -> other.node().linkChanged(id));
+    }
+
+    /** As when its roster changes branch, which ends no link. */
+    void replaceNode() {
+      node().end();
+      node = newNode();
+    }
+
+    private AttachmentNode newNode() {
+      return new AttachmentNode(
+          new AttachmentNode.Setup(id, key, disk, this, random.split()), roster);
     }
 
     /** It drops or garbles a random part of all that it sends. */

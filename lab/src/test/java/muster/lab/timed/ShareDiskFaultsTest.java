@@ -55,13 +55,42 @@ class ShareDiskFaultsTest {
   }
 
   @Test
+  void sharesThatRotWhileAHubRunsAreAllMendedInOnePass() {
+    IntStream.range(0, 200).forEach(_ -> cluster.attach(100));
+    cluster.saveAll();
+    cluster.run(20);
+    List<Bytes> sound =
+        hub.disk.shares.values().stream().map(share -> Bytes.of(share.clone())).toList();
+    hub.disk.shares.values().forEach(share -> share[share.length - 1] ^= 1);
+
+    cluster.run(240);
+
+    assertThat(hub.disk.shares.values().stream().map(Bytes::of)).isEqualTo(sound);
+  }
+
+  @Test
+  void anOfferThatANodeHasBegunIsMadeAgainToTheNext() {
+    others.getLast().crash();
+    Member taker = others.getFirst();
+    cluster.attach(2_000_000);
+    assertThat(cluster.runUntil(() -> !taker.disk.drafts.isEmpty(), 60)).isTrue();
+
+    taker.replaceNode();
+
+    assertThat(cluster.runUntil(cluster.unsaved::isEmpty, 10)).isTrue();
+  }
+
+  @Test
   void aHubThatKeepsOfferingAShareDoesNotPutOffItsRepair() {
     Attached photo = save(cluster.attach(100));
     Coding coding = Objects.requireNonNull(cluster.find(hub, photo)).coding();
     others.getFirst().lie = _ -> null;
     others.getLast().disk.shares.clear();
     for (int i = 0; i < 12; i++) {
-      hub.node().fromHub(1, new AttachmentMessage.KeepShare(i, coding, false));
+      hub.node()
+          .fromHub(
+              1,
+              new AttachmentMessage.KeepShare(i, coding, AttachmentMessage.KeepShare.Purpose.NEW));
       cluster.run(5);
     }
     assertThat(others.getLast().disk.shares).hasSize(1);

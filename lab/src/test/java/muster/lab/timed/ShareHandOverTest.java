@@ -101,6 +101,38 @@ class ShareHandOverTest {
   }
 
   @Test
+  void aHubWhoseSharesAreDeletedWhileItRunsCountsAsEmptiedAcrossARestart() {
+    first.get(2).disk.shares.clear();
+    first.get(1).crash();
+    first.get(0).disk.deleteSharesFromOutside();
+    cluster.run(5);
+    first.get(0).start();
+    cluster.changeHubs(1, List.of(1), 1, 0);
+    cluster.run(30);
+    assertThat(awaited()).containsExactly(1);
+
+    cluster.startAll();
+    cluster.run(60);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void peersThatSawNoLinkEndDoNotClearItUntilItHasThemBack() {
+    cluster.run(30);
+    setCapacity(0);
+    first.get(2).disk.shares.clear();
+    first.get(0).disk.deleteSharesFromOutside();
+    cluster.run(30);
+    assertThat(first.get(1).node().refillingHubs()).contains(0);
+
+    setCapacity(1L << 40);
+    cluster.run(60);
+    first.get(1).destroy();
+    cluster.changeHubs(1, List.of(1), 1, 0);
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 60)).isTrue();
+  }
+
+  @Test
   void aHubThatWasPassedOverIsAwaitedIfItReturnsWithTheOnlyShare() {
     first.get(0).disk.shares.clear();
     first.get(2).disk.shares.clear();

@@ -120,7 +120,7 @@ class SharesTest {
     wrong = wrong.with(wrong.roots(), Arrays.asList(own, own, right.endorsements().getLast()));
     cluster.hubs.get(1).disk.shares.clear();
 
-    assertThat(agrees(liar, new KeepShare(0, wrong, false))).isFalse();
+    assertThat(agrees(liar, new KeepShare(0, wrong, KeepShare.Purpose.NEW))).isFalse();
     assertThat(agrees(liar, new CheckCoding(0, wrong))).isFalse();
     assertThat(agrees(liar, new CheckCoding(0, right))).isTrue();
   }

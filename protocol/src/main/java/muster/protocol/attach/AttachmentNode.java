@@ -113,6 +113,11 @@ public final class AttachmentNode {
     return context.step() ? 0 : tickAtMillis - context.millis;
   }
 
+  /** Call it last. It declines the requests that it has begun, so that peers ask the next node. */
+  public void end() {
+    context.declineUnanswered();
+  }
+
   /** The link with a hub has ended or been replaced, and with it all that was on its way. */
   public void linkChanged(int hub) {
     context.expire(other -> other == hub);
@@ -131,6 +136,9 @@ public final class AttachmentNode {
       context.host.callRetiredHubs();
       handOver.sawAtWork(hub);
     }
+    if (!(message instanceof Response)) {
+      context.owe(hub, message);
+    }
     switch (message) {
       case Response response -> context.answered(hub, response);
       case AttachmentMessage.AskHandOver request ->
@@ -139,6 +147,10 @@ public final class AttachmentNode {
       case AttachmentMessage.AskRoom request when room.admits(request.unit(), request.bytes()) ->
           context.answer(hub, request, _ -> {});
       case AttachmentMessage.AskErased request -> eraser.answer(hub, request);
+      case AttachmentMessage.DoubtShares request -> {
+        refills.doubt(List.of(hub));
+        context.answer(hub, request, _ -> {});
+      }
       case KeepShare offer -> taker.offered(hub, offer);
       case CompareShares request -> ShareCensus.answer(context, own, hub, request);
       case CheckCoding request -> checker.check(hub, request);

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import muster.proof.crypto.SigningKey;
+import muster.protocol.attach.ShareOffers.Reason;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
 import muster.protocol.share.ShareName;
@@ -46,14 +47,14 @@ final class Dispersals {
   boolean start(
       Attached attached,
       String draft,
-      boolean restores,
+      Reason reason,
       Runnable enoughKeep,
       Consumer<Dispersal.End> then) {
     ShareName name = attached.name(context.roster);
     if (running.size() >= MAX_RUNNING || running.containsKey(name)) {
       return false;
     }
-    Dispersal.Offer offer = (hub, coding, kept) -> offers.offer(hub, coding, restores, kept);
+    Dispersal.Offer offer = (hub, coding, kept) -> offers.offer(hub, coding, reason, kept);
     running.put(
         name,
         new Running(
@@ -111,7 +112,11 @@ final class Dispersals {
             }
           });
     } else if (!start(
-        old.attached(), draft, true, () -> {}, end -> then.accept(end == Dispersal.End.SPREAD))) {
+        old.attached(),
+        draft,
+        Reason.NEEDED,
+        () -> {},
+        end -> then.accept(end == Dispersal.End.SPREAD))) {
       then.accept(false);
     }
   }

@@ -21,7 +21,7 @@ import muster.protocol.share.ShareName;
  */
 record HandOverNote(int doneEpoch, int excusedEpoch, int mendedLosses, List<Integer> owing) {
   /** It matches no count of losses, since shares may have gone with the note. */
-  private static final int UNMENDED = Integer.MAX_VALUE;
+  static final int UNMENDED = Integer.MAX_VALUE;
 
   private static final HandOverNote LOST = new HandOverNote(0, 0, UNMENDED, List.of());
   private static final HandOverNote NOTHING_KNOWN = new HandOverNote(0, 0, 0, List.of());

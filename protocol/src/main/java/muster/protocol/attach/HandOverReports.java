@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -156,6 +157,7 @@ final class HandOverReports {
   }
 
   private void askDirectly(int hub) {
+    BiConsumer<Claim, Boolean> onRefill = refill.listenTo(hub);
     context.<Optional<DirectAnswer>>ask(
         hub,
         AskHandOver::new,
@@ -169,8 +171,8 @@ final class HandOverReports {
           } else if (answer != null && take(answer.get().report) && hub != context.self) {
             reachedBy.put(hub, answer.get().reached);
             Claim claim = answer.get().report.claim();
-            if (answer.get().clearsAsker && claim.hub() == hub) {
-              refill.clearedBy(claim);
+            if (claim.hub() == hub) {
+              onRefill.accept(claim, answer.get().clearsAsker);
             }
           }
         });

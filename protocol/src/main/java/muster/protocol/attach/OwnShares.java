@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -56,11 +57,13 @@ final class OwnShares {
   private final ShareRoom room;
   private final BoundedCache<ShareName, Long> keptAtMillis = new BoundedCache<>(4_096);
   private final BoundedCache<ShareName, Long> checkedAtMillis = new BoundedCache<>(4_096);
+  private ShareName lastScrubbed;
   private boolean scrubbing;
 
   OwnShares(ShareContext context, ShareRoom room) {
     this.context = context;
     this.room = room;
+    this.lastScrubbed = ShareName.before(Hash.random(context.random));
   }
 
   /** About what a share of such a file takes on a disk of 4 KiB blocks. */
@@ -182,10 +185,16 @@ final class OwnShares {
     return atMillis != null && context.millis - atMillis < SPREADING_MILLIS;
   }
 
-  /** Slowly reads all of a share, unless another is being read. */
-  void scrub(ShareName name) {
+  /** Slowly reads all of the share whose turn it is, unless another is being read. */
+  void scrubNext() {
     if (!scrubbing) {
-      scrubFrom(name, 0);
+      Stream.of(lastScrubbed, ShareName.LEAST)
+          .flatMap(after -> context.disk.shares(after, 1).names().stream())
+          .findFirst()
+          .ifPresent(name -> {
+            lastScrubbed = name;
+            scrubFrom(name, 0);
+          });
     }
   }
 

@@ -3,9 +3,11 @@ package muster.protocol.attach;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -36,6 +38,8 @@ final class ShareContext {
 
   private record OpenRequest(int hub, long dueMillis, Consumer<@Nullable Bytes> then) {}
 
+  private record PeersRequest(int hub, long id) {}
+
   final AttachmentHost host;
   final ShareDisk disk;
   final RandomGenerator random;
@@ -44,6 +48,7 @@ final class ShareContext {
   long millis;
 
   private final Map<Long, OpenRequest> open = new LinkedHashMap<>();
+  private final Set<PeersRequest> unanswered = new LinkedHashSet<>();
   private final Queue<Runnable> steps = new ArrayDeque<>();
   private final Consumer<AttachmentMessage> toSelf;
 
@@ -104,14 +109,28 @@ final class ShareContext {
     send(hub, request.apply(id));
   }
 
+  /** Notes a request until it is answered or declined. */
+  void owe(int hub, AttachmentMessage request) {
+    unanswered.add(new PeersRequest(hub, request.id()));
+  }
+
   void answer(int hub, AttachmentMessage request, Consumer<Encoder> body) {
     Encoder out = new Encoder();
     body.accept(out);
-    send(hub, new Response(request.id(), Bytes.of(out.toByteArray())));
+    respond(new PeersRequest(hub, request.id()), Bytes.of(out.toByteArray()));
   }
 
   void decline(int hub, AttachmentMessage request) {
-    send(hub, new Response(request.id(), null));
+    respond(new PeersRequest(hub, request.id()), null);
+  }
+
+  void declineUnanswered() {
+    List.copyOf(unanswered).forEach(request -> respond(request, null));
+  }
+
+  private void respond(PeersRequest request, @Nullable Bytes body) {
+    unanswered.remove(request);
+    send(request.hub, new Response(request.id, body));
   }
 
   void answered(int hub, Response response) {

@@ -22,6 +22,9 @@ public interface ShareDisk {
   /** The same, as far as the last name of one file. */
   Listing shares(ShareName after, Hash lastFile, int limit);
 
+  /** Whether, since the last call, a share has been found gone that this hub did not delete. */
+  boolean pollVanished();
+
   /**
    * Null if the share is not there, or ends before those bytes do.
    *

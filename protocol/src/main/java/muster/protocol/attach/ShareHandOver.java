@@ -127,6 +127,7 @@ final class ShareHandOver {
 
   void tick() {
     followRoster();
+    refill.noticeLosses();
     linkedAtMillis = Math.min(linkedAtMillis, context.millis + LINKING_MILLIS);
     judge();
     if (context.millis >= askAtMillis

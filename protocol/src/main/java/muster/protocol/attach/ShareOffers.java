@@ -12,6 +12,7 @@ import muster.protocol.share.Coding;
 import muster.protocol.share.Keepers;
 import muster.protocol.wire.AttachmentMessage.AskRoom;
 import muster.protocol.wire.AttachmentMessage.KeepShare;
+import muster.protocol.wire.AttachmentMessage.KeepShare.Purpose;
 
 /** Offers hubs their shares, and remembers which have no more room for a unit's new files. */
 final class ShareOffers {
@@ -19,6 +20,24 @@ final class ShareOffers {
   static final int OVER_LIMIT = 1;
 
   private static final int KEPT = -1;
+
+  /** Why a share is offered. */
+  enum Reason {
+    UPLOAD,
+    INGEST,
+    /** The file is saved without it. */
+    SPARE,
+    /** The file was spread before, and is not saved without it. */
+    NEEDED;
+
+    boolean isRepair() {
+      return this == SPARE || this == NEEDED;
+    }
+
+    boolean passesLimit() {
+      return this == INGEST || this == NEEDED;
+    }
+  }
 
   private final ShareContext context;
   private final Map<Long, Set<Integer>> fullByUnit = new HashMap<>();
@@ -31,23 +50,19 @@ final class ShareOffers {
     return ShareContext.BULK_MILLIS * (coding.stripes() + 1);
   }
 
-  /**
-   * Tells whether the hub says that it has the share.
-   *
-   * @param restores whether the file is no new upload, so that its unit's limit does not apply
-   */
-  void offer(int hub, Coding coding, boolean restores, Consumer<Boolean> then) {
-    // A hub of 0.4.0 knows only the plain offer, and never gives the answer that leads to the
-    // other.
+  /** Tells whether the hub says that it has the share. */
+  void offer(int hub, Coding coding, Reason reason, Consumer<Boolean> then) {
+    // A hub of 0.4.0 knows only offers of new files, and never says that it is over a limit.
+    boolean knowsRepairs = hub == context.self || context.host.runsThisRelease(hub);
     ask(
         hub,
         coding,
-        false,
+        reason.isRepair() && knowsRepairs ? Purpose.REPAIR : Purpose.NEW,
         then,
         () -> {
           fullByUnit.computeIfAbsent(coding.attached().unit(), _ -> new TreeSet<>()).add(hub);
-          if (restores) {
-            ask(hub, coding, true, then, () -> then.accept(false));
+          if (reason.passesLimit()) {
+            ask(hub, coding, Purpose.RESTORE, then, () -> then.accept(false));
           } else {
             then.accept(false);
           }
@@ -84,10 +99,10 @@ final class ShareOffers {
   }
 
   private void ask(
-      int hub, Coding coding, boolean restores, Consumer<Boolean> then, Runnable overLimit) {
+      int hub, Coding coding, Purpose purpose, Consumer<Boolean> then, Runnable overLimit) {
     context.ask(
         hub,
-        id -> new KeepShare(id, coding, restores),
+        id -> new KeepShare(id, coding, purpose),
         patienceMillis(coding),
         (Decoder in) -> in.remaining() == 0 ? KEPT : in.u8(),
         answer -> {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import muster.proof.crypto.Hash;
 import muster.protocol.attach.ShareCensus.Holders;
+import muster.protocol.attach.ShareOffers.Reason;
 import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,7 @@ final class ShareSweep {
           page.forEach(name -> judge(name, census.of(name.hash())));
           Collections.shuffle(queued, context.random);
           nextAtMillis = context.millis + restMillis();
-          own.scrub(page.get(context.random.nextInt(page.size())));
+          own.scrubNext();
         });
   }
 
@@ -261,7 +262,7 @@ final class ShareSweep {
       if (next.hub == RECODE) {
         dispersals.recode(header.coding(), then);
       } else {
-        offers.offer(next.hub, header.coding(), next.needed, then);
+        offers.offer(next.hub, header.coding(), next.needed ? Reason.NEEDED : Reason.SPARE, then);
       }
     }
   }

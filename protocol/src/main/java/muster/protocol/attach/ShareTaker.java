@@ -53,7 +53,7 @@ final class ShareTaker {
       context.decline(hub, offer);
       return;
     }
-    if (isNew(offer) && !room.admits(coding.attached().unit(), header.diskBytes())) {
+    if (isLimited(offer) && !room.admits(coding.attached().unit(), header.diskBytes())) {
       context.answer(hub, offer, out -> out.u8(ShareOffers.OVER_LIMIT));
       return;
     }
@@ -66,9 +66,8 @@ final class ShareTaker {
     }
   }
 
-  /** As far as this hub can tell. A repair is first offered as a new file is. */
-  private boolean isNew(KeepShare offer) {
-    return !offer.restores() && !own.isDamaged(offer.coding().name());
+  private boolean isLimited(KeepShare offer) {
+    return offer.purpose() != KeepShare.Purpose.RESTORE && !own.isDamaged(offer.coding().name());
   }
 
   /** How many stripes an earlier attempt has left sound, or -1 if the draft cannot be written. */
@@ -95,7 +94,7 @@ final class ShareTaker {
     String draft = coding.name().text();
     drafts.use(draft, coding.attached());
     if (stripe == coding.stripes()) {
-      boolean isNew = isNew(offer);
+      boolean isNew = isLimited(offer) && offer.purpose() == KeepShare.Purpose.NEW;
       boolean kept = !context.hasErased(coding.attached()) && own.commit(draft, header);
       if (kept && isNew) {
         context.host.keptNewShare(header.diskBytes());

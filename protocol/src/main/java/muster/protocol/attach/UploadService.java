@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import muster.proof.log.UnitId;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.attach.ShareOffers.Reason;
 import muster.protocol.share.Attached;
 import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage;
@@ -160,8 +161,9 @@ final class UploadService {
         }
       }
       if (step == Step.TAKES_BYTES && taken >= attached.file().size()) {
+        Reason reason = restores ? Reason.INGEST : Reason.UPLOAD;
         step =
-            dispersals.start(attached, draft, restores, this::callForReceipts, this::ended)
+            dispersals.start(attached, draft, reason, this::callForReceipts, this::ended)
                 ? Step.SPREADS
                 : step;
       }

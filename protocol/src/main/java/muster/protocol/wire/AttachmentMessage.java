@@ -52,7 +52,7 @@ public sealed interface AttachmentMessage extends Message {
         m.last.write(out);
         out.hash(m.digest);
       }
-      case AskHandOver _ -> {}
+      case AskHandOver _, DoubtShares _ -> {}
       case RelayHandOver m -> out.list(m.hubs, (hub, to) -> to.varint(hub));
       case AskRoom m -> out.i64(m.unit).varint(m.bytes);
       case AskErased m -> out.i64(m.nonce);
@@ -68,7 +68,12 @@ public sealed interface AttachmentMessage extends Message {
       case UploadSaved _ -> 67;
       case UploadRefused _ -> 68;
       case CheckCoding _ -> 69;
-      case KeepShare m -> m.restores ? 79 : 70;
+      case KeepShare m ->
+          switch (m.purpose) {
+            case NEW -> 70;
+            case RESTORE -> 79;
+            case REPAIR -> 82;
+          };
       case SignShares _ -> 71;
       case SendCoding _ -> 72;
       case SendColumn _ -> 73;
@@ -79,6 +84,7 @@ public sealed interface AttachmentMessage extends Message {
       case AskErased _ -> 78;
       case AskRoom _ -> 80;
       case RelayHandOver _ -> 81;
+      case DoubtShares _ -> 83;
     };
   }
 
@@ -91,7 +97,7 @@ public sealed interface AttachmentMessage extends Message {
       case 67 -> new UploadSaved(in.i64(), ShareReceipts.read(in));
       case 68 -> new UploadRefused(in.i64(), in.text(MAX_PROMPT_BYTES));
       case 69 -> new CheckCoding(in.i64(), Coding.read(in));
-      case 70, 79 -> new KeepShare(in.i64(), Coding.read(in), tag == 79);
+      case 70 -> new KeepShare(in.i64(), Coding.read(in), KeepShare.Purpose.NEW);
       case 71 -> new SignShares(in.i64(), Hash.read(in), in.i64(), in.bool());
       case 72 -> new SendCoding(in.i64(), ShareName.read(in));
       case 73 ->
@@ -107,8 +113,11 @@ public sealed interface AttachmentMessage extends Message {
           new Response(in.i64(), in.optional(from -> Bytes.read(from, Wire.MAX_FRAME_BYTES)));
       case 77 -> new AskHandOver(in.i64());
       case 78 -> new AskErased(in.i64(), in.i64());
+      case 79 -> new KeepShare(in.i64(), Coding.read(in), KeepShare.Purpose.RESTORE);
       case 80 -> new AskRoom(in.i64(), in.i64(), in.count(Integer.MAX_VALUE));
       case 81 -> new RelayHandOver(in.i64(), Wire.readHubs(in));
+      case 82 -> new KeepShare(in.i64(), Coding.read(in), KeepShare.Purpose.REPAIR);
+      case 83 -> new DoubtShares(in.i64());
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }
@@ -131,12 +140,18 @@ public sealed interface AttachmentMessage extends Message {
   /** Asks a hub to read the whole file from the sender, code it, and answer with its signature. */
   record CheckCoding(long id, Coding coding) implements AttachmentMessage {}
 
-  /**
-   * Asks a hub to fetch its share from the sender, and to answer once that is synced.
-   *
-   * @param restores whether the file is no new upload, so that its unit's limit does not apply
-   */
-  record KeepShare(long id, Coding coding, boolean restores) implements AttachmentMessage {}
+  /** Asks a hub to fetch its share from the sender, and to answer once that is synced. */
+  record KeepShare(long id, Coding coding, Purpose purpose) implements AttachmentMessage {
+    /** How the share counts toward the room of the hub that takes it. */
+    public enum Purpose {
+      /** Its unit's limit applies, and it adds to the room kept back in a partition. */
+      NEW,
+      /** Only its unit's limit applies. */
+      REPAIR,
+      /** Neither does. */
+      RESTORE
+    }
+  }
 
   /** A hub declines this unless a unit's new files may take so many more bytes of its disk. */
   record AskRoom(long id, long unit, long bytes) implements AttachmentMessage {}
@@ -173,6 +188,9 @@ public sealed interface AttachmentMessage extends Message {
 
   /** Asks for the signed answers to that question which a hub has from those others. */
   record RelayHandOver(long id, List<Integer> hubs) implements AttachmentMessage {}
+
+  /** Says that the sender has lost shares, so that a hub compares all of its own with it again. */
+  record DoubtShares(long id) implements AttachmentMessage {}
 
   /** Asks for a hub's signed word on the orders to erase that it has carried out. */
   record AskErased(long id, long nonce) implements AttachmentMessage {}
