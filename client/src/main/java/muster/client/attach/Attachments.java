@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.input.InputTooLargeException;
@@ -68,6 +69,7 @@ public final class Attachments {
   private long addedFiles;
   private volatile Secrecy secrecy = _ -> false;
   private volatile AttachmentFolder.DiskStep makeRoom = () -> {};
+  private volatile LongSupplier lastLoss = () -> 0;
   private boolean closed;
   private volatile String trouble = "";
 
@@ -184,7 +186,7 @@ public final class Attachments {
     List<Attached> notes = byHash.get(file.hash());
     return (notes == null || (notes.isEmpty() && !Files.exists(folder.anyCopy(file))))
         && !staged.holds(file)
-        && (staged.wasSaved(file) || marks.has(file.hash()));
+        && marks.hasForSomeKind(staged.savedAs(file), lastLoss.getAsLong());
   }
 
   /**
@@ -227,7 +229,7 @@ public final class Attachments {
     List<Attached> same =
         listed.stream().filter(each -> each.file().hash().equals(file.hash())).toList();
     synchronized (this) {
-      if (same.isEmpty() || (!unsaved.contains(same.getFirst()) && marks.has(file.hash()))) {
+      if (same.isEmpty() || (!unsaved.contains(same.getFirst()) && isMarked(same.getFirst()))) {
         folder.discard(file);
         return !same.isEmpty();
       }
@@ -385,8 +387,9 @@ public final class Attachments {
   }
 
   /** Only notes of the first {@code savedRecords} go, since a later append may yet be undone. */
-  synchronized void saved(Attached attached, long savedRecords) throws IOException {
-    marks.add(attached.file().hash());
+  synchronized void saved(Attached attached, long savedRecords, long lastLossOfReceipts)
+      throws IOException {
+    marks.add(attached, lastLossOfReceipts);
     staged.saved(attached.file());
     drop(attached, savedRecords);
   }
@@ -408,11 +411,20 @@ public final class Attachments {
     return unsaved.contains(attached) || asked.contains(attached);
   }
 
+  /** Gives it {@link SavedMarks#lastLossIn} the unit's roster. */
+  void setLastLoss(LongSupplier byRoster) {
+    lastLoss = byRoster;
+  }
+
+  private boolean isMarked(Attached attached) {
+    return marks.has(attached, lastLoss.getAsLong());
+  }
+
   private FileState stateOf(Attached attached) {
     if (isDue(attached)) {
       return FileState.UNSAVED;
     }
-    if (marks.has(attached.file().hash())) {
+    if (isMarked(attached)) {
       return FileState.SAVED;
     }
     if (wanted.contains(attached)) {

@@ -7,7 +7,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,8 +36,8 @@ public final class StagedFiles {
 
   private final Map<Hash, Deque<Staged>> claimed = new HashMap<>();
 
-  /** The plain files of which a ciphertext has been saved. */
-  private final Set<Hash> saved = new HashSet<>();
+  /** By plain file, the ciphertext that was last saved. */
+  private final Map<Hash, Hash> saved = new HashMap<>();
 
   /** What stands for the ciphertexts of files that were lost before they could be encrypted. */
   private final Set<Attachment> standIns = ConcurrentHashMap.newKeySet();
@@ -122,14 +121,14 @@ public final class StagedFiles {
   synchronized void saved(Attachment stored) {
     claimed.forEach((plain, copies) -> {
       if (copies.stream().anyMatch(each -> each.stored.equals(stored))) {
-        saved.add(plain);
+        saved.put(plain, stored.hash());
       }
     });
   }
 
-  /** Whether a ciphertext of that file has been saved since the unit was opened. */
-  synchronized boolean wasSaved(Attachment plain) {
-    return saved.contains(plain.hash());
+  /** Its ciphertext's hash if one has been saved since the unit was opened, or else its own. */
+  synchronized Hash savedAs(Attachment plain) {
+    return saved.getOrDefault(plain.hash(), plain.hash());
   }
 
   /** Drops the keys of files that have been saved, erased or given up. */

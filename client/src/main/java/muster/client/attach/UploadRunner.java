@@ -46,15 +46,25 @@ public final class UploadRunner {
   private final BlockingQueue<Runnable> inputs = new LinkedBlockingQueue<>(MAX_INPUTS);
   private volatile boolean stopped;
 
+  /** That of the roster by which the last message was checked. */
+  private long lastLoss;
+
   public UploadRunner(Attachments attachments, RecordSide unit, Supplier<Moment> clock) {
     this.attachments = attachments;
     this.unit = unit;
     this.clock = clock;
+    attachments.setLastLoss(() -> SavedMarks.lastLossIn(unit.roster()));
   }
 
   /** It never blocks. A message that finds no room is dropped, and its upload resumes later. */
   public void receive(AttachmentMessage message) {
-    boolean _ = inputs.offer(() -> uploader.receive(message, unit.roster(), clock.get().millis()));
+    boolean _ = inputs.offer(() -> check(message));
+  }
+
+  private void check(AttachmentMessage message) {
+    Roster roster = unit.roster();
+    lastLoss = SavedMarks.lastLossIn(roster);
+    uploader.receive(message, roster, clock.get().millis());
   }
 
   /** Returns once it is stopped. */
@@ -118,7 +128,7 @@ public final class UploadRunner {
     @Override
     public void saved(Attached attached) {
       try {
-        attachments.saved(attached, unit.progress().saved());
+        attachments.saved(attached, unit.progress().saved(), lastLoss);
       } catch (IOException _) {
         // A note that stays only has the receipts asked for again at the next start.
       }

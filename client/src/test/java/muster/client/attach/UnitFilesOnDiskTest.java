@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import muster.client.outbox.Outbox;
 import muster.proof.codec.Encoder;
@@ -19,6 +20,8 @@ import muster.protocol.share.Attached;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnitFilesOnDiskTest {
   private static final long UNIT = 1L << 32;
@@ -51,10 +54,28 @@ class UnitFilesOnDiskTest {
     for (Attached each : named) {
       assertThat(attachments.isSaved(file)).isFalse();
       assertThat(attachments.pathOf(file)).hasContent("pixels");
-      attachments.saved(each, Math.max(2, each.position() + 1));
+      attachments.saved(each, Math.max(2, each.position() + 1), 0);
     }
     assertThat(attachments.isSaved(file)).isTrue();
     assertThat(folder.resolve(AttachmentFolder.NAME)).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"road, 0, SAVED", "road, 7, UNSAVED", "damage, 0, UNSAVED"})
+  void receiptsCountOnlyForTheirKindAndUntilALossIsDeclared(
+      String kind, long lastLoss, FileState state) throws IOException {
+    Attachments attachments = new Attachments(folder, UNIT, null);
+    Attachment file = add(attachments);
+    attachments.saved(new Attached(UNIT, 0, "road", file), 1, 0);
+
+    attachments.setLastLoss(() -> lastLoss);
+
+    List<Attached> asked = List.of(new Attached(UNIT, 0, kind, file));
+    assertThat(attachments.isSaved(file)).isEqualTo(lastLoss == 0);
+    assertThat(attachments.awaitStates(asked, Duration.ZERO).values()).containsExactly(state);
+    assertThat(attachments.addAgain(asked, new ByteArrayInputStream("pixels".getBytes(UTF_8))))
+        .isTrue();
+    assertThat(Files.exists(attachments.pathOf(file))).isEqualTo(state == FileState.UNSAVED);
   }
 
   @Test
