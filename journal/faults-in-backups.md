@@ -14,7 +14,7 @@ After exit 0 the output had to be whole. After any other end, the same command h
 
 Nothing was lost in silence. In four runs a backup lacked its last 12 bytes, a frame with no records, and still gave every record and photo.
 A unit's export whose last steps failed said to run it again, and [then refused](bugs/cut-short-unit-export-crashes.md). A `backup` that fails after its folder
-has appeared is whole, and still refuses that name, since it replaces nothing. An `ingest` was not killed between its requests, and no hub's disk was failed.
+has appeared is whole, and still refuses that name, since it replaces nothing. A [later run](hand-over-of-shares.md#runs-after-the-fixes-for-cut-links-and-deleted-shares) killed an `ingest` and filled the hubs' disks.
 
 ## Leads
 

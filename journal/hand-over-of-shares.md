@@ -44,6 +44,18 @@ does not count them after a forced change or a fork. `ShareHandOverFaultsTest` r
 
 The tests were written with the fixes, so flaws were put back afterwards to see them fail. With only linked, retired hubs waited for, seeds 1 to 6 of `ShareHandOverFaultsTest` all fail.
 
+## Runs after the fixes for cut links and deleted shares
+
+| Run | Result |
+|---|---|
+| `sim --attaching`, seeds 12000000 to 12000499 | None failed. The aim was 5,000, but those took 24 minutes at low priority on a crowded machine |
+| `SilentHoldersTest`, seeds 1 to 200 | None failed. That was before the fix for deleted shares |
+| The 29 scripts of `saved` | All were right. Their controls were not run. Under heavy load, `carried-protected-photo-cannot-be-fetched` first gave no verdict, since its log was not given up. That was not traced |
+| `ingest` of 12 photos, killed five times, and then run until the hubs' disks were full | It exited with 3 and counted the 3 that were lacking. With larger disks, the same command saved all |
+| 30 shares deleted at a running hub, in a cluster with one hub of 0.4.0 | They were back in 2 s. At the hub of 0.4.0 that took 63 s |
+
+Hubs that lie about shares, attachments among hubs of 0.3, and putting back a backup made under `sudo` were not tried on real processes.
+
 ## Left over
 
 - A liar that lists a leftover share which it lacks can make that file look worth rebuilding, and hold up the hand-over until it is stopped. That cannot be told from `f` emptied disks.

@@ -8,6 +8,6 @@
 
 **Fix.** A mark is a hash of the file, its kind and the last forced change in the roster by which its receipts were checked. With no mark the unit asks a hub, and takes the phone's copy.
 
-**Test.** `UnitFilesOnDiskTest.receiptsCountOnlyForTheirKindAndUntilALossIsDeclared`.
+**Test.** `UnitFilesOnDiskTest.receiptsCountOnlyForTheirKindAndUntilALossIsDeclared`. The script exits with 0 after the fix.
 
 **Cost.** 32 more bytes for each file, and after a forced change a retry needs a link. A unit that has yet to hear of that change still goes by its marks, as it does by its records' receipts.
