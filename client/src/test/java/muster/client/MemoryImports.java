@@ -65,6 +65,11 @@ public final class MemoryImports {
 
   private record AtHub(MemoryCluster cluster) implements SavedRecords {
     @Override
+    public long passedMillis() {
+      return cluster.nowMillis();
+    }
+
+    @Override
     public void visitLog(long unit, Consumer<Report> visitor) {
       visit(new Query.Unit(unit, 0, Page.FIRST.withBlobs()), visitor);
     }

@@ -80,6 +80,12 @@ final class CheckedRows implements Closeable {
   private Hash outlineHashes = Hash.ZERO;
 
   CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
+    this(request, file, scratch, nowMillis, 0);
+  }
+
+  /** The clock that gave {@code nowMillis} and the file's time is slow by {@code slowMillis}. */
+  CheckedRows(
+      ImportRequest request, TableFile file, Path scratch, long nowMillis, long slowMillis) {
     if (request.op == null || request.op == Op.SHEET || request.key.isEmpty()) {
       throw new ImportRefusedException(
           "A file needs --op and --key.", "The op is set, add, log or count.");
@@ -93,8 +99,8 @@ final class CheckedRows implements Closeable {
     this.op = request.op;
     this.file = file;
     this.mapping = new RowMapping(request, nowMillis);
-    this.untimedMillis = Math.min(file.savedMillis(), nowMillis);
-    this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis);
+    this.untimedMillis = Math.min(file.savedMillis(), nowMillis) + slowMillis;
+    this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis + slowMillis);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
   }
 
@@ -343,6 +349,16 @@ final class CheckedRows implements Closeable {
     return timeOf(row) < request.seenMillis
         ? Math.max(savedByMillis, request.seenMillis)
         : mapping.countEndMillis(timeOf(row), savedByMillis);
+  }
+
+  /** The row at the time of an earlier, equal count, if it is a count and can have that time. */
+  TableRow countedAt(TableRow row, long millis) {
+    return op == Op.COUNT
+            && timeOf(row) >= request.seenMillis
+            && millis >= row.timeMillis()
+            && millis <= countMillis(row)
+        ? row.dated(millis)
+        : row;
   }
 
   /** A row's record in version 2. */

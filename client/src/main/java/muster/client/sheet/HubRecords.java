@@ -2,6 +2,7 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -10,6 +11,8 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.proof.check.Checker;
+import muster.proof.check.Verdict;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
@@ -28,6 +31,16 @@ public final class HubRecords implements SavedRecords {
   public HubRecords(HubClient hub, Roster roster) {
     this.hub = hub;
     this.roster = roster;
+  }
+
+  @Override
+  public long passedMillis() throws IOException {
+    Evidence evidence = evidenceIn(hub.prove(options.withProof()));
+    return switch (new Checker(roster.cluster()).check(Evidence.toFile(List.of(evidence)))) {
+      case Verdict.Valid proof -> Objects.requireNonNullElse(proof.currency().asOfMillis(), 0L);
+      case Verdict.Invalid(String reason) ->
+          throw new ImportRefusedException("That hub's proof will not do: " + reason + ".", "");
+    };
   }
 
   @Override
@@ -67,11 +80,8 @@ public final class HubRecords implements SavedRecords {
     }
     options = options.after(page);
     while (true) {
-      Evidence evidence = page.evidence();
-      if (evidence == null) {
-        throw new IOException(String.join(" ", page.reasons()) + " Nothing was written.");
-      }
-      for (Result result : Answer.decode(evidence.attested().answer().toArray()).results()) {
+      for (Result result :
+          Answer.decode(evidenceIn(page).attested().answer().toArray()).results()) {
         if (result instanceof Report report) {
           visitor.accept(report);
         }
@@ -82,5 +92,13 @@ public final class HubRecords implements SavedRecords {
       }
       page = hub.query(question.withCursor(cursor), ReadOptions.RECENT);
     }
+  }
+
+  private static Evidence evidenceIn(Reading page) throws IOException {
+    Evidence evidence = page.evidence();
+    if (evidence == null) {
+      throw new IOException(String.join(" ", page.reasons()) + " Nothing was written.");
+    }
+    return evidence;
   }
 }

@@ -1,6 +1,7 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
@@ -162,6 +163,10 @@ final class ImportPlanner {
         }
       }
     }
+    replaced =
+        replaced == null && known.versionsOf(request.kind, sheet).isEmpty()
+            ? undoOfThisFile()
+            : replaced;
     List<KnownImport> unnamed =
         rivalsOf(replaced).stream().filter(rival -> !rival.hasGivenName()).toList();
     return new Write(sheet, "", false, replaced, request.separate ? List.of() : unnamed);
@@ -195,11 +200,35 @@ final class ImportPlanner {
       return repeat(narrowed(found, standing::contains).getLast());
     }
     requireNotCarriedOver();
+    KnownImport undo = undoOfThisFile();
+    if (undo != null) {
+      return inPlaceOf(undo);
+    }
     String occasion =
         about.reportsAsSaved() && (request.separate || !same.isEmpty())
             ? about.savedMillis() + " " + about.file()
             : request.separate ? about.file() : "";
     return new Write(madeName(occasion), occasion, isUnnamed(), null, rivalsOf(null));
+  }
+
+  /**
+   * The undo of an import with no name, if this file looks like its mended form. Its added rows
+   * must then keep their times, since a count may have taken them in.
+   */
+  private @Nullable KnownImport undoOfThisFile() {
+    if (request.separate || !about.addsWithoutTimes()) {
+      return null;
+    }
+    return known.all().reversed().stream()
+        .filter(one -> !one.old() && !one.hasGivenName() && one.kind().equals(request.kind))
+        .filter(one -> one.replacedBy() != null && one.about().addsWithoutTimes())
+        .filter(one ->
+            one.about().path().equals(about.path())
+                || !Collections.disjoint(one.about().someRows(), about.someRows()))
+        .map(known::latestOf)
+        .filter(latest -> latest != null && latest.undoes() && !latest.hasGivenName())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Hidden cells that the unit imported under an earlier key cannot be compared with these. */

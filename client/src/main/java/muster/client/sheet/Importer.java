@@ -63,7 +63,12 @@ public final class Importer {
   /** Imports a file, and returns once its records are queued. */
   public Imported run(ImportRequest request, TableFile file) throws IOException {
     request.check(false);
-    try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {
+    // By a slow clock, what came during a counting would pass for later.
+    long hubsMillis = hub == null || request.seen == null ? 0 : hub.passedMillis();
+    long nowMillis = clock.millis();
+    try (CheckedRows rows =
+        new CheckedRows(
+            request, file, unit.folder().path(), nowMillis, Math.max(0, hubsMillis - nowMillis))) {
       if (!unit.folder().roster().allows(ReleaseLevel.V0_4)) {
         rows.takeOldSample();
       }

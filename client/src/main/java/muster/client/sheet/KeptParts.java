@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Count;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
@@ -49,12 +50,11 @@ final class KeptParts implements Closeable {
   /** Whether any part of that version could serve for these rows. */
   static boolean mayServe(KnownImport last, Description about) {
     Description its = last.about();
-    // The rows of a report take the time of each saving, and counts cover what each proof has.
+    // The rows of a report take the time of each saving.
     return last.end() > 0
         && its.op() == about.op()
         && its.timed() == about.timed()
         && !about.reportsAsSaved()
-        && about.op() != Op.COUNT
         && last.content().parts().size() + SheetWriter.MAX_NEW_PARTS <= SheetVersion.MAX_ITEMS;
   }
 
@@ -62,15 +62,21 @@ final class KeptParts implements Closeable {
     fresh.add(row);
   }
 
-  /** Compares the last version's rows in the outbox with the new ones. */
-  void compare(KnownImport last, OwnRecords own) throws IOException {
+  /**
+   * Compares the last version's rows in the outbox with the new ones, which are counts if they have
+   * {@code seen} a proof.
+   */
+  void compare(KnownImport last, OwnRecords own, @Nullable Count seen) throws IOException {
     Map<Hash, Integer> indexes = new HashMap<>();
     parts.forEach(part -> indexes.put(part, indexes.size()));
     own.visitKept((record, position) -> {
       SheetRow row = record.details().row();
       Integer part = row == null ? null : indexes.get(row.part());
       // Its clear fields cannot show that a protected row is the same.
-      if (part != null && !record.isProtected() && own.isGranted(record, position)) {
+      if (part != null
+          && !record.isProtected()
+          && own.isGranted(record, position)
+          && Objects.equals(record.details().count(), seen)) {
         partRows[part]++;
         earlier.add(TableRow.of(record, record.timeMillis(), part));
       }

@@ -99,7 +99,7 @@ record LastVersion(
   }
 
   /** The notes do not have those of a version that was undone. */
-  private static Set<Hash> partsOf(KnownImport version, OwnRecords own) throws IOException {
+  static Set<Hash> partsOf(KnownImport version, OwnRecords own) throws IOException {
     if (version.encoded() != null) {
       return Set.copyOf(version.content().parts());
     }

@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class OlderRows implements Closeable {
   private final CheckedRows rows;
+  private final UnchangedRows unchanged;
+  private final boolean asSaved;
   private final @Nullable Treatment treatment;
   private final Consumer<TableRow> taken;
 
   /**
-   * By key, and the latest first. Each has its position as its number, and its import as its tag.
+   * By key, and the latest first. Each has its position as its number, a hash of its value as its
+   * cells, and its import as its tag.
    */
   private final SortedRows reports;
 
@@ -47,8 +50,14 @@ final class OlderRows implements Closeable {
 
   /** It passes on the rows that are to be written. */
   OlderRows(
-      Path scratch, CheckedRows rows, @Nullable Treatment treatment, Consumer<TableRow> taken) {
+      Path scratch,
+      CheckedRows rows,
+      UnchangedRows unchanged,
+      @Nullable Treatment treatment,
+      Consumer<TableRow> taken) {
     this.rows = rows;
+    this.unchanged = unchanged;
+    asSaved = rows.description().reportsAsSaved();
     this.treatment = treatment;
     this.taken = taken;
     reports =
@@ -65,7 +74,7 @@ final class OlderRows implements Closeable {
     imports = standing;
     seenMillis = request.seenMillis;
     RowOwners owners = new RowOwners(standing);
-    long firstMillis = rows.description().firstMillis();
+    long firstMillis = Math.min(rows.description().firstMillis(), unchanged.oldestMillis());
     long self = own.end().unit();
     own.visitAll((record, unit, position, withdrawn) -> {
       firstSeen = firstSeen < 0 && unit == self ? position : firstSeen;
@@ -90,7 +99,7 @@ final class OlderRows implements Closeable {
                   record.timeMillis(),
                   unit == self ? "" : " of an earlier holder of this name",
                   position,
-                  0,
+                  CheckedRows.fingerprintOf(TableRow.of(record, 0, 0)),
                   owner));
         }
       }
@@ -108,7 +117,12 @@ final class OlderRows implements Closeable {
       report = nextReport();
     }
     boolean isOlder =
-        report != null && report.key().equals(row.key()) && report.timeMillis() > rows.timeOf(row);
+        report != null
+            && report.key().equals(row.key())
+            && (report.timeMillis() > rows.timeOf(row)
+                || (asSaved
+                    && report.timeMillis() > unchanged.sinceMillis(row)
+                    && report.cells() != CheckedRows.fingerprintOf(row)));
     if (rows.timeOf(row) < seenMillis) {
       requireTreatment(row);
       isOlder = true;
@@ -137,7 +151,7 @@ final class OlderRows implements Closeable {
                       : "import " + owner.text(),
                   rows.description().timed()
                       ? ""
-                      : " With no --time, a row is as old as its file."),
+                      : " With no --time, a row is as old as its file, or older if it has not changed."),
           "Give --older skip to leave out such rows, or --older keep if they should win."
               + (owner == null
                   ? ""

@@ -59,7 +59,9 @@ final class PendingRows implements Closeable {
     Path scratch = own.unit().path();
 
     try (KeptParts kept = new KeptParts(scratch, last);
-        OlderRows filter = new OlderRows(scratch, rows, request.older, this::add)) {
+        UnchangedRows unchanged = new UnchangedRows(scratch, rows);
+        OlderRows filter = new OlderRows(scratch, rows, unchanged, request.older, this::add)) {
+      unchanged.read(request, plan, known, own, hub);
       if ((request.op == Op.SET || request.op == Op.COUNT) && request.older != Treatment.KEEP) {
         filter.readReports(
             own,
@@ -79,11 +81,13 @@ final class PendingRows implements Closeable {
               last != null,
               named);
         }
+      } else if (request.op == Op.COUNT) {
+        rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.sinceMillis(row))));
       } else {
         rows.forEach(seed, named);
       }
       if (last != null) {
-        kept.compare(last, own);
+        kept.compare(last, own, request.seen);
         kept.forEachMissing(filter::add);
       }
       skipped = filter.finish();

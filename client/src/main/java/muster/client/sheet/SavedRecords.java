@@ -7,6 +7,9 @@ import muster.proof.merge.Report;
 
 /** What a complete read at a hub shows. {@link HubRecords} reads it from one. */
 public interface SavedRecords {
+  /** A time that has only just passed, by the hubs' clocks. */
+  long passedMillis() throws IOException;
+
   /** Gives every record of a unit, of every branch, counted or not, in the order of their ids. */
   void visitLog(long unit, Consumer<Report> visitor) throws IOException;
 

@@ -56,7 +56,9 @@ final class SheetWriter {
   Iterator<FieldRecord> version(
       String kind, Write plan, Hash version, CheckedRows rows, PendingRows pending, boolean copy)
       throws IOException {
-    long partRows = Math.max(LEAST_PART_ROWS, Math.ceilDiv(pending.count(), MAX_NEW_PARTS));
+    // A count that is written again is one that no later count has seen.
+    int leastRows = rows.description().op() == Op.COUNT ? 1 : LEAST_PART_ROWS;
+    long partRows = Math.max(leastRows, Math.ceilDiv(pending.count(), MAX_NEW_PARTS));
     List<Hash> added =
         Stream.generate(() -> Hash.random(random))
             .limit(Math.ceilDiv(pending.count(), partRows))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import muster.proof.log.Count;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +85,47 @@ class CountSheetsTest extends OnAnImportSite {
     u1.load(found, COUNT + " --time t");
     assertThat(site.sureValues()).endsWith("water=630");
     assertThat(u1.load(site.resaved(found), COUNT + " --time t").changed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --time t"})
+  void aHubDatesTheCountsOfADeskWhoseClockIsSlow(String options) throws IOException {
+    site.pass(Duration.ofHours(33));
+    u0.load("water,200", "add --sheet during");
+    u1.slowMillis = Duration.ofMinutes(5).toMillis();
+    TableFile found = site.table("k,v,t~water,700,2027-02-02~rice,60,2027-02-02");
+    site.pass(Duration.ofHours(1));
+    u0.load("rice,5", "add --sheet after");
+    u1.load(savedAt(found, found.savedMillis() - u1.slowMillis), COUNT + " --hub" + options);
+    assertThat(site.doubts()).containsExactly("water");
+    assertThat(site.values()).contains("rice=65");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" --sheet shelves", " --sheet shelves --time t"})
+  void mendingOneFigureLeavesTheOtherCountsAsOldAsTheyWere(String options) throws IOException {
+    site.pass(Duration.ofHours(33));
+    String rows =
+        "k,v,t~water,430,2027-02-02~oil,8,2027-02-02~tents,4,2027-02-02~rice,%d,2027-02-02";
+    u1.load(site.table(rows.formatted(6)), COUNT + options);
+    Count seen = site.proved;
+    long seenMillis = site.provedMillis;
+    u0.load("water,-30", "add --sheet issued");
+    u0.count("oil", 7);
+    u1.count("tents", 3);
+    site.proved = seen;
+    site.provedMillis = seenMillis;
+    u1.load(site.table(rows.formatted(60)), COUNT + options);
+    assertThat(site.sureValues()).isEqualTo("oil=7 rice=60 tents=3 water=400");
+  }
+
+  @Test
+  void countsThatOnlyAHubStillHasKeepTheirTimesToo() throws IOException {
+    u1.load("water,430~rice,6", COUNT + " --sheet shelves");
+    u0.load("water,-30", "add --sheet issued");
+    u1.trim();
+    u1.load("water,430~rice,60", COUNT + " --sheet shelves --hub");
+    assertThat(site.sureValues()).isEqualTo("oil=9 rice=60 water=400");
   }
 
   @Test

@@ -210,6 +210,11 @@ final class ImportSite implements SavedRecords {
   }
 
   @Override
+  public long passedMillis() {
+    return nowMillis;
+  }
+
+  @Override
   public void visitLog(long unit, Consumer<Report> visitor) {
     answer(new Query.Unit(unit, 0, Page.first(Page.MAX_LIMIT).withBlobs()))
         .forEach(row -> visitor.accept((Report) row));

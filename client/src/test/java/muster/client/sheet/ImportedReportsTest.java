@@ -25,6 +25,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --sheet roads"})
+  void anEditOfAnotherRowReopensNoRoadUnasked(String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v~R12,open~R30,open~R4,open"), options);
+    RecordId row = u0.idAt(0);
+    u0.report("R12", "closed", row, u1.report("R12", "closed"));
+    u0.report("R4", "open");
+    for (String state : List.of("closed", "slow")) {
+      TableFile edited = site.table("roads.csv", "k,v~R12,open~R30," + state + "~R4,open");
+      assertThat(u0.refusal(edited, options)).contains("line 2 would hide", "has not changed");
+      u0.load(edited, options + " --older skip");
+      assertThat(site.sureValues()).isEqualTo("R12=closed R30=" + state + " R4=open");
+    }
+    u0.load(site.table("roads.csv", "k,v~R12,open~R30,mud~R4,open"), options + " --older keep");
+    u0.load(site.table("roads.csv", "k,v~R12,open~R30,dry~R4,open"), options);
+    assertThat(site.sureValues()).isEqualTo("R12=open R30=dry R4=open");
+  }
+
   @Test
   void theLatestRowOfAKeyWinsWhereverItIsInTheFile() throws IOException {
     u0.load(

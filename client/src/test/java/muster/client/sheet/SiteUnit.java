@@ -61,6 +61,9 @@ final class SiteUnit implements ImportingUnit {
 
   record Backup(List<FieldRecord> log, Map<String, byte[]> files) {}
 
+  /** How far its clock is behind, as it imports. */
+  long slowMillis;
+
   SiteUnit(ImportSite site, SigningKey key, long id) {
     this.site = site;
     this.key = key;
@@ -74,7 +77,7 @@ final class SiteUnit implements ImportingUnit {
         new Importer(
             this,
             words.contains("--hub") ? site : null,
-            () -> Instant.ofEpochMilli(site.tick()),
+            () -> Instant.ofEpochMilli(site.tick() - slowMillis),
             site.random,
             new Importer.Listener() {});
     ImportRequest request = request(words);

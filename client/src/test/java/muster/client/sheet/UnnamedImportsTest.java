@@ -320,4 +320,17 @@ class UnnamedImportsTest extends OnAnImportSite {
     }
     return TableFile.of(file);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --name-by w"})
+  void aFileThatIsTakenBackAndMendedKeepsTheTimesOfItsRows(String options) throws IOException {
+    TableFile wrong = site.table("in.csv", "w,k,v~WB-1,water,100~WB-2,tents,7");
+    u0.load(wrong, "add" + options);
+    u0.count("rice", 100);
+    u0.count("tents", 7);
+    u0.load(wrong, "add --undo" + options);
+    u0.load(site.table("in.csv", "w,k,v~WB-1,rice,100~WB-2,tents,7"), "add" + options);
+    assertThat(site.doubts()).containsExactly("rice");
+    assertThat(site.values()).contains("tents=7");
+  }
 }

@@ -1,0 +1,132 @@
+package muster.client.sheet;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import muster.client.sheet.ImportPlan.Write;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.Keys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells since when a file has had each of its counts, or of its reports with no times. To save the
+ * file for the sake of one row is not to see the others afresh.
+ */
+final class UnchangedRows implements Closeable {
+  private final CheckedRows rows;
+  private final SortedRows sorted;
+  private Iterator<TableRow> unread = Collections.emptyIterator();
+  private @Nullable TableRow earlier;
+  private long oldestMillis = Long.MAX_VALUE;
+
+  /** The time of the last version's reports, if some of them cannot be read. */
+  private long unreadableMillis = Long.MAX_VALUE;
+
+  UnchangedRows(Path scratch, CheckedRows rows) {
+    this.rows = rows;
+    sorted =
+        new SortedRows(
+            scratch,
+            Comparator.comparing(TableRow::key).thenComparingLong(row -> -row.timeMillis()));
+  }
+
+  /** Reads the rows of the file's earlier imports, from the outbox or else from the hub. */
+  void read(
+      ImportRequest request,
+      Write plan,
+      KnownImports known,
+      OwnRecords own,
+      @Nullable SavedRecords hub)
+      throws IOException {
+    List<KnownImport> versions = versionsBefore(request, plan, known);
+    if (versions.isEmpty()) {
+      return;
+    }
+    Set<String> sheets = versions.stream().map(KnownImport::sheet).collect(Collectors.toSet());
+    KnownImport last = versions.getLast();
+    Set<Hash> lastParts = LastVersion.partsOf(last, own);
+    long[] unseen = {last.about().written()};
+    Consumer<FieldRecord> take =
+        record -> {
+          SheetRow row = record.details().row();
+          if (row != null && sheets.contains(row.sheet()) && isLike(request, record)) {
+            sorted.add(TableRow.of(record, record.timeMillis(), 0));
+            oldestMillis = Math.min(oldestMillis, record.timeMillis());
+            unseen[0] -= lastParts.contains(row.part()) ? 1 : 0;
+          }
+        };
+    own.visitKept((record, _) -> take.accept(record));
+    if (unseen[0] > 0 && hub != null) {
+      hub.visitHistory(Keys.all(request.kind), report -> take.accept(report.toRecord()));
+    } else if (unseen[0] > 0 && request.op == Op.SET) {
+      unreadableMillis = last.about().firstMillis();
+    }
+    unread = sorted.iterator();
+  }
+
+  /** No row has been in the file for longer than since this. */
+  long oldestMillis() {
+    return Math.min(oldestMillis, unreadableMillis);
+  }
+
+  /**
+   * The time of the key's last row in this file, if that may be the same as this one. Otherwise
+   * {@code Long.MAX_VALUE}. It takes the rows in the order of their keys.
+   */
+  long sinceMillis(TableRow row) {
+    while ((earlier == null || earlier.key().compareTo(row.key()) < 0) && unread.hasNext()) {
+      earlier = unread.next();
+    }
+    if (earlier == null || !earlier.key().equals(row.key())) {
+      return unreadableMillis;
+    }
+    return rows.hidesValues() || earlier.value().equals(row.value())
+        ? earlier.timeMillis()
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void close() throws IOException {
+    sorted.close();
+  }
+
+  /** The earlier imports of this file, oldest first. */
+  private List<KnownImport> versionsBefore(ImportRequest request, Write plan, KnownImports known) {
+    Description about = rows.description();
+    if (about.op() != Op.COUNT && !about.reportsAsSaved()) {
+      return List.of();
+    }
+    KnownImport replaced = plan.replaced();
+    List<KnownImport> versions =
+        known.all().stream()
+            .filter(one ->
+                !one.old() && one.kind().equals(request.kind) && one.about().op() == about.op())
+            .filter(one ->
+                one.sheet().equals(plan.sheet())
+                    || (replaced != null && one.sheet().equals(replaced.sheet()))
+                    || (!one.hasGivenName() && one.about().path().equals(about.path())))
+            .sorted(Comparator.comparingLong(KnownImport::timeMillis))
+            .toList();
+    // The only reason to save the same reports again is that they are true now.
+    boolean confirms =
+        about.reportsAsSaved() && !versions.isEmpty() && rows.areThoseOf(versions.getLast());
+    return confirms ? List.of() : versions;
+  }
+
+  private static boolean isLike(ImportRequest request, FieldRecord record) {
+    return record.kind().equals(request.kind)
+        && record.op() == request.op
+        && Objects.equals(record.details().count(), request.seen);
+  }
+}

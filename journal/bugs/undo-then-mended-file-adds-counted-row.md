@@ -1,0 +1,16 @@
+# A file that is taken back and mended adds a counted row again
+
+**Found by** a tester's script, `undo-then-mended-file-adds-counted-row`.
+
+**How it showed.** A delivery of 100 was imported under the wrong key. A count of the right key found it. The clerk ran `--undo`, mended the key and imported the file again. The sum was 200, in no doubt.
+
+**Cause.** A file with no sheet name was compared only with imports that still stood. The mended one began a new sheet, so every row took the new saving's time and looked later than the count.
+
+**Fix.** If it has the path or a sampled row of an unnamed import that was taken back, it is planned as `--replaces` of that undo would be. Unchanged rows keep their times, and the mended one puts its counted key in doubt.
+A refusal that offers `--replaces` was the other choice. It would have refused the plainest way to correct a file, even with no count in between.
+
+**Left.** A file with another path and no row in common is still new. So is one under a new sheet name, after a named sheet was undone, since the user has then said that they differ.
+
+**Test.** `UnnamedImportsTest.aFileThatIsTakenBackAndMendedKeepsTheTimesOfItsRows`.
+
+**Cost.** New deliveries that reuse the path of an undone file can put a key that was counted meanwhile in doubt. `--separate` avoids that.
