@@ -29,9 +29,18 @@ Three tests search every file for planted secrets, as bytes, in hexadecimal and 
 | `NoTraceTest` | Imports, a carry, backups, exports, restores, and a unit whose disk refuses changes from each of 16 calls on | Names, photos and files, their SHA-256, SHA-1 and MD5, and erased keys |
 | `PhonesTest` | A form that comes in parts, and a kill | Its answer, XML and photo, and those hashes |
 
+A fourth search was run by hand, on real processes. It planted names and photos by `append`, a phone and an import. Then came an export, a backup, an erasure, killed hubs, a restored hub and unit, and a `carry`.
+It read every folder, log and temporary file for the names, three hashes of each, and the erased keys. Only the unit's disk was filled or failed.
+
+| The kind was sealed | Fault at the unit | Found |
+|---|---|---|
+| From the start | Kills, a full disk, or write errors, in one run each | Nothing |
+| While the unit was away | A full disk | The SHA-256 of a phone's value and photo, in the unit's notes, even after the erasure. [That is open](bugs/late-copies-confirm-a-guess.md) |
+
 None searches for the hash of an erased key, which each record states by design. A key is 16 random bytes, so that confirms no guess.
 
 ## Seeds
 
 `muster sim --erasing --granting` passed 3,000 new seeds from 9100000 on, 1,500 of them with `--attaching`, and failed none. The aim was 20,000, but the run had the lowest priority on a crowded machine.
-It used a build from before these fixes. The simulator does not run a unit's `Driver`, so it tests neither late protection nor the check of denials.
+Another 1,000 with `--attaching`, from 9103000 on, passed too, which makes 4,000.
+Both runs used builds from before these fixes. The simulator does not run a unit's `Driver`, so it tests neither late protection nor the check of denials.
