@@ -132,6 +132,7 @@ public final class Endpoint {
   /** The same, for a caller that has found the circuit. */
   public void receive(Circuit circuit, ByteBuffer packet, Carrier from, long atMicros) {
     nowMicros = atMicros;
+    uplink.lateness.ran(nowMicros);
     if (!circuit.isClosed() && circuit.id == Packet.circuitId(packet)) {
       circuit.receive(packet, from, nowMicros);
       stir(circuit);
@@ -141,6 +142,7 @@ public final class Endpoint {
   /** Sends what is due, and returns when to call again. Call it after anything else. */
   public long poll(long atMicros) {
     nowMicros = atMicros;
+    uplink.lateness.ran(nowMicros);
     while (nextAlarmMicros() <= nowMicros) {
       Circuit due = alarms.removeFirst();
       due.alarmAtMicros = Long.MAX_VALUE;
@@ -164,7 +166,9 @@ public final class Endpoint {
       }
     }
     stirred.clear();
-    return Math.min(pacedAtMicros, nextAlarmMicros());
+    long dueAtMicros = Math.min(pacedAtMicros, nextAlarmMicros());
+    uplink.lateness.expect(Math.max(dueAtMicros, nowMicros));
+    return dueAtMicros;
   }
 
   /** The time of the call that is under way, or of the last. */

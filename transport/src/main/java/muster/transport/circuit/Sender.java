@@ -430,6 +430,7 @@ final class Sender {
     if (fate == Flight.Fate.LOST) {
       window.lost(bytes);
       endpoint.uplink.loss.lost(outward.usualMillis(), endpoint.nowMicros());
+      endpoint.uplink.lost(bytes + Packet.WIRE_HEADER_BYTES);
       endpoint.tally.add(Tally.LOST, 1);
     }
     if (fate != Flight.Fate.UNKNOWN) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the link shows no queue and the rate is in use, the rate grows. A queue means that the
  * link is full, so what it delivers then is its size. The node sends less than that until the queue
- * is gone. A delay that sending less does not shorten is no queue, but a longer path.
+ * is gone. A delay that sending less does not shorten is no queue, but a longer path. Nor is one
+ * that the node's own pauses explain.
  */
 final class UplinkRate {
   /** Above what jitter leaves in the lower quartile of paths. */
@@ -39,6 +40,8 @@ final class UplinkRate {
   private static final long PAUSE_OVER_MICROS = 600_000;
 
   private static final long PAUSES_APART_MICROS = 4_000_000;
+
+  private static final int CHANCE_LOSS_BYTES = 2 * Packet.USUAL_BYTES;
 
   /** Below this share of what its link has carried, a node blames no short delay on the link. */
   private static final double IDLE_SHARE = 0.4;
@@ -85,6 +88,7 @@ final class UplinkRate {
   private record Before(double bytesPerSecond, double growth) {}
 
   final UplinkLoss loss;
+  final Lateness lateness = new Lateness();
   private final double firstBytesPerSecond;
 
   /**
@@ -116,6 +120,7 @@ final class UplinkRate {
   private long sentBytes;
   private double lastSentPerSecond;
   private long deliveredBytes;
+  private long lostBytes;
   private long deliveredBeforeSampling;
   private long leastRoundTripMicros = Long.MAX_VALUE;
   private long pausedAtMicros = Long.MIN_VALUE / 2;
@@ -173,6 +178,10 @@ final class UplinkRate {
 
   void delivered(int bytes) {
     deliveredBytes += bytes;
+  }
+
+  void lost(int bytes) {
+    lostBytes += bytes;
   }
 
   /**
@@ -240,7 +249,7 @@ final class UplinkRate {
     double lately =
         (deliveredBytes - deliveredBeforeSampling) * 1e6 / (nowMicros - queue.sinceMicros());
     int lastMillis = queueMillis;
-    queueMillis = queue.endRound();
+    queueMillis = unlessPaused(queue.endRound());
     double use = sentBytes / seconds / linkBytesPerSecond;
     if (queueMillis <= 2 * HINT_MILLIS) {
       provenBytesPerSecond = Math.max(provenBytesPerSecond, lastSentPerSecond / KEEPING_UP);
@@ -278,6 +287,14 @@ final class UplinkRate {
     lastSentPerSecond = sentBytes / seconds;
     sentBytes = 0;
     deliveredBytes = 0;
+    lostBytes = 0;
+  }
+
+  /** A link's buffer may be shorter than the pauses, and then shows that it is full by its loss. */
+  private int unlessPaused(int delayMillis) {
+    long pauseMillis = lateness.endRound();
+    boolean losing = lostBytes > (1 - FULLY_USED) * sentBytes + CHANCE_LOSS_BYTES;
+    return pauseMillis > 0 && delayMillis <= pauseMillis + QUEUE_MILLIS && !losing ? 0 : delayMillis;
   }
 
   /**
