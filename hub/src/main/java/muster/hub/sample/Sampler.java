@@ -43,7 +43,6 @@ public final class Sampler implements AutoCloseable {
   private static final int MAX_INPUTS = 2_048;
   private static final int MAX_INPUT_BYTES = 32 << 20;
   private static final int START_POLL_MILLIS = 250;
-  private static final int MAX_SURVEYS = 256;
   private static final int SURVEY_SECONDS = 80;
 
   /**
@@ -60,7 +59,6 @@ public final class Sampler implements AutoCloseable {
 
   private final BlockingQueue<Consumer<SampleNode>> inputs = new ArrayBlockingQueue<>(MAX_INPUTS);
   private final Semaphore inputBytes = new Semaphore(MAX_INPUT_BYTES);
-  private final Semaphore surveys = new Semaphore(MAX_SURVEYS);
   private final Supplier<Moment> clock;
   private volatile @Nullable Thread thread;
   private volatile @Nullable HubView view;
@@ -114,19 +112,22 @@ public final class Sampler implements AutoCloseable {
       throws ApiException, InterruptedException {
     Long unit = unitNamed(unitName);
     CompletableFuture<Survey.Result> result = new CompletableFuture<>();
-    if (!surveys.tryAcquire()) {
+    Consumer<SampleNode> ask =
+        node -> {
+          if (!node.survey(unit, stripes, result::complete)) {
+            result.completeExceptionally(busy());
+          }
+        };
+    if (!inputs.offer(ask)) {
       throw busy();
     }
     try {
-      if (!inputs.offer(node -> node.survey(unit, stripes, result::complete))) {
-        throw busy();
-      }
       Survey.Result found = result.get(SURVEY_SECONDS, TimeUnit.SECONDS);
       return new SampleReport(Objects.requireNonNull(view), clock.get()).of(found);
-    } catch (ExecutionException | TimeoutException _) {
+    } catch (ExecutionException _) {
+      throw busy();
+    } catch (TimeoutException _) {
       throw new ApiException(503, "Sampling is taking too long. Ask for fewer stripes.");
-    } finally {
-      surveys.release();
     }
   }
 

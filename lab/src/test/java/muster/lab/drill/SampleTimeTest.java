@@ -158,6 +158,27 @@ class SampleTimeTest {
   }
 
   @Test
+  void requestsThatComeFasterThanSamplesEndAreAllAnsweredWithLittleMoreWork() {
+    MadeLog log = start(hubs.subList(0, 5));
+    rig.sample(asker, log);
+    rig.sampleDelayMillis = 10_000;
+    List<Survey.Result> results = new ArrayList<>();
+
+    for (int request = 0; request < 600; request++) {
+      asker.sampler().survey(null, 1, results::add);
+      rig.run(100);
+    }
+
+    assertThat(rig.runUntil(() -> results.size() == 600)).isLessThan(45_000);
+    assertThat(results)
+        .flatExtracting(Survey.Result::findings)
+        .extracting(Finding::verdict)
+        .hasSize(600)
+        .containsOnly(AVAILABLE);
+    assertThat(results.stream().distinct().count()).isLessThan(50);
+  }
+
+  @Test
   void silentHubsAreNotWaitedForWhileTheOthersSuffice() {
     MadeLog log = start(hubs);
     rig.sample(asker, log);

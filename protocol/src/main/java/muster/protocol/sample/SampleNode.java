@@ -58,6 +58,7 @@ public final class SampleNode {
   private final GapInquiries gapInquiries;
   private final GapMonitor gapMonitor;
   private final WithheldLogs withheldLogs;
+  private final OpenSurveys surveys = new OpenSurveys(this::startSurvey);
   private long choresAtMillis;
   private long choresPauseMillis = CHORES_MILLIS;
   private SampleStatus status = SampleStatus.NONE;
@@ -125,12 +126,16 @@ public final class SampleNode {
     }
   }
 
-  /** Samples up to that many stripes, of one log or of all. */
-  public void survey(@Nullable Long unit, int stripes, Consumer<Survey.Result> then) {
+  /** Samples up to that many stripes, of one log or of all. False if the hub is too busy. */
+  public boolean survey(@Nullable Long unit, int stripes, Consumer<Survey.Result> then) {
+    return surveys.ask(new OpenSurveys.Scope(unit, stripes), then);
+  }
+
+  private void startSurvey(OpenSurveys.Scope scope, Consumer<Survey.Result> then) {
     CodedLogs logs = columnMaintainer.logs();
     List<Target> gaps = new ArrayList<>(Gaps.find(sampleContext, host, logs));
     gaps.addAll(Gaps.ofShorterBranches(sampleContext));
-    new Survey(tools, gapInquiries, logs.all(), gaps, unit, stripes, then).advance();
+    new Survey(tools, gapInquiries, logs.all(), gaps, scope.unit(), scope.stripes(), then).advance();
   }
 
   /** Does the next piece of work that is due, and says how many milliseconds it can then rest. */
