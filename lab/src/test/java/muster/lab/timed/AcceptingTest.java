@@ -84,6 +84,21 @@ class AcceptingTest {
   }
 
   @Test
+  void soItDoesWhenAQuietUnitsFewRecordsTakeMoreThanOneBatch() throws IOException {
+    RunReport run =
+        play(
+            1,
+            """
+            {"hubs": 5, "units": 400, "reach": 1, "rate": [[0, 40]], "duration_s": 25, "settle_s": 120,
+             "events": [{"at_s": 5, "do": "link", "on": "h*", "up_mbit": 0.2, "for_s": 25},
+                        {"at_s": 12, "do": "burst", "on": "u0-9", "records": 6},
+                        {"at_s": 0, "do": "partition", "sides": ["h0-3", "h4"], "for_s": 35}]}
+            """);
+
+    assertAcceptsWithin(run, 5_000);
+  }
+
+  @Test
   void hubsThatAreCutOffAcceptBeforeTheirDeadLinksHaveEnded() throws IOException {
     RunReport run =
         play(

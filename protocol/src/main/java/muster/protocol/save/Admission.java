@@ -108,11 +108,12 @@ public final class Admission {
     boolean paced = !unsavable && allows(session, backlog);
     int bytes = append.run().byteSize();
     boolean newest = append.behind() == 0;
+    double laterBytes = (double) append.behind() * bytes / append.run().records().size();
     // Promise 5: in a partition or behind a gap, only the disk may hold records back for long.
     if (intake.room().pressure() > PAUSE_AT_PRESSURE
         || !(paced
             || unsavable
-            || heldUnits.isOverdue(session.unit, bytes, newest, cutOff, turn.millis()))) {
+            || heldUnits.isOverdue(session.unit, bytes, laterBytes, cutOff, turn.millis()))) {
       heldAtMillis = turn.millis();
       heldLiveAtMillis = backlog ? heldLiveAtMillis : turn.millis();
       return false;

@@ -36,9 +36,10 @@ final class HeldUnits {
   /**
    * There is no room to push a batch. Says whether to accept it all the same.
    *
+   * @param laterBytes about how much more the unit has waiting
    * @param cutOff whether the hub is cut off, and so may keep no unit behind, however busy
    */
-  boolean isOverdue(long unit, int bytes, boolean isNewest, boolean cutOff, long nowMillis) {
+  boolean isOverdue(long unit, int bytes, double laterBytes, boolean cutOff, long nowMillis) {
     Wait wait = byUnit.get(unit);
     if (wait == null || nowMillis - wait.heldAtMillis > MEMORY_MILLIS) {
       wait = new Wait(nowMillis);
@@ -50,9 +51,8 @@ final class HeldUnits {
       return nowMillis - wait.behindSinceMillis >= PATIENCE_MILLIS;
     }
     boolean overdue =
-        isNewest
-            && nowMillis - wait.stoppedSinceMillis >= PATIENCE_MILLIS
-            && bytes <= wait.allowance.balance(nowMillis);
+        nowMillis - wait.stoppedSinceMillis >= PATIENCE_MILLIS
+            && bytes + laterBytes <= wait.allowance.balance(nowMillis);
     if (overdue) {
       wait.allowance.spend(bytes, nowMillis);
     }
