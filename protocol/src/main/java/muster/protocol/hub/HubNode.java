@@ -247,7 +247,7 @@ public final class HubNode implements Node {
       monitor.late(turn.millis() - wakeAtMillis);
     }
     wakeAtMillis = Long.MAX_VALUE;
-    heartbeats.tick();
+    heartbeats.tick(links.own().lagMillis());
   }
 
   private void linked(int hub, boolean up) {

@@ -8,13 +8,21 @@ import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.node.Turn;
+import muster.protocol.view.Heard;
 
 /**
  * The heartbeats that peers pass on, each of which costs a signature and saves no record. Only a
- * few are checked for each tick. A hub that is behind gets few ticks, so its records go first.
+ * few are checked for each tick, and a hub that lags puts them off. Their lag would otherwise pass
+ * for that of records, and hubs would hold their units back for it.
  */
 final class OverheardHeads {
   private static final int CHECKS_FOR_EACH_TICK = 64;
+
+  /** Well under the lag at which hubs first slow their units. */
+  private static final int MAX_LAG_MILLIS = 10;
+
+  /** Too short for a unit to pass for silent. */
+  private static final long MAX_PUT_OFF_MILLIS = Heard.RECENT_MILLIS / 2;
 
   /** Past this they are checked at once, so that none is lost. */
   private static final int MAX_WAITING = 1 << 15;
@@ -41,8 +49,10 @@ final class OverheardHeads {
     check();
   }
 
-  void tick() {
-    checksLeft = CHECKS_FOR_EACH_TICK;
+  void tick(int lagMillis) {
+    boolean overdue =
+        !waiting.isEmpty() && turn.now().millisSince(waiting.element().at) > MAX_PUT_OFF_MILLIS;
+    checksLeft = lagMillis <= MAX_LAG_MILLIS || overdue ? CHECKS_FOR_EACH_TICK : 0;
     check();
   }
 

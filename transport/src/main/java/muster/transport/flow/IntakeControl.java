@@ -7,12 +7,12 @@ package muster.transport.flow;
 public final class IntakeControl {
   /** Holding live records back for a pause would only add a backlog to it. */
   private static final IntakeRate.Tuning LIVE =
-      new IntakeRate.Tuning(120, 350, 1.9, 0.2, Double.MAX_VALUE);
+      new IntakeRate.Tuning(120, 350, 1.9, 0.2, Double.MAX_VALUE, false);
 
   /**
    * Backlogs give way first and return slowly. Jitter leaves less than their queue in the measures.
    */
-  private static final IntakeRate.Tuning BACKLOG = new IntakeRate.Tuning(25, 0, 1.3, 0.06, 1);
+  private static final IntakeRate.Tuning BACKLOG = new IntakeRate.Tuning(25, 0, 1.3, 0.06, 1, true);
 
   /** Records wait no longer than this for the hub's own uplink. */
   private static final long UPLINK_WAIT_MILLIS = 200;

@@ -26,6 +26,9 @@ public final class IntakeRate {
   /** News of a queue comes late, so the links were full at about this share of the rate then. */
   private static final double FULL_SHARE = 0.85;
 
+  /** A rate within this multiple of the least is too low to have caused a queue. */
+  private static final double NEAR_LEAST = 1.5;
+
   private static final long USE_MEMORY_MILLIS = 300;
 
   /**
@@ -37,9 +40,11 @@ public final class IntakeRate {
    * @param regrowth growth after a queue that took over half of the rate, and may have been a stall
    * @param approach growth is at most this times the distance from the rate that last filled the
    *     links, so that it is gentlest there, as in CUBIC (RFC 9438)
+   * @param restarts whether a queue that came while next to nothing was taken is forgotten once it
+   *     is gone
    */
   public record Tuning(
-      int targetMillis, long standingMillis, double gathering, double regrowth, double approach) {}
+      int targetMillis, long standingMillis, double gathering, double regrowth, double approach, boolean restarts) {}
 
   private final Tuning tuning;
   private final TokenBucket bucket;
@@ -118,8 +123,8 @@ public final class IntakeRate {
       uncutBytesPerSecond =
           onset ? Math.min(steadyBytesPerSecond, use.perSecond(nowMillis)) : uncutBytesPerSecond;
     } else {
-      if (lastQueueMillis > targetMillis && rate < uncutBytesPerSecond / 2) {
-        growth = tuning.regrowth();
+      if (lastQueueMillis > targetMillis) {
+        rate = afterQueue(least, idle, nowMillis);
       }
       if (limited) {
         double distance = Math.abs(1 - FULL_SHARE * uncutBytesPerSecond / rate);
@@ -141,5 +146,17 @@ public final class IntakeRate {
     limited = false;
     lastQueueMillis = queueMillis;
     roundSinceMillis = nowMillis;
+  }
+
+  /** The rate to go on from. What was taken beyond the rate has got through, so nothing is owed. */
+  private double afterQueue(double least, double idle, long nowMillis) {
+    bucket.forgiveDebt(nowMillis);
+    if (tuning.restarts() && uncutBytesPerSecond <= NEAR_LEAST * least) {
+      growth = MAX_GROWTH;
+      uncutBytesPerSecond = 0;
+      return Math.max(steadyBytesPerSecond, idle);
+    }
+    growth = steadyBytesPerSecond < uncutBytesPerSecond / 2 ? tuning.regrowth() : growth;
+    return steadyBytesPerSecond;
   }
 }

@@ -31,6 +31,30 @@ class IntakeControlTest {
   }
 
   @Test
+  void aQueueThatNoBacklogCausedDoesNotSlowTheNextOne() {
+    slowHubs = 9;
+    for (int step = 0; step < 200; step++) {
+      review(0, step < 40 ? 0 : 200);
+    }
+
+    assertThat(backlogBytesInLastSecond(2, 0)).isGreaterThan(50_000);
+  }
+
+  @Test
+  void busyUnitsDoNotPayAfterAQueueForWhatLightOnesSentDuringIt() {
+    slowHubs = 9;
+    for (int step = 0; step < 2_400; step++) {
+      review(0, 200);
+      control.took(5 * RUN_BYTES, false, nowMillis);
+    }
+    for (int step = 0; step < 20; step++) {
+      review(0, 0);
+    }
+
+    assertThat(control.allowsLive(1e5, 100, nowMillis)).isTrue();
+  }
+
+  @Test
   void nothingIsTakenWhileRecordsWaitLongForTheHubsOwnUplink() {
     review(0, 0);
     assertThat(control.allowsLive(0, 100, nowMillis)).isTrue();
