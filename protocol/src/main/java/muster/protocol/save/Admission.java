@@ -178,7 +178,7 @@ public final class Admission {
     Credit shared = sharedCredit(0, 0);
     long excessMillis = placement.excessMillis(monitor.links(), 0, turn.millis());
     for (UnitSession session : sessions) {
-      if (session.isBusy()) {
+      if (session.isBusy() || session.share.gathersTooLong(shared)) {
         session.share.renew(
             shared, excessMillis, session.isKeptWaiting(), turn.millis(), session::send);
       }

@@ -100,6 +100,10 @@ final class UnitShare {
     return taken.perSecond(nowMillis);
   }
 
+  boolean gathersTooLong(Credit shared) {
+    return given != null && given.batchMillis() > shared.batchMillis();
+  }
+
   /** Sends the unit its credit, if what it was last told is well off. */
   void renew(
       Credit shared, long excessMillis, boolean held, long nowMillis, Consumer<Credit> send) {
