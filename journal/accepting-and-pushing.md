@@ -7,7 +7,7 @@ Both used one decision, so any fault that looked like an overload stopped a hub 
 
 The pace decides when a record is pushed. It may delay accepting for 2 s, after which a hub accepts:
 
-- a unit's newest batch, within 1,000 bytes a second and 16 kB at once, whatever its peers do; and
+- all that a unit has waiting, if that is within 1,000 bytes a second and 16 kB at once, whatever its peers do; and
 - everything, if it is cut off.
 
 The wait is kept by unit. It was kept by connection, and a unit that tried three hubs in turn began again at each.

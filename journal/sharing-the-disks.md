@@ -65,5 +65,8 @@ draws. I did not find out whether the tests or the system are at fault.
 
 ## What is left
 
+A peer that only lags is treated as if a partition may have begun, so room is kept back for it too. By the code, that is what it lacks divided by the hubs that are ahead of it,
+which refuses a record only when the disks are that near to full. We did not run that case.
+
 A refused unit's own small reports wait behind its refused ones. Several units that each send all they can leave a ninth of a ninth, and so on.
 Over a thousand equal units on each side of a partition can still take more than the healed cluster holds. Nothing tells them from units whose closures must get through.

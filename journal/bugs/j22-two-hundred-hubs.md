@@ -11,4 +11,4 @@ In the timed simulator, with one core for each of 200 hubs, 8 s of that load had
 0.6 s at the median and 2.4 s at worst. That core was nearly full.
 
 **Not established.** It has not been run again on real hubs. An earlier build passed, perhaps because its inventories slowed down at a
-low load, which [was given up](../fresh-reads.md#the-rate-of-inventories) for quicker reads. The README keeps it as a known limit, beside [J23](j23-ten-thousand-units.md), which has the same cause and stays open.
+low load, which [was given up](../fresh-reads.md#the-rate-of-inventories) for quicker reads. The README keeps it as a known limit. [J23](j23-ten-thousand-units.md) has the same cause.
