@@ -135,7 +135,8 @@ public final class SampleNode {
     CodedLogs logs = columnMaintainer.logs();
     List<Target> gaps = new ArrayList<>(Gaps.find(sampleContext, host, logs));
     gaps.addAll(Gaps.ofShorterBranches(sampleContext));
-    new Survey(tools, gapInquiries, logs.all(), gaps, scope.unit(), scope.stripes(), then).advance();
+    new Survey(tools, gapInquiries, logs.all(), gaps, scope.unit(), scope.stripes(), then)
+        .advance();
   }
 
   /** Does the next piece of work that is due, and says how many milliseconds it can then rest. */

@@ -294,7 +294,9 @@ final class UplinkRate {
   private int unlessPaused(int delayMillis) {
     long pauseMillis = lateness.endRound();
     boolean losing = lostBytes > (1 - FULLY_USED) * sentBytes + CHANCE_LOSS_BYTES;
-    return pauseMillis > 0 && delayMillis <= pauseMillis + QUEUE_MILLIS && !losing ? 0 : delayMillis;
+    return pauseMillis > 0 && delayMillis <= pauseMillis + QUEUE_MILLIS && !losing
+        ? 0
+        : delayMillis;
   }
 
   /**

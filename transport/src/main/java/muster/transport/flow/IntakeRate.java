@@ -44,7 +44,12 @@ public final class IntakeRate {
    *     is gone
    */
   public record Tuning(
-      int targetMillis, long standingMillis, double gathering, double regrowth, double approach, boolean restarts) {}
+      int targetMillis,
+      long standingMillis,
+      double gathering,
+      double regrowth,
+      double approach,
+      boolean restarts) {}
 
   private final Tuning tuning;
   private final TokenBucket bucket;

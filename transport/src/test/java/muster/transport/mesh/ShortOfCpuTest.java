@@ -50,6 +50,7 @@ class ShortOfCpuTest {
     cluster.run(
         millis,
         50,
-        () -> hub.circuits.keySet().forEach(to -> hub.send(to, TrafficClass.REPAIR, message, false)));
+        () ->
+            hub.circuits.keySet().forEach(to -> hub.send(to, TrafficClass.REPAIR, message, false)));
   }
 }
