@@ -132,7 +132,7 @@ final class Driver implements UploadRunner.RecordSide {
 
   /** Waits until the condition holds, and says whether it does. It throws if the outbox fails. */
   boolean await(Predicate<UnitNode> condition, Duration timeout) throws IOException {
-    long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    Deadline deadline = Deadline.after(timeout);
     lock.lock();
     try {
       while (!condition.test(node)) {
@@ -141,10 +141,10 @@ final class Driver implements UploadRunner.RecordSide {
           throw new IOException(
               failure == null ? "The unit is closed." : failure.getMessage(), failure);
         }
-        if (leftNanos <= 0) {
+        if (deadline.isOver()) {
           return false;
         }
-        leftNanos = changed.awaitNanos(leftNanos);
+        var _ = changed.awaitNanos(TimeUnit.NANOSECONDS.convert(deadline.left()));
       }
       return true;
     } catch (InterruptedException e) {

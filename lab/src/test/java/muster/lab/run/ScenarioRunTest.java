@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.lab.LabMain;
+import muster.testkit.DiskCopies;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,15 +76,30 @@ class ScenarioRunTest {
 
   @Test
   void oneHubAmongStandInsTakesEveryRecordAndProvesIt() throws IOException {
-    int exit = play("one-hub", FAULTS, "--crashes=1", "--seconds=4", "--rate=200", "--json");
+    // The meter sees nothing of a stall's seconds, so the run must be longer than any stall in it.
+    JsonNode outcome = playOneHub(4);
+    for (int seconds = 16; seconds <= 64 && !showsWork(outcome); seconds *= 4) {
+      DiskCopies.delete(folder.resolve("out"));
+      outcome = playOneHub(seconds);
+    }
+
+    assertThat(showsWork(outcome)).as("%s", outcome).isTrue();
+  }
+
+  private JsonNode playOneHub(int seconds) throws IOException {
+    int exit =
+        play("one-hub", FAULTS, "--crashes=1", "--seconds=" + seconds, "--rate=200", "--json");
 
     assertThat(exit).as("%s", printed).isEqualTo(Exit.DONE);
     JsonNode outcome = new ObjectMapper().readTree(printed.toString().lines().toList().getLast());
-    assertThat(outcome.get("seconds"))
-        .hasSize(4)
-        .anyMatch(each -> each.get("receipts").asInt() > 0);
-    assertThat(outcome.at("/second_half/thread_us/node").asDouble()).isPositive();
+    assertThat(outcome.get("seconds")).hasSize(seconds);
     assertThat(folder.resolve("out/data-0")).doesNotExist();
+    return outcome;
+  }
+
+  private static boolean showsWork(JsonNode outcome) {
+    return outcome.get("seconds").valueStream().anyMatch(each -> each.get("receipts").asInt() > 0)
+        && outcome.at("/second_half/thread_us/node").asDouble() > 0;
   }
 
   @Test
