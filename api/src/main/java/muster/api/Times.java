@@ -69,6 +69,15 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
     return new Times(ISO, zone, false);
   }
 
+  /** The offset that an ISO 8601 time names. Null if it names none, or is no such time. */
+  public static @Nullable ZoneOffset offsetIn(String text) {
+    try {
+      return ISO.parse(text).query(TemporalQueries.offset());
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
   /** Times in a {@link DateTimeFormatter} pattern, such as {@code d/M/yyyy}. */
   public static Times pattern(String pattern, ZoneId zone) {
     // A strict parser wants an era with "yyyy", and a lenient one would turn 31 April into 30.

@@ -95,6 +95,16 @@ final class FormNode {
     return all.getFirst();
   }
 
+  /** Whether nothing is answered at a path or below it. */
+  boolean isBlank(String wanted) {
+    return find(wanted).stream().allMatch(FormNode::isBlank);
+  }
+
+  private boolean isBlank() {
+    return text.isEmpty()
+        && children.values().stream().flatMap(List::stream).allMatch(FormNode::isBlank);
+  }
+
   /** The names of the phone's files that are given as answers here or below. */
   Stream<String> fileNames() {
     return form.isFile(path) && !text.isEmpty() && !text.startsWith(FORM_MEDIA)

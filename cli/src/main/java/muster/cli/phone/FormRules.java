@@ -1,5 +1,8 @@
 package muster.cli.phone;
 
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.proof.codec.MalformedException.require;
 
@@ -41,6 +44,7 @@ import org.w3c.dom.Element;
 final class FormRules {
   private static final int MAX_RECORDS = 1000;
   private static final int MAX_VALUE_CHARS = 4 << 20;
+  private static final ZoneOffset EARLIEST_ZONE = ZoneOffset.ofHours(14);
   private static final Pattern WHOLE = Pattern.compile("-?\\d{1,100}");
   private static final Pattern TWO_READINGS = Pattern.compile("-?\\d{1,100}\\.\\d{3}");
   private static final Pattern QUESTION = Pattern.compile("\\$?\\{([^{}]+)}");
@@ -81,7 +85,14 @@ final class FormRules {
   }
 
   /** The answer to a question on when something was so. A date stands for the start of its day. */
-  record AnsweredTime(long millis, boolean isDate) {}
+  record AnsweredTime(long millis, boolean isDate) {
+    /** Whether it is a date that starts at that time in some zone, since a phone's may change. */
+    boolean mayStartAt(long otherMillis) {
+      return isDate
+          && otherMillis % Duration.ofMinutes(15).toMillis() == 0
+          && Math.abs(otherMillis - millis) <= EARLIEST_ZONE.getTotalSeconds() * 1000L;
+    }
+  }
 
   /** Records merge with those that have the same target. */
   record Target(String kind, String key, Op op) {
@@ -178,7 +189,7 @@ final class FormRules {
 
   /** When the form was finished, by the phone's clock, if it says. */
   @Nullable Long finishedMillis(Element filled) {
-    AnsweredTime finished = time(form.endTime(), new FormNode(form, filled));
+    AnsweredTime finished = time(form.endTime(), new FormNode(form, filled), ZoneOffset.UTC);
     return finished == null ? null : finished.millis;
   }
 
@@ -189,9 +200,7 @@ final class FormRules {
     int turns = 0;
     for (Rule rule : rules) {
       for (FormNode turn : filled.find(rule.each)) {
-        JsonNode value =
-            rule.value.isMissingNode() ? turn.answer(rule.each) : fill(rule.value, turn);
-        String json = json(rule, value);
+        String json = json(rule, turn);
         chars += json == null ? 0 : json.length();
         require(
             ++turns <= MAX_RECORDS && chars <= MAX_VALUE_CHARS,
@@ -210,7 +219,7 @@ final class FormRules {
                   label(rule.key, turn),
                   rule.op,
                   name(rule, turn),
-                  time(rule.time, turn),
+                  time(rule.time, turn, zoneOf(filled, rule.op)),
                   json == null && rule.op == Op.LOG ? "null" : json,
                   files));
         }
@@ -296,11 +305,13 @@ final class FormRules {
   }
 
   private void requireQuestions(JsonNode template, String each) {
-    template.forEach(part -> requireQuestions(part, each));
-    QUESTION
-        .matcher(template.asText())
-        .results()
-        .forEach(found -> singlePath(found.group(1), each));
+    questionsIn(template).forEach(question -> singlePath(question, each));
+  }
+
+  private static Stream<String> questionsIn(JsonNode template) {
+    return Stream.concat(
+        template.valueStream().flatMap(FormRules::questionsIn),
+        QUESTION.matcher(template.asText()).results().map(found -> found.group(1)));
   }
 
   private String singlePath(String name, String each) {
@@ -362,13 +373,14 @@ final class FormRules {
     return Table.tidy(typed);
   }
 
-  /** Null if the answers are blank. As a {@code set}, an object with none would wipe a report. */
-  private static @Nullable String json(Rule rule, JsonNode value) {
+  /** Null if the answers are blank. The rest of a template is no report, and would wipe one. */
+  private @Nullable String json(Rule rule, FormNode turn) {
+    boolean hasAll = rule.value.isMissingNode();
+    JsonNode value = hasAll ? turn.answer(rule.each) : fill(rule.value, turn);
+    List<String> asked =
+        hasAll ? List.of(rule.each) : questionsIn(rule.value).map(form::pathNamed).toList();
     if (value.isMissingNode()
-        || (rule.op == Op.SET
-            && value.isObject()
-            && value.isEmpty()
-            && !value.equals(rule.value))) {
+        || (rule.op != Op.LOG && !asked.isEmpty() && asked.stream().allMatch(turn::isBlank))) {
       return null;
     }
     return CanonicalJson.of(rule.op == Op.ADD ? amount(value) : value.toString());
@@ -385,11 +397,21 @@ final class FormRules {
     return turn.text(form.pathNamed(question));
   }
 
-  private static @Nullable AnsweredTime time(@Nullable String path, FormNode turn) {
+  /**
+   * The phone's, as the form's finish shows it. Failing that, an amount's day starts as early as it
+   * does anywhere, or it could pass for later than a count that had its goods.
+   */
+  private ZoneId zoneOf(FormNode filled, Op op) {
+    String end = form.endTime();
+    ZoneOffset shown = end == null ? null : Times.offsetIn(filled.text(end));
+    return Objects.requireNonNullElse(shown, op == Op.ADD ? EARLIEST_ZONE : ZoneOffset.UTC);
+  }
+
+  private static @Nullable AnsweredTime time(@Nullable String path, FormNode turn, ZoneId zone) {
     String time = path == null ? "" : turn.text(path);
     return time.isEmpty()
         ? null
-        : new AnsweredTime(Times.ISO_UTC.millis(time), !time.contains(":"));
+        : new AnsweredTime(Times.iso(zone).millis(time), !time.contains(":"));
   }
 
   private static String text(JsonNode json, String name) {

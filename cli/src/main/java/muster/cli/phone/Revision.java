@@ -182,6 +182,7 @@ final class Revision {
     SubmissionNote.Original original = sent.note().original();
     if (earlier == null
         && fact.time() != null
+        && !fact.time().mayStartAt(old.timeMillis())
         && old.timeMillis() != original.recordMillis(fact, Op.SET)
         && old.timeMillis() != original.recordMillis(fact, Op.LOG)) {
       return false;

@@ -106,6 +106,36 @@ class FormRulesTest {
         .hasMessageContainingAll("survey.json", words);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          set | {'state': '{area/name}', 'by': 'patrol'} | 0
+          set | {'deck': {'state': '{area/name}'}}       | 0
+          set | '{area/name} {area/name}'                | 0
+          set | ['{area/name}']                          | 0
+          set | {'in': '{area}'}                         | 0
+          add | '-{area/name}'                           | 0
+          set | {'state': 'closed'}                      | 1
+          set | {'state': '{area/name}', 'at': '{end}'}  | 1
+          log | {'state': '{area/name}'}                 | 1
+          """)
+  void whatSurroundsBlankAnswersIsNoReport(String op, String value, int records)
+      throws IOException {
+    String rule = ",{'kind': 's', 'key': 'x', 'op': '%s', 'value': %s}".formatted(op, value);
+    assertThat(facts(WHOLE + rule, FILLED.replace("$1 {beds}", " "))).hasSize(1 + records);
+  }
+
+  @Test
+  void theDateOfAnAmountStartsAsEarlyAsItMayIfThePhoneShowsNoZone() throws IOException {
+    String rule = ",{'kind': 's', 'key': 'x', 'op': 'add', 'value': 1, 'time': 'area/name'}";
+    String filled = FILLED.replace("$1 {beds}", "2027-01-05").replaceAll("<end>.*</end>", "");
+    assertThat(facts(WHOLE + rule, filled).getLast().time().millis())
+        .isEqualTo(Instant.parse("2027-01-04T10:00:00Z").toEpochMilli());
+  }
+
   @Test
   void anEarlierVersionKeepsItsOwnRules() throws IOException {
     write(folder, FORM, WHOLE);

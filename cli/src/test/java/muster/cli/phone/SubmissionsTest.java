@@ -55,6 +55,18 @@ class SubmissionsTest {
   }
 
   @Test
+  void aDateStartsInThePhonesZoneAndAnEditFromAnotherZoneKeepsIt() throws IOException {
+    Patrol form =
+        Patrol.of("1", "road=R", "state=open", "seen=2027-01-05", "finished=2027-01-05T09:00+08");
+    send(form);
+    send(form.edit("2", "finished=2027-01-05T19:00:00.000+05:45"));
+    assertThat(gateway.unit.log)
+        .filteredOn(each -> each.plain().op() == Op.SET)
+        .extracting(each -> Instant.ofEpochMilli(each.plain().timeMillis()))
+        .containsExactly(Instant.parse("2027-01-04T16:00:00Z"));
+  }
+
+  @Test
   void aReportOfAnEarlierDateThatIsTypedLaterEndsNone() throws IOException {
     send(Patrol.of("1", "road=R", "state=closed", "seen=2027-01-05", finished(-2)));
     send(Patrol.of("2", "road=R", "state=open", "seen=2027-01-04", finished(-1)));
@@ -181,14 +193,17 @@ class SubmissionsTest {
 
   @Test
   void deliveriesWithAPlaceholderForAWaybillAllCount() throws IOException {
-    for (String waybill : List.of("n/a", "n/a", "-", "-", "0", "0")) {
-      send(Patrol.of("id" + gateway.unit.log.size(), "depot=d", "amount=1", "waybill=" + waybill));
+    for (String waybill :
+        List.of("n/a", "-", "0", "N.A.", "N/A.", "n / a", "000", "00-00", "(none)", "T.B.C.")) {
+      for (String id : List.of("a" + gateway.unit.log.size(), "b" + gateway.unit.log.size())) {
+        send(Patrol.of(id, "depot=d", "amount=1", "waybill=" + waybill));
+      }
     }
 
     Query sums = new Query.Values(Keys.all("supply"), Page.FIRST);
     Result sum =
         PhoneStory.merge(sums, gateway.unit.roster(), List.of(gateway.unit.log)).getFirst();
-    assertThat(((Result.Sum) sum).total()).isEqualTo(6);
+    assertThat(((Result.Sum) sum).total()).isEqualTo(20);
   }
 
   @Test

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a file, read once and in order. */
 public interface Table extends Closeable {
   /**
-   * What people write for none, and what a spreadsheet leaves of a long number or a failed formula.
+   * What people write for none, with any punctuation ({@code ~}), and what a spreadsheet leaves of a long number or a failed formula.
    */
   Pattern NO_NAME =
       Pattern.compile(
-          "(?i)[^\\p{L}\\p{N}]+|0|#?n/?a|none|null|nil|tb[acd]|unknown|" + SpoiltCells.LOST);
+          "(?i)~++|~*+(?:0[0\\p{Punct}\\s]*+|n~*+a|t~*+b~*+[acd]|none|null|nil|unknown)~*+|"
+                  .replace("~", "[^\\p{L}\\p{N}]")
+              + SpoiltCells.LOST);
 
   /**
    * The next row that is not blank, or null at the end.
