@@ -4,9 +4,9 @@ import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
-import { seriesName } from './records.mjs';
+import { isByAnotherFact, seriesName } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
-import { isByAnotherFact, notPlainlyNew, presumedCounted } from './unseen.mjs';
+import { notPlainlyNew, presumedCounted } from './unseen.mjs';
 
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
@@ -50,7 +50,10 @@ function reusedId({ series, sum }) {
 
 function nameConflict({ records, series, sum }) {
   const compared = (record) => (records.version > 1 && isAdd(record) ? { ...record, protection: undefined } : record);
-  return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record));
+  const entryOf = ({ amount, name }) => `${amount} ${name}`;
+  const voided = new Set(series.standing.filter((record) => isAdd(record) && record.name && record.status === 'void').map(entryOf));
+  const givesWay = (record) => record.isLeftBehind && !voided.has(entryOf(record.namesake));
+  return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record) && !givesWay(record));
 }
 
 function enteredTwice({ series, sum }) {

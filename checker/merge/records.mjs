@@ -8,6 +8,9 @@ import { Sheets } from './sheets.mjs';
 
 export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
 
+export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
+export const hasOnlyFiles = ({ requestId }) => requestId.startsWith('phone/') && requestId.endsWith('/files');
+
 function markFirstUses(log) {
   const uses = groupBy(log, ({ requestId }) => requestId);
   log.forEach((record) => (record.isFirstOnItsBranch = !record.requestId || uses.get(record.requestId)[0] === record));
@@ -180,17 +183,23 @@ export class Records {
 
   #judge(series) {
     const voids = (by) => by.op === 'add' && by.series === series && (by.name || by.role === 'cancel');
-    const firstByName = new Map();
+    const named = [];
     for (const record of series.records.filter(({ stands }) => stands)) {
       if (record.isSpare) {
         record.status = 'duplicate';
       } else if (this.sheets.leavesOut(record) || (record.op === 'add' && record.superseders.some(voids))) {
         record.status = 'void';
       } else if (record.name && (record.op === 'add' || (record.op === 'log' && !record.superseded))) {
-        record.namesake = firstByName.get(record.name);
-        if (record.namesake) record.status = 'duplicate';
-        else firstByName.set(record.name, record);
+        named.push(record);
       }
+    }
+    const hasMoved = (add) => add.op === 'add' && add.status === 'void' && add.superseders.some((by) => isByAnotherFact(add, by));
+    for (const add of this.version > 1 ? series.records.filter(hasMoved) : []) {
+      add.superseders.filter((by) => !isByAnotherFact(add, by) && by.amount === 0n).forEach((by) => (by.isLeftBehind = true));
+    }
+    for (const all of groupBy(named, ({ name }) => name).values()) {
+      const namesake = all.find(({ isLeftBehind }) => !isLeftBehind) ?? all[0];
+      all.filter((record) => record !== namesake).forEach((record) => Object.assign(record, { namesake, status: 'duplicate' }));
     }
     series.standing = series.records.filter(({ stands }) => stands);
     series.counted = series.records.filter(({ status }) => status === 'counted');

@@ -2,6 +2,7 @@
 import { Decimal, amountOf, fieldOf, labelOf, meets, visible } from './fields.mjs';
 import { agree, byRank, groupBy } from './order.mjs';
 import { isNear } from './places.mjs';
+import { hasOnlyFiles } from './records.mjs';
 import { rowsOf } from './rows.mjs';
 
 const MAX_ALIKE_ENTRIES = 100;
@@ -22,7 +23,6 @@ function verdictsOn(report, { where, near, from, until }, version) {
 }
 
 const isContested = ({ candidates = [] }) => candidates.some((one) => !agree(one, candidates[0]));
-const hasOnlyFiles = ({ requestId }) => requestId.startsWith('phone/') && requestId.endsWith('/files');
 const areOneFact = (a, b) => (a.name && a.name === b.name) || (a.requestId && a.requestId === b.requestId && a.id.unit === b.id.unit);
 
 /** The rows that match, the conditions that each other row lacks, and the keys with a matching record behind a doubt. */

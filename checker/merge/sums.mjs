@@ -2,14 +2,23 @@
 import { isDeepStrictEqual } from 'node:util';
 import { idText } from '../record.mjs';
 import { byRank, groupBy, highest, total } from './order.mjs';
+import { hasOnlyFiles } from './records.mjs';
 import { Sheets } from './sheets.mjs';
 
+export const MAX_RENAMINGS = 8;
 const COUNT_ROUNDS = 9;
 const NEWEST_AMONG = 10_000;
 
 export const factOf = ({ name, identity }) => (name ? `name ${name}` : identity);
 export const adds = (records) => records.filter(({ op }) => op === 'add');
 export const liveCounts = ({ counted }) => counted.filter(({ op, superseded }) => op === 'count' && !superseded);
+
+function laterVersions(first) {
+  const mendersOf = (add) => adds(add.superseders).filter((by) => by.series === add.series && by.name && by.time === add.time);
+  const found = new Set();
+  for (let step = 0; step < MAX_RENAMINGS; step++) [...first, ...found].flatMap(mendersOf).forEach((by) => found.add(by));
+  return found;
+}
 
 /** The sum as it is if that count wins, or if there is none. */
 export function sumBy(records, series, winner) {
@@ -24,8 +33,11 @@ export function sumBy(records, series, winner) {
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
   const coversARetryOf = (add) => add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use));
+  const wasThereOrACopy = (add) => coversItOrACopy(add) && !sheetsThen.leavesOut(add);
+  const mending = laterVersions(records.version > 1 ? adds(series.standing).filter(wasThereOrACopy) : []);
   const isTakenIn = (add) =>
-    (coversItOrACopy(add) && !sheetsThen.leavesOut(add)) ||
+    wasThereOrACopy(add) ||
+    mending.has(add) ||
     coversARetryOf(add) ||
     ids.has(add.text) ||
     ids.has(add.identity) ||
@@ -34,7 +46,7 @@ export function sumBy(records, series, winner) {
   const takesIn = (add) => facts.has(factOf(add));
   const added = adds(series.counted).filter((add) => !takesIn(add));
   const isLate = (add) => add.time <= winner.time && !records.isWithin(add, winner.count.checked);
-  return { winner, names, isCovered, coversARetryOf, coversItOrACopy, isLate, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
+  return { winner, names, mending, isCovered, coversARetryOf, coversItOrACopy, isLate, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
 /** The winner and its rivals, and whether the last round still found a count. */
@@ -83,8 +95,8 @@ export function sumOf(records, series) {
 export function newestReport({ version }, series, until, anyChange) {
   const undos = groupBy(series.records, ({ isOldUndo, status, oldImport }) => isOldUndo && !['excluded', 'denied'].includes(status) && oldImport);
   const isUndone = ({ isOldRow, oldImport, id }) => isOldRow && undos.get(oldImport)?.[0].id.position >= id.position;
-  const onlyWithdraws = ({ op, amount, supersedes }) => version > 1 && op === 'add' && amount === 0n && supersedes.length > 0;
-  const isReport = (record) => !onlyWithdraws(record) && !record.isTake && record.role !== 'cancel' && !record.isOldUndo && !isUndone(record);
+  const reportsNothing = (record) => version > 1 && record.op === 'add' && record.amount === 0n && (record.supersedes.length > 0 || (record.name && hasOnlyFiles(record)));
+  const isReport = (record) => !reportsNothing(record) && !record.isTake && record.role !== 'cancel' && !record.isOldUndo && !isUndone(record);
   return series.standing
     .filter(({ time }) => time <= until)
     .sort(byRank)

@@ -2,14 +2,12 @@
 import { idText } from '../record.mjs';
 import { foldName } from './fold.mjs';
 import { groupBy } from './order.mjs';
-import { adds, factOf, liveCounts } from './sums.mjs';
+import { isByAnotherFact } from './records.mjs';
+import { MAX_RENAMINGS, adds, factOf, liveCounts } from './sums.mjs';
 
-const MAX_RENAMINGS = 8;
 const isLive = ({ status, namesake }) => status === 'counted' || namesake;
 const textsOf = ({ name, requestId }) => [name, requestId].filter(Boolean);
 const lists = ({ count }, add) => count.records.some((id) => [add.text, add.identity].includes(idText(id)));
-
-export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
 
 function knownFacts({ series, sum }) {
   const isIncluded = (add) => lists(sum.winner, add) || sum.winner.count.names.includes(add.name ?? add.requestId);
@@ -43,6 +41,6 @@ export function presumedCounted({ series, sum }) {
     const live = all.filter(isLive);
     const isClear = known.has(fact) && live.every(({ amount }) => amount === live[0].amount) && !all.some((add) => add.superseders.some((by) => isByAnotherFact(add, by)));
     const covered = live.find((add) => add.amount !== 0n && sum.isCovered(add));
-    return live.filter((add) => add.amount !== 0n && !sum.isCovered(add) && (!(isClear || covered?.amount === add.amount) || mayMeanAnother(add)));
+    return live.filter((add) => add.amount !== 0n && !sum.isCovered(add) && (!(isClear || sum.mending.has(add) || covered?.amount === add.amount) || mayMeanAnother(add)));
   });
 }

@@ -67,6 +67,7 @@ function history(seed) {
     () => `add ${key()} ${any([-5, -7])} v1 id=${any([`import:${any(OLD)}:undo:${below(2)}`, `resolve:${OLD[0]}:0`, `${TAKE}:1`])}`,
     () => `set ${key()} ${value()} v1 id=${any([`import:${any(OLD)}:${below(3)}`, `restate1:${OLD[0]}:${idText(story.labels.get(label()).id)}`])}`,
     () => any([`log T {} kind=decision id=${TAKE} v1 time=77`, `add ${key()} -5 v1 time=77`, `add ${key()} -7 v1 time=77`]),
+    () => `add ${key()} ${any([0, 5, 7])} ${id()} name=WB${below(3)} time=77 ${maybe(2, () => `supersedes=${labels()}`)}`,
   ];
   const favoured = Array.from({ length: 2 + below(6) }, () => any(records));
   const lines = [];

@@ -84,6 +84,10 @@ record NotedRecord(
     return request == null ? 0 : request.index();
   }
 
+  boolean addsNothing() {
+    return target.op() == Op.ADD && hashOf("0").equals(valueSha256);
+  }
+
   boolean statesFact() {
     return !requestId.endsWith(PhoneRequestId.CARRIER_ENDING);
   }

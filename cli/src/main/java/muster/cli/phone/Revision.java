@@ -130,7 +130,7 @@ final class Revision {
       if (old.statesFact()) {
         int turn = turns.merge(old.target(), 1, Integer::sum);
         byPlace.put(placeOf(old.target(), turn, old.name()), old);
-        if (old.target().op() != Op.ADD || !NotedRecord.hashOf("0").equals(old.valueSha256())) {
+        if (!old.addsNothing()) {
           dropped.add(old);
         }
       } else if (earlier == null

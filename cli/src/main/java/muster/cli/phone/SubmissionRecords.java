@@ -1,5 +1,6 @@
 package muster.cli.phone;
 
+import java.util.IdentityHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -46,6 +47,9 @@ final class SubmissionRecords {
   private final SubmissionNote.Original original;
   private final int writtenBefore;
   private final List<Draft> drafts = new ArrayList<>();
+
+  /** The amounts that take the place of none so far. */
+  private final Set<Draft> newAmounts = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private SubmissionRecords(SentVersion sent, DeviceNumbers numbers, PhoneLog log) {
     this.sent = sent;
@@ -99,6 +103,9 @@ final class SubmissionRecords {
     if (slot.old() != null) {
       drafts.getLast().supersedes.add(RecordId.parse(slot.old().id()));
     }
+    if (fact.op() == Op.ADD && (slot.old() == null || slot.old().addsNothing())) {
+      newAmounts.add(drafts.getLast());
+    }
   }
 
   /** Adds a record with a fact's time that changes no value. */
@@ -126,17 +133,16 @@ final class SubmissionRecords {
   private void withdraw(Revision revision) {
     List<RecordId> others = new ArrayList<>();
     List<RecordId> denied = new ArrayList<>();
-    for (NotedRecord old : revision.dropped()) {
+    // An amount that stays on its key chooses its heir before one that moves there.
+    Set<Target> gaining = newAmounts.stream().map(Draft::target).collect(Collectors.toSet());
+    List<NotedRecord> dropped = new ArrayList<>(revision.dropped());
+    dropped.sort(Comparator.comparing(old -> !gaining.contains(old.target())));
+    for (NotedRecord old : dropped) {
       RecordId id = RecordId.parse(old.id());
       if (revision.isDenied(old)) {
         denied.add(id);
       } else if (old.target().op() == Op.ADD) {
-        // Should the amount be denied on its new key, that shows where it came from.
-        drafts.stream()
-            .filter(draft -> draft.target.op() == Op.ADD && !draft.value.equals("0"))
-            .filter(draft -> !draft.target.equals(old.target()) && draft.supersedes.isEmpty())
-            .findFirst()
-            .ifPresent(moved -> moved.supersedes.add(id));
+        linkToHeir(old);
         // An amount is withdrawn only from its own key.
         Details named = Details.NONE.withName(old.name());
         drafts.add(
@@ -154,6 +160,25 @@ final class SubmissionRecords {
       Fact any = sent.form().facts().getLast();
       carry(any, any.target().ofCarrier(), List.of()).supersedes.addAll(denied);
     }
+  }
+
+  /**
+   * Has the amount that seems to be a dropped one, under another name or key, supersede that. A
+   * count then knows it, its old name is free, and a denial of the move shows where it came from.
+   */
+  private void linkToHeir(NotedRecord old) {
+    drafts.stream()
+        .filter(draft -> !draft.value.equals("0"))
+        .filter(draft -> draft.target.equals(old.target()) || newAmounts.contains(draft))
+        .min(
+            Comparator.comparing((Draft draft) -> !newAmounts.contains(draft))
+                .thenComparing(draft -> !draft.target.equals(old.target()))
+                .thenComparing(draft -> draft.timeMillis != old.timeMillis())
+                .thenComparing(draft -> !NotedRecord.hashOf(draft.value).equals(old.valueSha256())))
+        .ifPresent(heir -> {
+          heir.supersedes.add(RecordId.parse(old.id()));
+          newAmounts.remove(heir);
+        });
   }
 
   /**

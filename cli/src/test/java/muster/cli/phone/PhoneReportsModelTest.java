@@ -34,6 +34,11 @@ class PhoneReportsModelTest {
   }
 
   @Test
+  void aMendedWaybillCountsOnceAndFreesItsNumber() {
+    play(FROM, STORIES / 2, Plot.STOCKTAKING, _ -> {});
+  }
+
+  @Test
   void phonesThatAllReportAgainEndTheirDispute() {
     play(
         FROM + STORIES,

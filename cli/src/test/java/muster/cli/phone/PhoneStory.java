@@ -1,5 +1,7 @@
 package muster.cli.phone;
 
+import muster.proof.log.Count;
+import muster.proof.merge.UnseenAdds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +49,7 @@ final class PhoneStory {
   private static final List<String> STATES = List.of("", "1", "2", "3", "4", "5", "6");
   private static final String SETTLED = "0";
   private static final long MINUTE = 60_000;
+  private static final long ON_SHELF = 1000;
 
   /** In minutes. These phones send in any order. */
   private static final List<Long> CLOCK_ERRORS = List.of(0L, -5000L, 5000L, 15L);
@@ -61,6 +64,8 @@ final class PhoneStory {
   enum Plot {
     ANYTHING,
     NO_CLOCK_JUMPS,
+    /** Shelves are counted too, teams move on, and mistyped waybill numbers turn out to be real. */
+    STOCKTAKING,
     /**
      * Nothing fails or is withdrawn, and one edit is unsent at a time. So no doubt may stand in for
      * a candidate.
@@ -130,6 +135,8 @@ final class PhoneStory {
   private final List<Sending> sendings = new ArrayList<>();
   private final List<Unsent> unsent = new ArrayList<>();
   private final Set<String> corrected = new HashSet<>();
+  private final Map<String, Map<String, Integer>> versionsAtCount = new HashMap<>();
+  private final Set<String> reusedWaybills = new HashSet<>();
   private final List<String> told = new ArrayList<>();
   private final Map<List<?>, List<Result>> answers = new HashMap<>();
   private long now = 30_000_000;
@@ -153,6 +160,8 @@ final class PhoneStory {
     now++;
     if (plot == Plot.ORDERLY) {
       stepInOrder();
+    } else if (plot == Plot.STOCKTAKING && !sendings.isEmpty() && random.nextInt(4) == 0) {
+      stepAtDepot();
     } else {
       stepFreely();
     }
@@ -183,7 +192,7 @@ final class PhoneStory {
       restore(any(gateways));
     } else if (draw < 5) {
       gateways.forEach(gateway -> gateway.unit.saveRecords());
-      if (draw == 2) {
+      if (draw == 2 && plot != Plot.STOCKTAKING) {
         correct();
       } else {
         end(any(ROADS), draw == 3);
@@ -197,12 +206,86 @@ final class PhoneStory {
     }
   }
 
+  private void stepAtDepot() throws IOException {
+    Sending of = any(sendings);
+    switch (random.nextInt(8)) {
+      case 0 -> count(any(DEPOTS));
+      case 1 -> moveOn(of);
+      case 2, 3, 4 -> reuseWaybill(of);
+      default -> {
+        fill(of, of.versions.getLast().form, new ArrayList<>(List.of("waybill=WB" + now)));
+        sendAll(of);
+      }
+    }
+  }
+
+  /** The shelf holds what has been reported so far. */
+  private void count(String depot) {
+    if (gatewaysDiffer()) {
+      return;
+    }
+    gateways.forEach(gateway -> gateway.unit.saveRecords());
+    List<Entry> ends =
+        units()
+            .filter(unit -> !unit.log.isEmpty())
+            .map(unit -> Entry.of(unit.id(), unit.log.getLast().after()))
+            .toList();
+    office.append(
+        FieldRecord.of(
+            "supply",
+            depot,
+            Op.COUNT,
+            now * MINUTE,
+            "",
+            List.of(),
+            Long.toString(ON_SHELF).getBytes(UTF_8),
+            new byte[0],
+            Details.NONE.withCount(Count.covering(ends))));
+    Map<String, Integer> seen = new HashMap<>();
+    sendings.stream()
+        .filter(of -> delivers(of.current(), depot))
+        .forEach(of -> seen.put(of.id(), of.taken.size()));
+    versionsAtCount.put(depot, seen);
+    told.add("count " + depot);
+  }
+
+  private void moveOn(Sending of) throws IOException {
+    if (of.atAllGateways().size() == 1 && of.phone != JUMPING) {
+      ModelGateway other = gateways.get(1 - gateways.indexOf(of.gateway));
+      sendings.add(new Sending(of.phone, other, of.versions));
+      sendAll(sendings.getLast());
+    }
+  }
+
+  /** Another load has the number that a form had until it was mended. */
+  private void reuseWaybill(Sending of) throws IOException {
+    Patrol mended = of.versions.getLast().form;
+    Patrol typed = of.versions.get(Math.max(0, of.versions.size() - 2)).form;
+    String waybill = typed.get("waybill");
+    String depot = typed.get("depot");
+    if (!List.of("", mended.get("waybill")).contains(waybill)
+        && of.versions.stream().allMatch(each -> delivers(each.form, depot))
+        && reusedWaybills.add(waybill)) {
+      for (Sending each : of.atAllGateways()) {
+        sendAll(each);
+      }
+      sendings.add(new Sending(0, any(gateways), new ArrayList<>()));
+      List<String> load = List.of("road=R1", "remark=said", "depot=" + depot, "waybill=" + waybill, "amount=" + now);
+      fill(sendings.getLast(), Patrol.of(""), new ArrayList<>(load));
+      sendAll(sendings.getLast());
+    }
+  }
+
+  private void sendAll(Sending of) throws IOException {
+    for (Version version : of.versions) {
+      assertThat(send(new Unsent(of, version), false)).isEqualTo(201);
+    }
+  }
+
   /** With links up and every file at hand, each form is saved at its next try. */
   void finish() throws IOException {
     for (Sending each : sendings) {
-      for (Version version : each.versions) {
-        assertThat(send(new Unsent(each, version), false)).isEqualTo(201);
-      }
+      sendAll(each);
     }
     check();
     if (isProtected) {
@@ -276,7 +359,9 @@ final class PhoneStory {
     answers.add("remark=said" + now);
     answers.add("depot=" + any(DEPOTS));
     answers.add("waybill=" + any(List.of("", "WB" + now)));
-    answers.add("amount=" + any(List.of("", "7", "100", "2500")));
+    // Two loads with one number and one amount cannot be told from two entries of one load.
+    List<?> amounts = plot == Plot.STOCKTAKING ? List.of("", now, now, now) : List.of("", 7, 100, 2500);
+    answers.add("amount=" + any(amounts));
     Patrol.FILES.forEach(file -> answers.add(file + "=" + any(List.of("", "", file + now))));
     return answers;
   }
@@ -521,30 +606,46 @@ final class PhoneStory {
     }
   }
 
-  /** A sum may be off only while two gateways have different versions, and is then in doubt. */
+  private boolean gatewaysDiffer() {
+    Function<Sending, List<String>> goods =
+        of -> Stream.of("depot", "waybill", "amount").map(of.current()::get).toList();
+    return sendings.stream()
+        .map(of -> of.atAllGateways().stream().filter(each -> !each.taken.isEmpty()).map(goods))
+        .anyMatch(all -> all.distinct().count() > 1);
+  }
+
+  private static boolean delivers(Patrol form, String depot) {
+    return form.get("depot").equals(depot) && !form.get("amount").isEmpty();
+  }
+
+  /** A sum may be off only while two gateways have different versions, or a form crosses a count. */
   private void checkSum(String depot) {
-    Function<Sending, String> goods =
-        of ->
-            of.current().get("depot")
-                + of.current().get("waybill")
-                + "="
-                + of.current().get("amount");
-    Set<String> counted = new HashSet<>();
-    long truth = 0;
+    if (gatewaysDiffer()) {
+      return;
+    }
+    Map<String, Integer> seen = versionsAtCount.get(depot);
+    Set<String> counted = new HashSet<>(seen == null ? Set.of() : seen.keySet());
+    long truth = seen == null ? 0 : ON_SHELF;
     for (Sending of : sendings) {
-      if (of.atAllGateways().stream()
-              .filter(each -> !each.taken.isEmpty())
-              .map(goods)
-              .distinct()
-              .count()
-          > 1) {
-        return;
+      if (delivers(of.current(), depot) && counted.add(of.id())) {
+        truth += Long.parseLong(of.current().get("amount"));
       }
-      Patrol form = of.current();
-      if (form.get("depot").equals(depot)
-          && !form.get("amount").isEmpty()
-          && counted.add(of.id())) {
-        truth += Long.parseLong(form.get("amount"));
+    }
+    // An amount's files are part of what two units must agree on, and ciphertexts never do.
+    boolean filesMayDiffer =
+        sendings.stream()
+            .filter(of -> of.atAllGateways().size() > 1)
+            .flatMap(of -> of.versions.stream())
+            .anyMatch(version -> !version.form.get("slip").isEmpty());
+    boolean isCrossed = false;
+    for (Result.Doubt doubt : doubts("supply", depot)) {
+      if (!filesMayDiffer || doubt.cause() != Cause.NAME_CONFLICT) {
+        assertThat(doubt.cause()).as(depot).isIn(Cause.CROSSED_COUNT, Cause.PRESUMED_COUNTED);
+        Logged doubted = logged(((Report) doubt.subject()).id());
+        assertThat(sendings.stream().filter(of -> of.wrote(doubted)))
+            .as("%s of %s", doubt.cause(), doubted.plain().requestId())
+            .noneMatch(of -> wasOnlyMendedSinceCount(of, depot));
+        isCrossed = true;
       }
     }
     long sum =
@@ -552,16 +653,17 @@ final class PhoneStory {
             .filter(row -> row.series().key().equals(depot))
             .mapToLong(row -> ((Result.Sum) row).total().longValueExact())
             .sum();
-    assertThat(sum).as(depot).isEqualTo(truth);
-    // An amount's files are part of what two units must agree on, and ciphertexts never do.
-    boolean filesMayDiffer =
-        sendings.stream()
-            .filter(of -> of.atAllGateways().size() > 1)
-            .flatMap(of -> of.versions.stream())
-            .anyMatch(version -> !version.form.get("slip").isEmpty());
-    assertThat(doubts("supply", depot))
-        .as(depot)
-        .allMatch(doubt -> filesMayDiffer && doubt.cause() == Cause.NAME_CONFLICT);
+    if (!isCrossed) {
+      assertThat(sum).as(depot).isEqualTo(truth);
+    }
+  }
+
+  private boolean wasOnlyMendedSinceCount(Sending of, String depot) {
+    Integer versions = versionsAtCount.get(depot).get(of.id());
+    return versions != null
+        && of.atAllGateways().size() == 1
+        && of.taken.size() - versions <= UnseenAdds.MAX_RENAMINGS
+        && of.taken.stream().skip(versions).allMatch(each -> delivers(each.version.form, depot));
   }
 
   private void checkNotesHideAll() throws IOException {

@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import muster.proof.merge.Withdrawals;
+import muster.proof.merge.UnseenAdds;
 import java.util.Optional;
 import java.util.function.Predicate;
 import muster.proof.log.FieldRecord;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
   private record NamedFact(RecordAddress count, FactLabel name) {}
+
+  private record Mending(RecordAddress count, RecordAddress add, int steps) {}
 
   /** What the count covers. Null if there is none. */
   @Nullable ListedLogs covers() {
@@ -93,9 +97,36 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
   }
 
   private static boolean has(Posting add, ListedLogs covers, Verdicts verdicts) {
-    return (covers.hasItOrACopy(add, verdicts)
-            && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
+    return wasThereOrACopy(add, covers, verdicts)
+        || mends(add, covers, UnseenAdds.MAX_RENAMINGS, verdicts)
         || isListed(add, covers, verdicts);
+  }
+
+  private static boolean wasThereOrACopy(Posting add, ListedLogs covers, Verdicts verdicts) {
+    return covers.hasItOrACopy(add, verdicts)
+        && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers);
+  }
+
+  /** Whether it is a later version of an add that was there, by no more than so many steps. */
+  static boolean mends(Posting add, ListedLogs covers, int steps, Verdicts verdicts) {
+    QuerySource source = verdicts.source();
+    FieldRecord record = source.read(add.address());
+    Predicate<Verdicts> search =
+        own ->
+            FactsAtCount.supersedesAny(
+                add,
+                own,
+                old ->
+                    Withdrawals.isMendedBy(source.read(old.address()), record)
+                        && (wasThereOrACopy(old, covers, own) || mends(old, covers, steps - 1, own)));
+    return steps > 0
+        && !record.supersedes().isEmpty()
+        && verdicts
+            .tracer()
+            .remembering(
+                new Mending(covers.count(), add.address(), steps),
+                own -> Optional.of(covers.count()).filter(_ -> search.test(own)))
+            .isPresent();
   }
 
   /** Whether the winner includes whatever this count does. */

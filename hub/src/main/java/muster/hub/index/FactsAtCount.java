@@ -148,6 +148,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
 
   private boolean isSameAgain(Posting add, Verdicts verdicts) {
     return hasTheCoveredAmount(add, verdicts)
+        || AddsAfterCount.mends(add, covers(), UnseenAdds.MAX_RENAMINGS, verdicts)
         || (isKnown(add, verdicts) && !isUnclear(add, verdicts));
   }
 

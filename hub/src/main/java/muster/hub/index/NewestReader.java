@@ -36,7 +36,12 @@ final class NewestReader {
               : undoneAt.getOrDefault(atUnitOf(group, old, verdicts.source()), -1L);
       return ByStatus.COUNTED_AND_NOT_SUPERSEDED
           .ruleFor(series, all, verdicts)
-          .and(ListedLogs.Extent.of(all, undone + 1).beyond());
+          .and(ListedLogs.Extent.of(all, undone + 1).beyond())
+          .and(mayOnlyHaveFiles(group) ? Rule.MIXED : Rule.UNLESS_FLAGGED);
+    }
+
+    private static boolean mayOnlyHaveFiles(Group group) {
+      return group.has(Trait.ZERO) && group.has(Trait.HAS_ID) && group.has(Trait.NAMED);
     }
 
     @Override
@@ -44,7 +49,7 @@ final class NewestReader {
       QuerySource source = verdicts.source();
       return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts)
           && !(record.has(Trait.ZERO)
-              && Withdrawals.onlyWithdraws(source.read(record.address()), source.version()));
+              && Withdrawals.reportsNothing(source.read(record.address()), source.version()));
     }
   }
 

@@ -89,7 +89,26 @@ final class RecordDoubts {
       RecordAddress holder = verdicts.holderOfNameOf(record);
       return !holder.equals(record.address())
           && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
-          && !onTop.takesIn(record, verdicts);
+          && !onTop.takesIn(record, verdicts)
+          && (!verdicts.isLeftBehind(record) || hasVoidTwin(source.postingAt(holder), verdicts));
+    }
+
+    private static boolean hasVoidTwin(Posting add, Verdicts verdicts) {
+      record VoidTwin(RecordAddress of) {}
+      FactLabel name = FactLabel.ofName(add.series(), verdicts.nameOf(add));
+      return verdicts
+          .tracer()
+          .remembering(
+              new VoidTwin(add.address()),
+              own ->
+                  own.tracer()
+                      .firstOnEachSegment(
+                          add.series(),
+                          name,
+                          one -> one.amount().equals(add.amount()) && own.statusByItself(one) == Status.VOID)
+                      .stream()
+                      .findAny())
+          .isPresent();
     }
   }
 

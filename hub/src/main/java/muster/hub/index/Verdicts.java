@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.merge.Withdrawals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,18 +123,38 @@ final class Verdicts {
     return tracer
         .remembering(
             label,
-            verdicts ->
-                verdicts
-                    .tracer
-                    .firstOnEachSegment(
-                        series,
-                        label,
-                        one ->
-                            verdicts.statusByItself(one) == Status.COUNTED
-                                && verdicts.sharesItsName(one))
-                    .stream()
-                    .min(source.idOrder()))
+            own -> own.firstWith(series, label, false).or(() -> own.firstWith(series, label, true)))
         .orElse(null);
+  }
+
+  private Optional<RecordAddress> firstWith(byte[] series, FactLabel name, boolean leftBehind) {
+    return tracer
+        .firstOnEachSegment(
+            series,
+            name,
+            one ->
+                statusByItself(one) == Status.COUNTED
+                    && sharesItsName(one)
+                    && isLeftBehind(one) == leftBehind)
+        .stream()
+        .min(source.idOrder());
+  }
+
+  /** Whether it is an add of 0 that stays where an amount has moved to another name or key. */
+  boolean isLeftBehind(Posting record) {
+    return source.version() != QueryVersion.V1
+        && record.has(Trait.ZERO)
+        && FactsAtCount.supersedesAny(
+            record,
+            this,
+            add ->
+                statusByItself(add) == Status.VOID
+                    && !isOfAnotherFact(add, record.address())
+                    && anySuperseding(add, by -> isOfAnotherFact(add, by.address())));
+  }
+
+  private boolean isOfAnotherFact(Posting add, RecordAddress by) {
+    return Withdrawals.isByAnotherFact(source.read(add.address()), source.read(by));
   }
 
   /** Whether a standing record of the series with that identity passes a test. */

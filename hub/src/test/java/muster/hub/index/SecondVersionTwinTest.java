@@ -1,5 +1,8 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import muster.proof.log.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
@@ -158,6 +161,51 @@ class SecondVersionTwinTest {
         compare(index, new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD), at, seed);
       }
     }
+  }
+
+  @Test
+  void andWhenWaybillsAreMendedAroundCounts() {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      Roster roster = logs.upTo(0).roster();
+      List<Log> all = new ArrayList<>();
+      roster.units().stream().limit(3).forEach(unit -> all.add(new Log(unit.id(), List.of(), List.of())));
+      List<RecordId> ids = new ArrayList<>();
+      Index index = logs.index(new MemoryHome());
+      for (int step = 0; step < 24; step++) {
+        int writer = step < all.size() ? step : logs.random.nextInt(all.size());
+        all.set(writer, all.get(writer).plus(List.of(mendingOrCount(logs, ids))));
+        Entry end = all.get(writer).entry();
+        ids.add(new RecordId(end.unit(), end.size() - 1, end.root()));
+        if (step >= all.size()) {
+          Cut at = RandomLogs.cut(List.copyOf(all), roster);
+          IndexTest.catchUp(index, logs.holdings(at));
+          compare(index, new Query.Values(KEY, Page.FIRST), at, seed);
+          compare(index, new Query.Doubts(KEY, Page.FIRST), at, seed);
+          compare(index, new Query.History(KEY, Page.FIRST), at, seed);
+          compare(index, new Query.Newest(KEY, Long.MAX_VALUE, false, Page.FIRST), at, seed);
+        }
+      }
+    }
+  }
+
+  private static FieldRecord mendingOrCount(RandomLogs logs, List<RecordId> ids) {
+    List<RecordId> some =
+        Stream.generate(() -> logs.pick(ids)).limit(ids.isEmpty() ? 0 : logs.random.nextInt(3)).distinct().toList();
+    boolean isCount = logs.random.nextInt(9) == 0;
+    List<Entry> covers = some.stream().map(id -> new Entry(id.unit(), id.position() + 1, id.root())).toList();
+    return FieldRecord.of(
+        KEY.kind(),
+        logs.random.nextInt(9) == 0 ? "b" : KEY.text(),
+        isCount ? Op.COUNT : Op.ADD,
+        logs.pick(List.of(5, 5, 5, 6)),
+        logs.pick(List.of("", "phone/" + ids.size() + "/files")),
+        isCount ? List.of() : some,
+        new byte[] {(byte) ('0' + logs.random.nextInt(3))},
+        new byte[0],
+        isCount
+            ? Details.NONE.withCount(Count.covering(covers))
+            : Details.NONE.withName("WB-" + logs.random.nextInt(4)));
   }
 
   @ParameterizedTest

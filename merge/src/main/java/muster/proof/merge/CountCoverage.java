@@ -18,6 +18,9 @@ final class CountCoverage {
   private final ScratchTable listed;
   private final ScratchTable facts;
 
+  /** The adds that mend one which was there, each with its number of steps. */
+  private final ScratchTable mending;
+
   CountCoverage(SeriesRecords sum, PlacedRecord count) {
     this.sum = sum;
     this.count = count;
@@ -29,9 +32,14 @@ final class CountCoverage {
             records, sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
+    mending = records.newTable();
+    int maxSteps = sum.version() == QueryVersion.V1 ? 0 : UnseenAdds.MAX_RENAMINGS;
+    for (int steps = 0; steps < maxSteps && noteMending(steps); ) {
+      steps++;
+    }
     facts = records.newTable();
     sum.standing()
-        .filter(one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || isListed(one)))
+        .filter(one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || mends(one) || isListed(one)))
         .forEach(one -> facts.add(LookupKey.ofFact(one)));
   }
 
@@ -49,6 +57,28 @@ final class CountCoverage {
 
   boolean takesIn(PlacedRecord add) {
     return facts.has(LookupKey.ofFact(add));
+  }
+
+  /** Whether it is a later version of an add that was there. */
+  boolean mends(PlacedRecord add) {
+    return !mending.isEmpty() && mending.has(LookupKey.of(add.id()));
+  }
+
+  /** Returns whether any new add mends one that is so many steps from one that was there. */
+  private boolean noteMending(int steps) {
+    boolean[] found = {false};
+    sum.standing()
+        .filter(one -> one.record().op() == Op.ADD)
+        .filter(one ->
+            steps == 0 ? wasThereOrACopy(one) : mending.get(LookupKey.of(one.id())) == steps)
+        .flatMap(one ->
+            sum.frontier().superseding(one).filter(by -> Withdrawals.isMendedBy(one.record(), by.record())))
+        .filter(by -> !mends(by))
+        .forEach(by -> {
+          mending.put(LookupKey.of(by.id()), steps + 1L);
+          found[0] = true;
+        });
+    return found[0];
   }
 
   /** Whether the count includes a name that looks like the one by which it would include this. */

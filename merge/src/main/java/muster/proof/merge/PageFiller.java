@@ -199,7 +199,7 @@ final class PageFiller implements RowSource {
             one ->
                 SumDoubtFinder.isTake(one)
                     || one.details().role() == RecordRole.CANCEL
-                    || Withdrawals.onlyWithdraws(one.record(), query.version()));
+                    || Withdrawals.reportsNothing(one.record(), query.version()));
     list(sum, Stream.ofNullable(found));
   }
 

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import muster.proof.crypto.Hash;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,12 @@ final class SeriesRecords {
   /** The address of the record that counts for each name. */
   private final ScratchTable byName;
 
+  /** The adds of 0 that stay behind where an amount has moved to another name or key. */
+  private final ScratchTable leftBehind;
+
+  /** The name and amount of each void add. */
+  private final ScratchTable voidAmounts;
+
   /** The records' addresses, so that the many passes over them judge each only once. */
   private final ScratchLists byStatus;
 
@@ -35,7 +42,18 @@ final class SeriesRecords {
     superseded = records.supersededBy(series, (_, _) -> true);
     byName = records.newTable();
     byStatus = records.newLists();
+    leftBehind = records.newTable();
+    voidAmounts = records.newTable();
     all().forEach(this::sort);
+    if (version() != QueryVersion.V1) {
+      with(Status.VOID).filter(one -> one.record().op() == Op.ADD).forEach(this::noteVoid);
+    }
+    listed(NAMED).filter(one -> !isLeftBehind(one)).forEach(one -> records.keepFirst(byName, one));
+    if (!leftBehind.isEmpty()) {
+      listed(NAMED)
+          .filter(one -> !byName.has(LookupKey.ofFact(one)) || isLeftBehind(countedFor(one)))
+          .forEach(one -> records.keepFirst(byName, one));
+    }
     listed(NAMED).forEach(one -> file(losesItsName(one) ? Status.DUPLICATE : Status.COUNTED, one));
   }
 
@@ -88,7 +106,8 @@ final class SeriesRecords {
   boolean conflictsByName(PlacedRecord record) {
     return statusByItself(record) == Status.COUNTED
         && losesItsName(record)
-        && !Content.isSame(countedFor(record).record(), record.record(), version());
+        && !Content.isSame(countedFor(record).record(), record.record(), version())
+        && (!isLeftBehind(record) || voidAmounts.has(amountOf(countedFor(record))));
   }
 
   /** The record that counts for the name of this one, which must have one. */
@@ -157,7 +176,25 @@ final class SeriesRecords {
       return;
     }
     byStatus.add(LookupKey.of(NAMED), record.address());
-    records.keepFirst(byName, record);
+  }
+
+  private void noteVoid(PlacedRecord add) {
+    voidAmounts.add(amountOf(add));
+    Predicate<PlacedRecord> moves = by -> Withdrawals.isByAnotherFact(add.record(), by.record());
+    if (records.superseding(add).anyMatch(moves)) {
+      records
+          .superseding(add)
+          .filter(by -> !moves.test(by) && by.amount().signum() == 0)
+          .forEach(by -> leftBehind.add(LookupKey.of(by.id())));
+    }
+  }
+
+  private boolean isLeftBehind(PlacedRecord record) {
+    return !leftBehind.isEmpty() && leftBehind.has(LookupKey.of(record.id()));
+  }
+
+  private static Hash amountOf(PlacedRecord add) {
+    return LookupKey.of(add.amount() + " " + add.details().name());
   }
 
   private void file(Status status, PlacedRecord record) {

@@ -30,12 +30,20 @@ public final class Withdrawals {
         && new BigInteger(by.valueText()).negate().equals(new BigInteger(add.valueText()));
   }
 
-  /** Whether it adds 0 in another's place, and so is no report of how a sum stands. */
-  public static boolean onlyWithdraws(FieldRecord record, QueryVersion version) {
+  /** Whether it adds 0 in another's place or for a phone's files, and so is no report of how a sum stands. */
+  public static boolean reportsNothing(FieldRecord record, QueryVersion version) {
     return version != QueryVersion.V1
         && record.op() == Op.ADD
         && record.valueText().equals("0")
-        && !record.supersedes().isEmpty();
+        && (!record.supersedes().isEmpty() || (FileCarriers.hasId(record.requestId()) && !record.details().name().isEmpty()));
+  }
+
+  /** Whether an add that supersedes another tells of the same delivery, since it keeps its time. */
+  public static boolean isMendedBy(FieldRecord add, FieldRecord by) {
+    return by.op() == Op.ADD
+        && Series.of(by).equals(Series.of(add))
+        && !by.details().name().isEmpty()
+        && by.timeMillis() == add.timeMillis();
   }
 
   /** Whether it is superseded under another name or key, and not just corrected. */
