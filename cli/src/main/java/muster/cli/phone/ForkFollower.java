@@ -1,5 +1,7 @@
 package muster.cli.phone;
 
+import java.util.List;
+import muster.cli.phone.StrayRecords.Stray;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +58,7 @@ final class ForkFollower {
     devices.follow(record);
     PhoneRequestId request = PhoneRequestId.parse(record.requestId());
     if (request != null) {
-      strays.add(request.submission(), request.number(), NotedRecord.of(record, id));
+      strays.add(request.submission(), List.of(Stray.of(request.number(), NotedRecord.of(record, id))));
     }
   }
 }

@@ -167,7 +167,8 @@ final class LogFollower {
     Step step = note.lastStepOf(request.version());
     for (NotedRecord record : run) {
       if (!inNote.contains(record)) {
-        notes.strays().add(note.key(), step == null ? request.number() : step.number(), record);
+        int number = step == null ? request.number() : step.number();
+ notes.strays().add(note.key(), List.of(StrayRecords.Stray.of(number, record)));
       }
     }
   }

@@ -9,16 +9,24 @@ import muster.hub.api.PrivateJson;
 import muster.proof.log.Op;
 
 /**
- * The records that stand beside those in a submission's note, since the unit took its form twice:
- * before and after a restore. An edit that left them alone would not count.
+ * The records that stand beside those in a submission's note, since its form was taken twice:
+ * before and after a restore, or a move to a new key. An edit that left them alone would not count.
  */
 record StrayRecords(Path folder) {
   /** {@code number} says how many edits led to its version. */
   record Stray(FormRules.Target target, String name, int number, String id) {
+    static Stray of(int number, NotedRecord record) {
+      return new Stray(record.target(), record.name(), number, record.id());
+    }
+
     /** One form's reports on a key change together, whatever their names. */
     boolean standsBeside(NotedRecord noted) {
       return target.equals(noted.target()) && (target.op() == Op.SET || name.equals(noted.name()));
     }
+  }
+
+  static StrayRecords beside(Path notes) {
+    return new StrayRecords(notes.resolveSibling("strays"));
   }
 
   List<Stray> of(String submission) throws IOException {
@@ -26,10 +34,11 @@ record StrayRecords(Path folder) {
     return stored == null ? List.of() : List.of(stored);
   }
 
-  void add(String submission, int number, NotedRecord record) throws IOException {
+  void add(String submission, List<Stray> more) throws IOException {
     Set<Stray> all = new LinkedHashSet<>(of(submission));
-    all.add(new Stray(record.target(), record.name(), number, record.id()));
-    PrivateJson.replace(fileOf(submission), all);
+    if (all.addAll(more)) {
+      PrivateJson.replace(fileOf(submission), all);
+    }
   }
 
   private Path fileOf(String submission) {

@@ -1,5 +1,6 @@
 package muster.cli.phone;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,6 +16,17 @@ record SubmissionNotes(PhoneLog log, Path folder) {
   private static final String EDIT = ".edit.json";
 
   private record Edit(String submission) {}
+
+  static Path folderOf(Path unit) {
+    return unit.resolve(Gateway.FOLDER, "notes");
+  }
+
+  /** That of each submission. */
+  static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+      return all.filter(file -> file.toString().endsWith(NOTE) && !file.toString().endsWith(EDIT)).toList();
+    }
+  }
 
   /** The note that has, or once had, the version with this id. */
   @Nullable SubmissionNote ofVersion(String id) throws IOException {
@@ -43,7 +55,7 @@ record SubmissionNotes(PhoneLog log, Path folder) {
   }
 
   StrayRecords strays() {
-    return new StrayRecords(folder.resolveSibling("strays"));
+    return StrayRecords.beside(folder);
   }
 
   /** Stores a note, to which that version then leads. */

@@ -212,23 +212,29 @@ final class SubmissionRecords {
     if (stray.number() >= sent.number()
         || written.stream()
             .anyMatch(
-                old -> old.id().equals(stray.id()) || old.supersedes().contains(stray.id()))) {
+                old -> old.id().equals(stray.id()) || stray.id().equals(old.origin()) || old.supersedes().contains(stray.id()))) {
       return;
     }
     List<RecordId> beside =
         written.stream().filter(stray::standsBeside).map(old -> RecordId.parse(old.id())).toList();
+    RecordId id = RecordId.parse(stray.id());
     drafts.stream()
         .filter(draft -> !Collections.disjoint(draft.supersedes, beside))
-        .forEach(draft -> draft.supersedes.add(RecordId.parse(stray.id())));
+        .filter(draft -> id.unit() == log.id() || isGranted(draft.target, true))
+        .forEach(draft -> draft.supersedes.add(id));
   }
 
   /** The next edit names only this version, so a restored unit must find it in the log. */
   private void mark() {
     Target target = new Target(UNCHANGED, sent.form().phone(), Op.LOG);
-    Grants grants = log.roster().grants(log.id());
-    if (grants == null || grants.present().allows(Op.LOG, target.kind(), target.key(), false)) {
+    if (isGranted(target, false)) {
       carry(original.timeMillis(), target, List.of());
     }
+  }
+
+  private boolean isGranted(Target target, boolean overrules) {
+    Grants grants = log.roster().grants(log.id());
+    return grants == null || grants.present().allows(target.op(), target.kind(), target.key(), overrules);
   }
 
   /** Only a {@code set} shows a restored unit the original's clock. With none, an edit's tells. */

@@ -52,7 +52,7 @@ final class Submissions {
     this.clock = clock;
     devices = new Devices(unit);
     Path folder = unit.resolve(Gateway.FOLDER);
-    var notes = new SubmissionNotes(log, folder.resolve("notes"));
+    var notes = new SubmissionNotes(log, SubmissionNotes.folderOf(unit));
     OldNotes.convert(folder.resolve("submissions"), notes);
     var numbers = new DeviceNumbers(folder.resolve("numbers"));
     follower = new LogFollower(log, notes, numbers, devices, clock);

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.cli.phone.InheritedForms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +78,7 @@ public final class CarryCommand implements Callable<Integer> {
               hubFolder == null ? null : () -> Hubs.use(hubFolder, client -> client),
               output::progress);
       Span span = submitter.appendAtOwnUnit(unit -> carrier.carryTo(unit, patience));
+      InheritedForms.pass(oldFolder, newFolder, output::progress);
       for (Hash file : carrier.lackedFiles()) {
         output.progress(
             "NOT CARRIED: %s has no sound copy of the attachment %s. Unless `muster fetch` finds it saved, attach that file again."

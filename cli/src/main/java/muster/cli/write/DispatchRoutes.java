@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.cli.phone.InheritedForms;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -220,6 +221,7 @@ final class DispatchRoutes {
     Outbox.Span span =
         new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add)
             .carryTo(unit, CARRY_PATIENCE);
+    InheritedForms.pass(old.path(), unit.folder().path(), notes::add);
     Sent sent = saving.await(span.from(), span.to());
     ObjectNode json = json(sent).put("records", span.to() - span.from());
     notes.forEach(json.putArray("notes")::add);

@@ -449,12 +449,15 @@ class PhonesTest {
     start(1);
     Phone phone = phone(0, "a");
     String xml = fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg").xml();
-    for (Phone each : List.of(phone, phone(1, "a"))) {
-      each.send(xml, Map.of("1.jpg", photo(1, 9000))).is(201, "Saved");
+    List<Phone> atBoth = List.of(phone, phone(1, "a"));
+    for (String version : List.of(xml, edit(xml).replace(">minor<", ">immediate<"))) {
+      for (Phone each : atBoth) {
+        each.send(version, Map.of("1.jpg", photo(1, 9000))).is(201, "Saved");
+      }
+      assertThat(value("casualty", "w/1").valueStream().filter(entry -> !entry.path("superseded").asBoolean()).flatMap(entry -> opened(entry).stream()))
+          .hasSize(2)
+          .containsOnly(Hash.of(photo(1, 9000)));
     }
-    assertThat(opened(value("casualty", "w/1").get(0)))
-        .hasSize(2)
-        .containsOnly(Hash.of(photo(1, 9000)));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package muster.cli.phone;
 
+import java.util.Random;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Assertions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -236,6 +239,37 @@ class SubmissionsTest {
           .filteredOn(each -> each.plain().op() == Op.ADD)
           .extracting(each -> each.plain().details().name() + "=" + each.plain().valueText())
           .containsExactly("W1=100", "W7=100", "W1=0");
+    }
+  }
+
+  @Test
+  void anEditReplacesWhatEachEarlierKeyOfItsUnitWrote() throws IOException {
+    Random random = new Random(1);
+    List<List<ModelUnit.Logged>> logs = new ArrayList<>(List.of(gateway.unit.log));
+    List<Patrol> versions = new ArrayList<>();
+    Patrol form = Patrol.of("", "road=R");
+    for (int step = 1; step <= 24; step++) {
+      if (step % 6 == 0) {
+        Path old = gateway.folder;
+        gateway = new ModelGateway(temp, step, Patrol.roster(false), Patrol.serve(temp.resolve("forms")), () -> NOW);
+        gateway.add("a");
+        InheritedForms.pass(old, gateway.folder, Assertions::fail);
+        logs.add(gateway.unit.log);
+        for (Patrol earlier : versions) {
+          send(earlier);
+        }
+      }
+      int amount = 1 + random.nextInt(2);
+      form = form.edit("id" + step, "depot=d" + random.nextInt(2), "waybill=W" + random.nextInt(2), "amount=" + amount, "remark=" + random.nextInt(2));
+      versions.add(form);
+      send(form);
+
+      Query sums = new Query.Values(Keys.all("supply"), Page.FIRST);
+      assertThat(PhoneStory.merge(sums, gateway.unit.roster(), logs).stream().mapToInt(sum -> ((Result.Sum) sum).total().intValueExact()).sum()).isEqualTo(amount);
+      for (String kind : List.of("supply", "remark")) {
+        Query doubts = new Query.Doubts(Keys.all(kind), Page.FIRST);
+        assertThat(PhoneStory.merge(doubts, gateway.unit.roster(), logs)).isEmpty();
+      }
     }
   }
 
