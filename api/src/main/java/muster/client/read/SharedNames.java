@@ -80,7 +80,8 @@ final class SharedNames {
         .filter(record ->
             record.has("name")
                 // A superseded amount may still count, and a superseded entry never does.
-                && (!record.path("superseded").asBoolean() || record.path("op").asText().equals(Op.ADD.text()))
+                && (!record.path("superseded").asBoolean()
+                    || record.path("op").asText().equals(Op.ADD.text()))
                 && Set.of("counted", "duplicate").contains(record.path("state").asText()))
         .collect(Collectors.groupingBy(record -> List.of(record.path("op"), record.path("name"))))
         .values();

@@ -1,11 +1,11 @@
 package muster.cli.phone;
 
-import java.util.List;
-import muster.cli.phone.StrayRecords.Stray;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import muster.cli.phone.StrayRecords.Stray;
 import muster.hub.api.PrivateJson;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -58,7 +58,8 @@ final class ForkFollower {
     devices.follow(record);
     PhoneRequestId request = PhoneRequestId.parse(record.requestId());
     if (request != null) {
-      strays.add(request.submission(), List.of(Stray.of(request.number(), NotedRecord.of(record, id))));
+      strays.add(
+          request.submission(), List.of(Stray.of(request.number(), NotedRecord.of(record, id))));
     }
   }
 }

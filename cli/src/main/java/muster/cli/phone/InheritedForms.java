@@ -24,14 +24,17 @@ public final class InheritedForms {
         }
       } catch (IOException e) {
         warnings.accept(
-            "warning: An edit of the form in %s will be in doubt. %s".formatted(file, e.getMessage()));
+            "warning: An edit of the form in %s will be in doubt. %s"
+                .formatted(file, e.getMessage()));
       }
     }
   }
 
-  private static List<Stray> recordsOf(SubmissionNote note, StrayRecords strays) throws IOException {
+  private static List<Stray> recordsOf(SubmissionNote note, StrayRecords strays)
+      throws IOException {
     List<Stray> all = new ArrayList<>(strays.of(note.key()));
-    note.steps().forEach(step -> step.records().forEach(each -> all.add(Stray.of(step.number(), each))));
+    note.steps()
+        .forEach(step -> step.records().forEach(each -> all.add(Stray.of(step.number(), each))));
     // To supersede another unit's report settles it, which would bury the phone's earlier ones.
     all.removeIf(stray -> stray.target().op() == Op.SET);
     return all;

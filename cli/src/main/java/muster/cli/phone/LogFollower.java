@@ -168,7 +168,7 @@ final class LogFollower {
     for (NotedRecord record : run) {
       if (!inNote.contains(record)) {
         int number = step == null ? request.number() : step.number();
- notes.strays().add(note.key(), List.of(StrayRecords.Stray.of(number, record)));
+        notes.strays().add(note.key(), List.of(StrayRecords.Stray.of(number, record)));
       }
     }
   }

@@ -1,11 +1,11 @@
 package muster.cli.phone;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.hub.api.PrivateJson;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,8 @@ record SubmissionNotes(PhoneLog log, Path folder) {
   /** That of each submission. */
   static List<Path> filesIn(Path folder) throws IOException {
     try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
-      return all.filter(file -> file.toString().endsWith(NOTE) && !file.toString().endsWith(EDIT)).toList();
+      return all.filter(file -> file.toString().endsWith(NOTE) && !file.toString().endsWith(EDIT))
+          .toList();
     }
   }
 

@@ -1,6 +1,5 @@
 package muster.cli.phone;
 
-import java.util.IdentityHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -211,8 +211,10 @@ final class SubmissionRecords {
     List<NotedRecord> written = sent.note().writtenBy(0, sent.number());
     if (stray.number() >= sent.number()
         || written.stream()
-            .anyMatch(
-                old -> old.id().equals(stray.id()) || stray.id().equals(old.origin()) || old.supersedes().contains(stray.id()))) {
+            .anyMatch(old ->
+                old.id().equals(stray.id())
+                    || stray.id().equals(old.origin())
+                    || old.supersedes().contains(stray.id()))) {
       return;
     }
     List<RecordId> beside =
@@ -234,7 +236,8 @@ final class SubmissionRecords {
 
   private boolean isGranted(Target target, boolean overrules) {
     Grants grants = log.roster().grants(log.id());
-    return grants == null || grants.present().allows(target.op(), target.kind(), target.key(), overrules);
+    return grants == null
+        || grants.present().allows(target.op(), target.kind(), target.key(), overrules);
   }
 
   /** Only a {@code set} shows a restored unit the original's clock. With none, an edit's tells. */

@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.cli.phone.InheritedForms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.phone.InheritedForms;
 import muster.cli.read.Hubs;
 import muster.client.attach.AttachmentFolder;
 import muster.client.carry.Rewriter;

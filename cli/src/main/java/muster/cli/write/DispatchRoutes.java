@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.cli.phone.InheritedForms;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import muster.api.ApiJson;
 import muster.api.Times;
+import muster.cli.phone.InheritedForms;
 import muster.cli.read.DecisionText;
 import muster.cli.read.KeptClient;
 import muster.client.carry.SuccessorCarry;

@@ -1,7 +1,5 @@
 package muster.cli.phone;
 
-import muster.proof.log.Count;
-import muster.proof.merge.UnseenAdds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +21,7 @@ import muster.api.ApiJson;
 import muster.cli.phone.ModelUnit.Link;
 import muster.cli.phone.ModelUnit.Logged;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -37,6 +36,7 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.UnseenAdds;
 import muster.proof.roster.Roster;
 
 /**
@@ -270,7 +270,9 @@ final class PhoneStory {
         sendAll(each);
       }
       sendings.add(new Sending(0, any(gateways), new ArrayList<>()));
-      List<String> load = List.of("road=R1", "remark=said", "depot=" + depot, "waybill=" + waybill, "amount=" + now);
+      List<String> load =
+          List.of(
+              "road=R1", "remark=said", "depot=" + depot, "waybill=" + waybill, "amount=" + now);
       fill(sendings.getLast(), Patrol.of(""), new ArrayList<>(load));
       sendAll(sendings.getLast());
     }
@@ -360,7 +362,8 @@ final class PhoneStory {
     answers.add("depot=" + any(DEPOTS));
     answers.add("waybill=" + any(List.of("", "WB" + now)));
     // Two loads with one number and one amount cannot be told from two entries of one load.
-    List<?> amounts = plot == Plot.STOCKTAKING ? List.of("", now, now, now) : List.of("", 7, 100, 2500);
+    List<?> amounts =
+        plot == Plot.STOCKTAKING ? List.of("", now, now, now) : List.of("", 7, 100, 2500);
     answers.add("amount=" + any(amounts));
     Patrol.FILES.forEach(file -> answers.add(file + "=" + any(List.of("", "", file + now))));
     return answers;
@@ -618,7 +621,9 @@ final class PhoneStory {
     return form.get("depot").equals(depot) && !form.get("amount").isEmpty();
   }
 
-  /** A sum may be off only while two gateways have different versions, or a form crosses a count. */
+  /**
+   * A sum may be off only while two gateways have different versions, or a form crosses a count.
+   */
   private void checkSum(String depot) {
     if (gatewaysDiffer()) {
       return;

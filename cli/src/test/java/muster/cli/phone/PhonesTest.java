@@ -63,6 +63,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Phones against real hubs, through {@code muster unit} in a process of its own with a small heap.
@@ -454,7 +455,11 @@ class PhonesTest {
       for (Phone each : atBoth) {
         each.send(version, Map.of("1.jpg", photo(1, 9000))).is(201, "Saved");
       }
-      assertThat(value("casualty", "w/1").valueStream().filter(entry -> !entry.path("superseded").asBoolean()).flatMap(entry -> opened(entry).stream()))
+      assertThat(
+              value("casualty", "w/1")
+                  .valueStream()
+                  .filter(entry -> !entry.path("superseded").asBoolean())
+                  .flatMap(entry -> opened(entry).stream()))
           .hasSize(2)
           .containsOnly(Hash.of(photo(1, 9000)));
     }
@@ -507,6 +512,28 @@ class PhonesTest {
     phone.send(edit(unchanged).replace(">minor<", ">immediate<"), files).is(201, "Saved");
     assertThat(query(kind, "1").at("/results/0/candidates").findValuesAsText("value"))
         .containsExactly("delayed", "immediate");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/edit-after-carry-repeats-protected-report.md")
+  void anEditThatChangesNothingContestsNothingAfterACarry() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path rules = temp.resolve("forms/casualty.json");
+    Files.writeString(
+        rules, Files.readString(rules).replace("\"log\"", "\"set\", \"value\": \"{triage}\""));
+    start(0);
+    Phone phone = phone(0, "a");
+    String older = dated(2020, fill(phone, "casualty", "site=w", "tag=1", "triage=minor").xml());
+    String newer = dated(2021, fill(phone, "casualty", "site=w", "tag=1", "triage=delayed").xml());
+    phone.send(older).is(201, "Saved");
+    phone.send(newer).is(201, "Saved");
+    kill(0);
+    moveToNewKey();
+    start(0);
+
+    phone(0, "a").send(dated(2022, edit(older))).is(201, "Saved");
+
+    assertThat(value("casualty", "w/1").asText()).isEqualTo("delayed");
   }
 
   @Test
@@ -808,6 +835,28 @@ class PhonesTest {
             change);
     muster(Stream.concat(words, Stream.of(options)).toArray()).exitedWith(0);
     muster("roster", "submit", cluster.folder.hub(0), change).exitedWith(0);
+  }
+
+  private void moveToNewKey() throws IOException {
+    Path unit = cluster.folder.unit(0);
+    Path old = Files.move(unit, temp.resolve("old"));
+    Path request = temp.resolve("request");
+    Path change = temp.resolve("change");
+    muster("keygen", unit, "-o", request).exitedWith(0);
+    publish("revoke", "--keep=0");
+    muster(
+            "roster",
+            "add",
+            cluster.folder.authority(),
+            "--name=u0",
+            "--request",
+            request,
+            "-o",
+            change)
+        .exitedWith(0);
+    muster("roster", "submit", cluster.folder.hub(0), change, "--wait=60s").exitedWith(0);
+    muster("join", unit, "--trust", cluster.folder.trust(), "--roster", change).exitedWith(0);
+    muster("carry", old, unit, "--wait=60s").exitedWith(0);
   }
 
   private void start(int unit) throws Exception {

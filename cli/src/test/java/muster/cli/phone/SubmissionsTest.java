@@ -1,8 +1,5 @@
 package muster.cli.phone;
 
-import java.util.Random;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Assertions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -11,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.cli.cluster.ByteSearch;
@@ -27,6 +26,7 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -251,7 +251,9 @@ class SubmissionsTest {
     for (int step = 1; step <= 24; step++) {
       if (step % 6 == 0) {
         Path old = gateway.folder;
-        gateway = new ModelGateway(temp, step, Patrol.roster(false), Patrol.serve(temp.resolve("forms")), () -> NOW);
+        gateway =
+            new ModelGateway(
+                temp, step, Patrol.roster(false), Patrol.serve(temp.resolve("forms")), () -> NOW);
         gateway.add("a");
         InheritedForms.pass(old, gateway.folder, Assertions::fail);
         logs.add(gateway.unit.log);
@@ -260,12 +262,22 @@ class SubmissionsTest {
         }
       }
       int amount = 1 + random.nextInt(2);
-      form = form.edit("id" + step, "depot=d" + random.nextInt(2), "waybill=W" + random.nextInt(2), "amount=" + amount, "remark=" + random.nextInt(2));
+      form =
+          form.edit(
+              "id" + step,
+              "depot=d" + random.nextInt(2),
+              "waybill=W" + random.nextInt(2),
+              "amount=" + amount,
+              "remark=" + random.nextInt(2));
       versions.add(form);
       send(form);
 
       Query sums = new Query.Values(Keys.all("supply"), Page.FIRST);
-      assertThat(PhoneStory.merge(sums, gateway.unit.roster(), logs).stream().mapToInt(sum -> ((Result.Sum) sum).total().intValueExact()).sum()).isEqualTo(amount);
+      assertThat(
+              PhoneStory.merge(sums, gateway.unit.roster(), logs).stream()
+                  .mapToInt(sum -> ((Result.Sum) sum).total().intValueExact())
+                  .sum())
+          .isEqualTo(amount);
       for (String kind : List.of("supply", "remark")) {
         Query doubts = new Query.Doubts(Keys.all(kind), Page.FIRST);
         assertThat(PhoneStory.merge(doubts, gateway.unit.roster(), logs)).isEmpty();

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a file, read once and in order. */
 public interface Table extends Closeable {
   /**
-   * What people write for none, with any punctuation ({@code ~}), and what a spreadsheet leaves of a long number or a failed formula.
+   * What people write for none, with any punctuation ({@code ~}), and what a spreadsheet leaves of
+   * a long number or a failed formula.
    */
   Pattern NO_NAME =
       Pattern.compile(

@@ -1,11 +1,11 @@
 package muster.hub.index;
 
-import muster.proof.merge.Withdrawals;
-import muster.proof.merge.UnseenAdds;
 import java.util.Optional;
 import java.util.function.Predicate;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.UnseenAdds;
+import muster.proof.merge.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,8 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
                 own,
                 old ->
                     Withdrawals.isMendedBy(source.read(old.address()), record)
-                        && (wasThereOrACopy(old, covers, own) || mends(old, covers, steps - 1, own)));
+                        && (wasThereOrACopy(old, covers, own)
+                            || mends(old, covers, steps - 1, own)));
     return steps > 0
         && !record.supersedes().isEmpty()
         && verdicts

@@ -101,11 +101,14 @@ final class RecordDoubts {
           .remembering(
               new VoidTwin(add.address()),
               own ->
-                  own.tracer()
+                  own
+                      .tracer()
                       .firstOnEachSegment(
                           add.series(),
                           name,
-                          one -> one.amount().equals(add.amount()) && own.statusByItself(one) == Status.VOID)
+                          one ->
+                              one.amount().equals(add.amount())
+                                  && own.statusByItself(one) == Status.VOID)
                       .stream()
                       .findAny())
           .isPresent();

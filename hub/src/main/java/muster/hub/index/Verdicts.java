@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.merge.Withdrawals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +12,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Restatement;
+import muster.proof.merge.Withdrawals;
 import org.jspecify.annotations.Nullable;
 
 /**

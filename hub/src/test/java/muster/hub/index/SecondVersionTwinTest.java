@@ -1,20 +1,20 @@
 package muster.hub.index;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import muster.proof.log.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -169,7 +169,9 @@ class SecondVersionTwinTest {
       RandomLogs logs = new RandomLogs(seed);
       Roster roster = logs.upTo(0).roster();
       List<Log> all = new ArrayList<>();
-      roster.units().stream().limit(3).forEach(unit -> all.add(new Log(unit.id(), List.of(), List.of())));
+      roster.units().stream()
+          .limit(3)
+          .forEach(unit -> all.add(new Log(unit.id(), List.of(), List.of())));
       List<RecordId> ids = new ArrayList<>();
       Index index = logs.index(new MemoryHome());
       for (int step = 0; step < 24; step++) {
@@ -191,9 +193,13 @@ class SecondVersionTwinTest {
 
   private static FieldRecord mendingOrCount(RandomLogs logs, List<RecordId> ids) {
     List<RecordId> some =
-        Stream.generate(() -> logs.pick(ids)).limit(ids.isEmpty() ? 0 : logs.random.nextInt(3)).distinct().toList();
+        Stream.generate(() -> logs.pick(ids))
+            .limit(ids.isEmpty() ? 0 : logs.random.nextInt(3))
+            .distinct()
+            .toList();
     boolean isCount = logs.random.nextInt(9) == 0;
-    List<Entry> covers = some.stream().map(id -> new Entry(id.unit(), id.position() + 1, id.root())).toList();
+    List<Entry> covers =
+        some.stream().map(id -> new Entry(id.unit(), id.position() + 1, id.root())).toList();
     return FieldRecord.of(
         KEY.kind(),
         logs.random.nextInt(9) == 0 ? "b" : KEY.text(),

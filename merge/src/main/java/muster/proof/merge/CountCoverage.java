@@ -39,7 +39,8 @@ final class CountCoverage {
     }
     facts = records.newTable();
     sum.standing()
-        .filter(one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || mends(one) || isListed(one)))
+        .filter(one ->
+            one.record().op() == Op.ADD && (wasThereOrACopy(one) || mends(one) || isListed(one)))
         .forEach(one -> facts.add(LookupKey.ofFact(one)));
   }
 
@@ -69,10 +70,12 @@ final class CountCoverage {
     boolean[] found = {false};
     sum.standing()
         .filter(one -> one.record().op() == Op.ADD)
-        .filter(one ->
-            steps == 0 ? wasThereOrACopy(one) : mending.get(LookupKey.of(one.id())) == steps)
+        .filter(
+            one -> steps == 0 ? wasThereOrACopy(one) : mending.get(LookupKey.of(one.id())) == steps)
         .flatMap(one ->
-            sum.frontier().superseding(one).filter(by -> Withdrawals.isMendedBy(one.record(), by.record())))
+            sum.frontier()
+                .superseding(one)
+                .filter(by -> Withdrawals.isMendedBy(one.record(), by.record())))
         .filter(by -> !mends(by))
         .forEach(by -> {
           mending.put(LookupKey.of(by.id()), steps + 1L);

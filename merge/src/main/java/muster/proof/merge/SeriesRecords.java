@@ -1,12 +1,12 @@
 package muster.proof.merge;
 
-import muster.proof.crypto.Hash;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;

@@ -97,7 +97,8 @@ public final class UnseenAdds {
     Predicate<PlacedRecord> sameAgain =
         one -> {
           Hash fact = LookupKey.ofFact(one);
-          return coverage.mends(one) || (firstCovered.has(fact)
+          return coverage.mends(one)
+              || (firstCovered.has(fact)
                   && records.at(firstCovered.get(fact)).amount().equals(one.amount()))
               || (known.has(fact) && !unclear.has(fact));
         };

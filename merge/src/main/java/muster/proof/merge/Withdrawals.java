@@ -30,12 +30,16 @@ public final class Withdrawals {
         && new BigInteger(by.valueText()).negate().equals(new BigInteger(add.valueText()));
   }
 
-  /** Whether it adds 0 in another's place or for a phone's files, and so is no report of how a sum stands. */
+  /**
+   * Whether it adds 0 in another's place or for a phone's files, and so is no report of how a sum
+   * stands.
+   */
   public static boolean reportsNothing(FieldRecord record, QueryVersion version) {
     return version != QueryVersion.V1
         && record.op() == Op.ADD
         && record.valueText().equals("0")
-        && (!record.supersedes().isEmpty() || (FileCarriers.hasId(record.requestId()) && !record.details().name().isEmpty()));
+        && (!record.supersedes().isEmpty()
+            || (FileCarriers.hasId(record.requestId()) && !record.details().name().isEmpty()));
   }
 
   /** Whether an add that supersedes another tells of the same delivery, since it keeps its time. */
