@@ -122,7 +122,7 @@ public final class EraseCommand extends SigningCommand {
     List<KeysToErase.Named> all = new ArrayList<>(keys);
     List<String> undecided = new ArrayList<>();
     for (KeysToErase.Named other :
-        Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys))) {
+        Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys, output))) {
       if (covered.contains(other.hashed()) || (lookAlikes != null && lookAlikes)) {
         all.add(other);
       } else if (lookAlikes == null) {

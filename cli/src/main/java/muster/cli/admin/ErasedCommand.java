@@ -101,7 +101,7 @@ public final class ErasedCommand implements Callable<Integer> {
 
   private List<String> inTheClear(List<KeysToErase.Named> keys) throws IOException {
     try {
-      return Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys));
+      return Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys, output));
     } catch (ApiException e) {
       if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
         throw e;

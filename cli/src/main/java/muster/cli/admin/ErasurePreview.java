@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.api.Words;
 import muster.api.secret.ProtectedJson;
+import muster.cli.Output;
+import muster.cli.read.Hubs;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
@@ -62,11 +64,25 @@ record ErasurePreview(
   }
 
   /**
+   * Brings the hub's plain reads up to all that is saved, or else warns that they may lack some.
+   */
+  private static void catchUp(HubClient hub, Output output) throws IOException {
+    if (Hubs.currentFrontier(hub) == null) {
+      output.progress(
+          "warning: this hub cannot prove that it is complete, so it may lack other spellings and plain records of those keys.");
+    }
+  }
+
+  /**
    * The other spellings of those keys that the hub has records of. It reads the whole history of
    * each spelling of their kinds, since a doubt names no look-alike that has been settled.
    */
-  static List<KeysToErase.Named> lookAlikes(HubClient hub, List<KeysToErase.Named> keys)
-      throws IOException {
+  static List<KeysToErase.Named> lookAlikes(
+      HubClient hub, List<KeysToErase.Named> keys, Output output) throws IOException {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    catchUp(hub, output);
     Set<KeysToErase.Named> folded =
         keys.stream().map(KeysToErase.Named::folded).collect(Collectors.toSet());
     Set<KeysToErase.Named> found = new LinkedHashSet<>(keys);
@@ -78,7 +94,7 @@ record ErasurePreview(
           }
         };
     Set<String> kinds = folded.stream().map(KeysToErase.Named::kind).collect(Collectors.toSet());
-    for (String kind : keys.isEmpty() ? List.<String>of() : hub.allKinds(ReadOptions.RECENT)) {
+    for (String kind : hub.allKinds(ReadOptions.RECENT)) {
       if (kinds.contains(Spelling.fold(kind))) {
         forEach(hub, wholeHistoryOf(kind), note);
       }
@@ -94,7 +110,9 @@ record ErasurePreview(
   /**
    * Those of the keys that have a value or a file in the clear, under any kind that orders match.
    */
-  static List<String> inTheClear(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
+  static List<String> inTheClear(HubClient hub, List<KeysToErase.Named> keys, Output output)
+      throws IOException {
+    catchUp(hub, output);
     List<String> found = new ArrayList<>();
     for (KeysToErase.Named key : underMatchingKinds(hub, keys)) {
       if (allResults(hub, Question.historyOf(key.kind(), key.key())).stream()

@@ -104,6 +104,32 @@ class EraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void anOrderWaitsForAHubThatLacksASavedLookAlike() throws IOException {
+    String line = "{'kind':'casualty','key':'%s','op':'set','value':'Jane'}";
+    site.append("u0", "60s", line.formatted("C-1")).exitedWith(0);
+    site.total("h2");
+    site.stop("h2");
+    site.append("u0", "60s", line.formatted("c-1")).exitedWith(0);
+    site.stop("h0", "h1");
+    site.start("h2");
+    ApiProxy.Route route =
+        request -> {
+          if (request.toString().contains("fresh_ms") && site.runningHubs() == 1) {
+            site.start("h0").total("h2");
+          }
+          return site.dir("h2");
+        };
+
+    try (var proxy = new ApiProxy(root, route)) {
+      assertThat(
+              muster("erase", proxy.access, "--kind=casualty", "--key=C-1", "--dry-run")
+                  .exitedWith(2)
+                  .err())
+          .contains("casualty:c-1");
+    }
+  }
+
+  @Test
   void anExpiryErasesOldRecordsAndNoOldExportBringsThemBack() throws IOException {
     Written old = write("C-1", System.currentTimeMillis() - Duration.ofDays(31).toMillis());
     Written recent = write("C-1", System.currentTimeMillis() - Duration.ofDays(29).toMillis());
