@@ -30,7 +30,10 @@ From one hub, a partition and a withholding liar look the same. So the unit must
 | Keep both links, and give the next hub 4 KiB | Kept. The longest wait in the same run was 1.7 s |
 | Keep the old link for 15 s after the first save | At six tenths of the link the next hub could never catch up, and both lagged. The link now lasts only while the next hub gains |
 
-All figures are from the timed simulator, one seed each.
+`AcceptingTest.aUnitWithNoRoomToSendEverythingTwiceGetsFreeOfAHubThatOnlyAccepts` depends on its seed. Its first case passed one of seeds 4 to 11 on `b8a09568`, and one after the changes to pacing that followed.
+The unit always gets free, but by doubling waits, so only after 42 to 74 s. It has then mostly not caught up by the test's end.
+
+The table's figures are from the timed simulator, one seed each.
 
 These changes shifted the timing of `PhotosTest`, whose unit then went home in the middle of an upload, and flooded its thin link. The build before had a save of 2.0 s too, at another seed.
 A unit now makes no dial by choice while it uploads.

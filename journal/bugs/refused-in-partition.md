@@ -12,8 +12,11 @@ Status: open
 - [A hub accepted only what it could push](nearly-cut-off-hub-accepts-nothing.md), and its answers waited for the pacer. That also matters on a busy machine,
   where a hub takes its own pauses for a long, thin link. Traces show hubs pacing links of 160 Mbit/s at 10 kB/s for 20 s.
 - [A unit waited at a mute hub](mute-hub.md). The failure of `eclipse.json` fits this, since `u45` waited 25 s while `h45` discarded records. That real run was not traced.
+- [A node that was short of CPU underrated its uplink](starved-node-underrates-its-uplink.md).
+- [A hub refused samples as busy](samples-refused-as-busy.md).
+- [A quiet unit's records waited if they took two batches](quiet-units-two-batches-wait-for-peers.md).
 
-**Runs on real processes.** These are all that were made. Other work shared the cores, with a load of 80 to 560 on a machine of 32.
+**Runs on real processes.** The two tables have all that were made. In the first, other work shared the cores, with a load of 80 to 560 on a machine of 32.
 `island-lost.json` had `--crashes 4 --liars 0`. Build `de64d38e` has none of the fixes.
 
 | Scenario | Build | Cores | Result |
@@ -37,10 +40,34 @@ Status: open
   In the first run that passed, those figures were 0.5 and 0.1.
 - With `--slow 2`, the protocol's thread of `h0` was 11 s behind when the partition began. The busiest unit had not cleared its backlog when it was destroyed, 10 s later.
 
+**Later runs.** Build `b8a09568` has only the first three fixes. "Pacer" adds the next two. "Fixed" has all six, and is `969c0d49` but for a wider renewal of credit and unrelated changes.
+On ten cores, builds and tests shared the cores in most runs. `satellite-catch-up.json` had `--crashes 2 --liars 0`. No run lost a record or gave a wrong answer.
+
+| Scenario | Build | Cores | Result |
+|---|---|---|---|
+| `twelve-lost` | `b8a09568` | 32, lightly loaded | Pass, three times |
+| `island-lost` | `b8a09568` | 32, lightly loaded | Pass |
+| `island-lost`, `smoke`, `satellite-catch-up` | `b8a09568` | 10 | Pass, once each |
+| `twelve-lost` | `b8a09568` | 10 | 1 `refused_in_partition` |
+| `island-lost` | `b8a09568`, with tracing | 3, on purpose | 23 `refused_in_partition` |
+| `split` | `b8a09568` | 10 | 79 `refused_in_partition`, 41 `not_saved`, 40 `not_proved` |
+| `crowd-small` | `b8a09568` | 10 | 2,122 `not_saved` |
+| `island-lost` | Pacer | 10 | Pass |
+| `island-lost` | Fixed | 10, half taken by others | Pass, three times |
+| `twelve-lost` | Fixed | 10 | 2 `refused_in_partition` |
+| `split --slow 3` | Fixed | 10 | Pass |
+| `one-machine-peak --slow 4 --until 30` | Fixed | 10 | Pass |
+| `twelve-lost --slow 3` | Fixed | 10, 42% taken by others | 2 `refused_in_partition` |
+
+- In the five failures at real speed the cores were full. A hub got 0.15 to 0.4 of a core, and its protocol's thread 0.03 to 0.1, and lagged by seconds.
+  In `twelve-lost` at least one unit that failed was over 1,000 records behind when the partition began. We did not follow the quiet units of `split` from hub to hub.
+- With the fixes, none of the 30 starved hubs of `twelve-lost` cut its uplink below the first guess in the first 30 s. Before, three of the first four did, to as little as 86 kB/s.
+
 **What is left.**
 
-- Not all the violations are of writes. In `island-lost.json`, `h4` also refused samples as busy. It takes 256 at once, was asked for 8 a second, and each took 39 s.
-- A hub or a unit that is short of CPU still underrates its uplink, and takes many round trips to correct that.
-- No scenario has passed ten times in a row.
+- **The last row is not explained.** From second 15 to 30 no hub lagged by more than 8 ms. Yet `u0` had about 55 records accepted every 1 to 4 s until second 25, and the quiet `u74` had none between seconds 23 and 36.
+  Both units moved on at the same few moments, and their process got 0.5 of its two full cores. So its threads may have stalled, but nothing records that, nor a unit's pace or moves.
+- A unit's credit is 32 KiB and 0.8 s of its rate. At a hub that answers after 3 s, a busy unit sent only about 35 records for each answer.
+- No scenario has passed ten times in a row, and `crowd-small` has not been run with the fixes.
 
-**Test.** None for what is left, which has shown only on starved real processes.
+**Test.** None for what is left, which has shown only on real processes on full cores.
