@@ -8,9 +8,11 @@ Status: fixed
 
 **Cause.** The gateway asked whether the filled value was empty, and not whether its questions were answered.
 
-**Fix.** A `set` or an `add` is not made if its value names questions and all are blank, in groups and repeats too.
+**Fix.** If all its answers are blank, an `add` is not made, nor a `set` with no content. A `set` with fixed content is written, and ends none of the phone's reports.
 
-**Test.** `FormRulesTest.whatSurroundsBlankAnswersIsNoReport`.
+The first fix made no such `set` at all, and a review found that worse. `{"state": "closed", "why": "{why}"}` has the same shape, so a closure with no reason was dropped and told 201.
+Comparing with the phone's standing report would take a search of the log, and cannot be done for a protected kind.
 
-**Cost.** `{"state": "closed", "why": "{why}"}` has the same shape, so it too makes no record without a reason. Such a rule must name a required answer.
-Leaving the questions of the key out of the test was rejected, since it would close that way out.
+**Test.** `FormRulesTest.blankAnswersMakeAReportOnlyBesideFixedContent` and `SubmissionsTest.fixedContentBesideBlankAnswersIsHeardAndEndsNoReport`.
+
+**Cost.** Such a report contests its phone's earlier one, which gives no go. A later report with an answer ends that.

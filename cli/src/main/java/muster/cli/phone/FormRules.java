@@ -56,6 +56,7 @@ final class FormRules {
    * @param time null unless a question gives it
    * @param value null if the answer is blank, so that there are only files
    * @param files by the names that the phone gave them
+   * @param isUnanswered whether its value has only what the rule puts around blank answers
    */
   record Fact(
       String kind,
@@ -64,7 +65,7 @@ final class FormRules {
       String name,
       @Nullable AnsweredTime time,
       @Nullable String value,
-      List<String> files) {
+      List<String> files, boolean isUnanswered) {
     Target target() {
       return new Target(kind, key, op);
     }
@@ -74,7 +75,7 @@ final class FormRules {
       List<String> all = Stream.concat(files.stream(), other.files.stream()).distinct().toList();
       require(all.size() <= Attachment.MAX_IN_A_RECORD, "a record may have 64 files");
       boolean isFirst = other.time == null || (time != null && time.millis <= other.time.millis);
-      return new Fact(kind, key, op, name, isFirst ? time : other.time, sum, all);
+      return new Fact(kind, key, op, name, isFirst ? time : other.time, sum, all, false);
     }
 
     private BigInteger amount() {
@@ -221,7 +222,7 @@ final class FormRules {
                   name(rule, turn),
                   time(rule.time, turn, zoneOf(filled, rule.op)),
                   json == null && rule.op == Op.LOG ? "null" : json,
-                  files));
+                  files, isUnanswered(rule, turn)));
         }
       }
     }
@@ -260,7 +261,7 @@ final class FormRules {
     List<Fact> merged = new ArrayList<>(facts);
     merged.set(
         facts.indexOf(entry),
-        new Fact(entry.kind, entry.key, entry.op, entry.name, entry.time, entry.value, files));
+        new Fact(entry.kind, entry.key, entry.op, entry.name, entry.time, entry.value, files, entry.isUnanswered));
     merged.removeIf(isSpare);
     return merged;
   }
@@ -373,14 +374,22 @@ final class FormRules {
     return Table.tidy(typed);
   }
 
-  /** Null if the answers are blank. The rest of a template is no report, and would wipe one. */
-  private @Nullable String json(Rule rule, FormNode turn) {
-    boolean hasAll = rule.value.isMissingNode();
-    JsonNode value = hasAll ? turn.answer(rule.each) : fill(rule.value, turn);
+  /** Whether a rule's value names questions, and none of them is answered. */
+  private boolean isUnanswered(Rule rule, FormNode turn) {
     List<String> asked =
-        hasAll ? List.of(rule.each) : questionsIn(rule.value).map(form::pathNamed).toList();
-    if (value.isMissingNode()
-        || (rule.op != Op.LOG && !asked.isEmpty() && asked.stream().allMatch(turn::isBlank))) {
+        rule.value.isMissingNode() ? List.of(rule.each) : questionsIn(rule.value).map(form::pathNamed).toList();
+    return !asked.isEmpty() && asked.stream().allMatch(turn::isBlank);
+  }
+
+  private static boolean hasContent(JsonNode value) {
+    return (!value.isNull() && !value.asText().isBlank()) || value.valueStream().anyMatch(FormRules::hasContent);
+  }
+
+  /** Null if blank answers leave no amount, or a report that says nothing. */
+  private @Nullable String json(Rule rule, FormNode turn) {
+    JsonNode value = rule.value.isMissingNode() ? turn.answer(rule.each) : fill(rule.value, turn);
+    boolean needsAnswer = rule.op == Op.ADD || (rule.op == Op.SET && !hasContent(value));
+    if (value.isMissingNode() || (needsAnswer && isUnanswered(rule, turn))) {
       return null;
     }
     return CanonicalJson.of(rule.op == Op.ADD ? amount(value) : value.toString());

@@ -254,6 +254,10 @@ final class SubmissionRecords {
       // It was made at any time up to now, so it ends no report, and only a later one ends it.
       return new Device(number, 0, form.arrivedMillis());
     }
+    if (fact.isUnanswered()) {
+      // Its fixed content may be a closure, or say nothing. So it is heard, and ends no report.
+      return new Device(number, 0, form.clockMillis());
+    }
     long clockMillis = original.madeMillis(fact);
     if (fact.time() != null && fact.time().isDate() && form.finishedMillis() != null) {
       clockMillis += withinDay(original.clockMillis() - clockMillis);

@@ -112,7 +112,7 @@ class FormRulesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          set | {'state': '{area/name}', 'by': 'patrol'} | 0
+          set | {'state': 'closed', 'by': '{area/name}'} | 1
           set | {'deck': {'state': '{area/name}'}}       | 0
           set | '{area/name} {area/name}'                | 0
           set | ['{area/name}']                          | 0
@@ -122,7 +122,7 @@ class FormRulesTest {
           set | {'state': '{area/name}', 'at': '{end}'}  | 1
           log | {'state': '{area/name}'}                 | 1
           """)
-  void whatSurroundsBlankAnswersIsNoReport(String op, String value, int records)
+  void blankAnswersMakeAReportOnlyBesideFixedContent(String op, String value, int records)
       throws IOException {
     String rule = ",{'kind': 's', 'key': 'x', 'op': '%s', 'value': %s}".formatted(op, value);
     assertThat(facts(WHOLE + rule, FILLED.replace("$1 {beds}", " "))).hasSize(1 + records);

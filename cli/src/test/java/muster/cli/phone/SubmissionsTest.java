@@ -121,6 +121,19 @@ class SubmissionsTest {
   }
 
   @Test
+  void fixedContentBesideBlankAnswersIsHeardAndEndsNoReport() throws IOException {
+    send(Patrol.of("1", "road=R", "state=restricted", finished(-2)));
+    Path rules = temp.resolve("forms/patrol.json");
+    Files.writeString(rules, Files.readString(rules).replace("{state}", "closed\", \"why\": \"{remark}"));
+
+    send(Patrol.of("2", "road=R", finished(-1)));
+    assertThat(heard("R")).containsExactly("restricted", "closed");
+
+    send(Patrol.of("3", "road=R", "remark=flood", finished(0)));
+    assertThat(heard("R")).containsExactly("closed");
+  }
+
+  @Test
   void aRetryUnderNewRulesWritesOnlyWhatTheyChange() throws IOException {
     Patrol form = Patrol.of("1", "road=R", "state=open", "depot=d", "amount=1", finished(0));
     send(form);
