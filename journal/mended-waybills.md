@@ -21,3 +21,6 @@ and the second kept the old number from its true owner. Now the new amount super
 
 `PhoneStory` had no counts, never used a number twice, and chose a form's gateways when it was filled in. The plot `STOCKTAKING` has all three moves.
 Before the fix, 17 of its first 30 stories failed.
+
+Then 8 of 500 new stories failed. In the four that were read, the model was wrong: it took a delivery that was withdrawn before a count, and brought back after it, for new goods.
+Its form was filled in before the count, so the goods were on the shelf.

@@ -65,7 +65,8 @@ final class FormRules {
       String name,
       @Nullable AnsweredTime time,
       @Nullable String value,
-      List<String> files, boolean isUnanswered) {
+      List<String> files,
+      boolean isUnanswered) {
     Target target() {
       return new Target(kind, key, op);
     }
@@ -222,7 +223,8 @@ final class FormRules {
                   name(rule, turn),
                   time(rule.time, turn, zoneOf(filled, rule.op)),
                   json == null && rule.op == Op.LOG ? "null" : json,
-                  files, isUnanswered(rule, turn)));
+                  files,
+                  isUnanswered(rule, turn)));
         }
       }
     }
@@ -261,7 +263,15 @@ final class FormRules {
     List<Fact> merged = new ArrayList<>(facts);
     merged.set(
         facts.indexOf(entry),
-        new Fact(entry.kind, entry.key, entry.op, entry.name, entry.time, entry.value, files, entry.isUnanswered));
+        new Fact(
+            entry.kind,
+            entry.key,
+            entry.op,
+            entry.name,
+            entry.time,
+            entry.value,
+            files,
+            entry.isUnanswered));
     merged.removeIf(isSpare);
     return merged;
   }
@@ -377,12 +387,15 @@ final class FormRules {
   /** Whether a rule's value names questions, and none of them is answered. */
   private boolean isUnanswered(Rule rule, FormNode turn) {
     List<String> asked =
-        rule.value.isMissingNode() ? List.of(rule.each) : questionsIn(rule.value).map(form::pathNamed).toList();
+        rule.value.isMissingNode()
+            ? List.of(rule.each)
+            : questionsIn(rule.value).map(form::pathNamed).toList();
     return !asked.isEmpty() && asked.stream().allMatch(turn::isBlank);
   }
 
   private static boolean hasContent(JsonNode value) {
-    return (!value.isNull() && !value.asText().isBlank()) || value.valueStream().anyMatch(FormRules::hasContent);
+    return (!value.isNull() && !value.asText().isBlank())
+        || value.valueStream().anyMatch(FormRules::hasContent);
   }
 
   /** Null if blank answers leave no amount, or a report that says nothing. */

@@ -219,7 +219,7 @@ final class PhoneStory {
     }
   }
 
-  /** The shelf holds what has been reported so far. */
+  /** The shelf holds what has been reported so far, even if an edit has withdrawn it by mistake. */
   private void count(String depot) {
     if (gatewaysDiffer()) {
       return;
@@ -243,7 +243,7 @@ final class PhoneStory {
             Details.NONE.withCount(Count.covering(ends))));
     Map<String, Integer> seen = new HashMap<>();
     sendings.stream()
-        .filter(of -> delivers(of.current(), depot))
+        .filter(of -> of.taken.stream().anyMatch(each -> delivers(each.version.form, depot)))
         .forEach(of -> seen.put(of.id(), of.taken.size()));
     versionsAtCount.put(depot, seen);
     told.add("count " + depot);
@@ -668,7 +668,9 @@ final class PhoneStory {
     return versions != null
         && of.atAllGateways().size() == 1
         && of.taken.size() - versions <= UnseenAdds.MAX_RENAMINGS
-        && of.taken.stream().skip(versions).allMatch(each -> delivers(each.version.form, depot));
+        && of.taken.stream()
+            .skip(versions - 1L)
+            .allMatch(each -> delivers(each.version.form, depot));
   }
 
   private void checkNotesHideAll() throws IOException {

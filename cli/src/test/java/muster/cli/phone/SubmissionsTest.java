@@ -124,7 +124,8 @@ class SubmissionsTest {
   void fixedContentBesideBlankAnswersIsHeardAndEndsNoReport() throws IOException {
     send(Patrol.of("1", "road=R", "state=restricted", finished(-2)));
     Path rules = temp.resolve("forms/patrol.json");
-    Files.writeString(rules, Files.readString(rules).replace("{state}", "closed\", \"why\": \"{remark}"));
+    Files.writeString(
+        rules, Files.readString(rules).replace("{state}", "closed\", \"why\": \"{remark}"));
 
     send(Patrol.of("2", "road=R", finished(-1)));
     assertThat(heard("R")).containsExactly("restricted", "closed");
