@@ -98,7 +98,7 @@ final class ImportTurn {
       return takeBack(target);
     }
     if (request.sheet == null) {
-      return takeBack(Objects.requireNonNull(file).findIn(known, request));
+      return takeBack(Objects.requireNonNull(file).findIn(known, request, own.unit()));
     }
     List<KnownImport> heads = known.headsOf(request.kind, request.sheet);
     KnownImport current = heads.isEmpty() || heads.getLast().undoes() ? null : heads.getLast();

@@ -11,6 +11,7 @@ import muster.proof.log.SheetVersion;
 import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProtectedImportsTest extends OnAnImportSite {
@@ -62,6 +63,33 @@ class ProtectedImportsTest extends OnAnImportSite {
     assertThat(heir.load(amounts, "add --separate --hub").changed()).isFalse();
     assertThat(heir.refusal(notes, "log --separate --hub")).contains("--replaces " + id);
     assertThat(site.sureValues()).isEqualTo("C-1=100 C-2=1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add, 0", "add, 2", "log, 0", "log, 2", "set, 0", "set, 2"})
+  void aSuccessorTakesAnImportBackByItsFile(String op, int keep) throws IOException {
+    protect();
+    TableFile file = site.table(ONE_PERSON);
+    String id = u0.load(file, op).id();
+    SiteUnit heir = site.carry(u0, keep);
+
+    assertThat(heir.load(file, op + " --undo --hub").replaced()).isEqualTo(id);
+
+    assertThat(site.sureValues()).doesNotContain("=1");
+    assertThat(heir.refusal(file, op + " --undo --hub")).contains("nothing to undo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "log"})
+  void aSuccessorAsksForTheIdIfTheHiddenCellsMayBeOthers(String op) throws IOException {
+    protect();
+    String id = u0.load(site.table("list.csv", ONE_PERSON), op).id();
+    SiteUnit heir = site.carry(u0, 0);
+    TableFile edited = site.table("list.csv", "k,v,name~C-1,100,Bina");
+
+    assertThat(heir.refusal(edited, op + " --undo --hub"))
+        .contains("--replaces", id)
+        .doesNotContain("nothing to undo");
   }
 
   @Test
