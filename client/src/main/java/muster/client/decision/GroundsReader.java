@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.api.Names;
 import muster.api.TokenGrant;
 import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
@@ -29,6 +31,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all that a decision needs at one frontier of one hub, and checks the proof. */
@@ -59,11 +62,18 @@ final class GroundsReader {
   private final OwnKnowledge known;
   private final Checker checker;
 
+  /** The ids of this unit and of those whose name it took, by the names that a hub knows. */
+  private final Map<String, Long> holders = new LinkedHashMap<>();
+
   GroundsReader(HubReads hub, Terms terms, OwnKnowledge known, Checker checker) {
     this.hub = hub;
     this.terms = terms;
     this.known = known;
     this.checker = checker;
+    UnitInfo self = known.folder().self();
+    Names names = new Names(known.folder().roster());
+    holders.put(self.name(), self.id());
+    names.roster().predecessors(self.id()).forEach(id -> holders.put(names.unit(id), id));
   }
 
   /**
@@ -142,7 +152,7 @@ final class GroundsReader {
     return new ProofFile(file.proof(), reads);
   }
 
-  /** A restored unit's outbox does not know the refs that it skipped. */
+  /** A restored unit's outbox does not know the refs that it skipped, nor a successor's those of its earlier keys. */
   private List<Evidence> searchesForRef(Hash proof) throws IOException {
     if (terms.takes().isEmpty()) {
       return List.of();
@@ -150,7 +160,7 @@ final class GroundsReader {
     List<Evidence> searches = new ArrayList<>();
     try {
       for (String id : Take.everyIdOf(terms.ref())) {
-        searches.add(search(proof, Keys.all(Decision.KIND), id));
+        searches.addAll(search(proof, Keys.all(Decision.KIND), id));
       }
       return searches;
     } catch (ApiException e) {
@@ -166,7 +176,7 @@ final class GroundsReader {
     terms.items().forEach(item -> kinds.add(item.keys().kind()));
     for (String kind : kinds) {
       for (String start : Take.everyStartOf(terms.ref())) {
-        searches.add(search(proof, Keys.all(kind), start));
+        searches.addAll(search(proof, Keys.all(kind), start));
       }
     }
     return searches;
@@ -201,10 +211,14 @@ final class GroundsReader {
     }
   }
 
-  private Evidence search(Hash proof, Keys keys, String requestId) throws IOException {
-    String self = known.folder().self().name();
+  private List<Evidence> search(Hash proof, Keys keys, String requestId) throws IOException {
     String key = keys.exact() ? keys.text() : null;
-    return signed(Question.of(new Question.RequestedOn(keys.kind(), key, self, requestId)), proof);
+    List<Evidence> found = new ArrayList<>();
+    for (String holder : holders.keySet()) {
+      found.add(
+          signed(Question.of(new Question.RequestedOn(keys.kind(), key, holder, requestId)), proof));
+    }
+    return found;
   }
 
   private Evidence signed(Question question, Hash proof) throws IOException {
@@ -292,6 +306,6 @@ final class GroundsReader {
   }
 
   private Reading ask(Question question, ReadOptions options) throws IOException {
-    return new AskedQueries(hub, _ -> known.folder().self().id()).ask(question, null, options);
+    return new AskedQueries(hub, name -> Objects.requireNonNull(holders.get(name))).ask(question, null, options);
   }
 }
