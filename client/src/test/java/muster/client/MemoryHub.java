@@ -18,11 +18,13 @@ import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.HubReads;
+import muster.client.read.KeyState;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecentIntake;
 import muster.client.read.ShownRecord;
+import muster.client.read.WantedKey;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
@@ -228,6 +230,20 @@ public final class MemoryHub implements HubReads {
   @Override
   public List<String> allKinds(ReadOptions options) {
     throw new UnsupportedOperationException("Its token may read decisions");
+  }
+
+  @Override
+  public List<KeyState> recordKeys(Hash clusterId, List<WantedKey> wanted) {
+    return wanted.stream()
+        .<KeyState>map(one ->
+            new KeyState.Held(
+                view().branches().stream()
+                    .flatMap(branch -> branch.records().stream())
+                    .map(FieldRecord::recordKey)
+                    .filter(key -> key != null && key.hash().equals(one.keyHash()))
+                    .findAny()
+                    .orElseThrow()))
+        .toList();
   }
 
   @Override

@@ -374,6 +374,7 @@ public final class HubClient implements HubReads {
    *
    * @throws IOException also if a key is withheld or false
    */
+  @Override
   public List<KeyState> recordKeys(Hash cluster, List<WantedKey> wanted) throws IOException {
     return connection.atAny(hub -> new KeyRequests(hub).checked(cluster, wanted));
   }

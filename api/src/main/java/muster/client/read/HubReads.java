@@ -40,6 +40,11 @@ public interface HubReads {
     return RecordOpener.NONE;
   }
 
+  /** See {@link HubClient#recordKeys}. */
+  default List<KeyState> recordKeys(Hash cluster, List<WantedKey> wanted) throws IOException {
+    throw new IOException("This hub gives no record keys.");
+  }
+
   /** Throws if the hub gives no reply. */
   void ping() throws IOException;
 }

@@ -5,18 +5,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.client.outbox.CarriedLog.Original;
 import muster.client.outbox.Outbox;
-import muster.client.sheet.Importer;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +32,7 @@ final class MisleadingCopies {
   /** The identities of the originals that would each be the last word on a series. */
   private final Map<Series, Set<RecordId>> lastWords = new HashMap<>();
 
-  /** The identities of each part's rows, saved or to be copied. */
-  private final Map<Hash, Set<RecordId>> rows = new HashMap<>();
+  private final CarriedSheets sheets = new CarriedSheets();
 
   /** The saved log's last words on those series, if the old log does not have them. */
   private final Map<Series, Last> unseen = new HashMap<>();
@@ -50,11 +46,9 @@ final class MisleadingCopies {
   /** Takes each record that is to be copied. */
   void survey(Original original) {
     FieldRecord record = original.record();
-    noteRow(record, original.id());
+    sheets.survey(original);
     if (isLastWord(record)) {
-      lastWords
-          .computeIfAbsent(Series.of(record), _ -> new HashSet<>())
-          .add(identity(record, original.id()));
+      lastWords.computeIfAbsent(Series.of(record), _ -> new HashSet<>()).add(original.identity());
     }
   }
 
@@ -64,9 +58,10 @@ final class MisleadingCopies {
       return;
     }
     saved.visit((record, id) -> {
-      noteRow(record, id);
+      Original held = new Original(id, record);
+      sheets.noteRow(held);
       Set<RecordId> own = isLastWord(record) ? lastWords.get(Series.of(record)) : null;
-      if (own != null && !own.contains(identity(record, id))) {
+      if (own != null && !own.contains(held.identity())) {
         unseen.put(Series.of(record), new Last(id, record.timeMillis(), record.details().sheet()));
       }
     });
@@ -78,14 +73,17 @@ final class MisleadingCopies {
     }
   }
 
-  /** Whether this one may be copied. If not, the notes are told why. */
-  boolean spares(Original original, Consumer<String> notes) {
+  /** Those that may be copied. The notes are told of the others. */
+  Stream<Original> spared(Stream<Original> originals, Consumer<String> notes) {
+    sheets.forget(sheet -> objectionTo(sheet.record()) != null);
+    return sheets.wholeOnly(originals.filter(original -> spares(original, notes)), notes);
+  }
+
+  private boolean spares(Original original, Consumer<String> notes) {
     FieldRecord record = original.record();
     String objection = isLastWord(record) ? objectionTo(record) : null;
     if (objection != null) {
-      notes.accept(
-          "Record %,d, of %s:%s, is not carried, since %s"
-              .formatted(original.id().position(), record.kind(), record.key(), objection));
+      notes.accept(original.notCarried(objection));
     }
     return objection == null;
   }
@@ -104,11 +102,7 @@ final class MisleadingCopies {
             || !sheet.follows().contains(other.sheet.version()))) {
       return "another copy of this unit has imported a version of that sheet. If this one is newer, import it again with --hub.";
     }
-    long found =
-        sheet.parts().stream().mapToLong(part -> rows.getOrDefault(part, Set.of()).size()).sum();
-    return found < Importer.rowsWrittenFor(record)
-        ? "some rows of that sheet are lost. Import its file again with --hub."
-        : null;
+    return null;
   }
 
   /** A phone's reports are ordered by its own clock, and a row counts only through its sheet. */
@@ -118,16 +112,5 @@ final class MisleadingCopies {
             && record.op() == Op.SET
             && record.details().device() == null
             && record.details().row() == null);
-  }
-
-  private void noteRow(FieldRecord record, RecordId id) {
-    SheetRow row = record.details().row();
-    if (row != null) {
-      rows.computeIfAbsent(row.part(), _ -> new HashSet<>()).add(identity(record, id));
-    }
-  }
-
-  private static RecordId identity(FieldRecord record, RecordId id) {
-    return Objects.requireNonNullElse(record.details().origin(), id);
   }
 }

@@ -107,8 +107,8 @@ public final class Rewriter {
     misleading.compareWith(saved);
 
     CarriedLog log = new CarriedLog(disk, old, savedEnd.unit(), from, notes);
-    return (forked ? log.allWithRows() : log.all())
-        .filter(original -> misleading.spares(original, notes))
+    return misleading
+        .spared(forked ? log.allWithRows() : log.all(), notes)
         .map(CarriedLog.Original::copy);
   }
 

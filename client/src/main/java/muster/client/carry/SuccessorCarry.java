@@ -2,31 +2,29 @@ package muster.client.carry;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
-import muster.api.Names;
-import muster.client.decision.CheckedRead;
+import java.util.stream.Stream;
 import muster.client.decision.Dispatcher;
-import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
+import muster.client.outbox.CarriedLog.Original;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.read.Question;
 import muster.client.unit.RowHashes;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.io.disk.FolderLock;
 import muster.proof.crypto.Hash;
-import muster.proof.file.Label;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Report;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -35,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a revoked unit's records past its cut-off to the start of its successor's log. */
 public final class SuccessorCarry {
-  private static final Duration READ_WAIT = Duration.ofSeconds(30);
-
   private final UnitFolder old;
   private final Dispatcher.@Nullable HubOpener hub;
   private final Consumer<String> notes;
@@ -99,8 +95,7 @@ public final class SuccessorCarry {
       }
       RowHashes hashes = new RowHashes(old.disk(), cutOff.size(), folder.key(), folder.roster());
       Iterator<FieldRecord> copies =
-          new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), notes)
-              .withoutRetries(firstUses -> readStanding(successor, cutOff, firstUses))
+          originals(outbox, successor, cutOff)
               .map(original -> copyOf(original, cutOff, folder.roster()))
               .map(hashes::hideIn)
               .iterator();
@@ -113,8 +108,30 @@ public final class SuccessorCarry {
     return List.copyOf(lackedFiles);
   }
 
+  private Stream<Original> originals(Outbox outbox, OwnLog successor, Entry cutOff)
+      throws IOException {
+    CarriedSheets sheets = new CarriedSheets();
+    new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), _ -> {})
+        .allWithRows()
+        .forEach(sheets::survey);
+    OldLogAtHub saved = new OldLogAtHub(old, cutOff, successor, hub);
+    Queue<Original> fetched = new ArrayDeque<>(saved.rowsFor(sheets));
+    Stream<Original> kept =
+        new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), notes)
+            .withoutRetries(saved::visitFirstUses);
+    // Each fetched row goes where the old log had it, which is before its sheet record.
+    return sheets.wholeOnly(
+        kept.mapMulti((next, all) -> {
+          while (!fetched.isEmpty() && fetched.element().id().position() < next.id().position()) {
+            all.accept(fetched.remove());
+          }
+          all.accept(next);
+        }),
+        notes);
+  }
+
   /** Until release 0.4 a copy cannot name its original, so no other record may name that. */
-  private static FieldRecord copyOf(CarriedLog.Original original, Entry cutOff, Roster roster) {
+  private static FieldRecord copyOf(Original original, Entry cutOff, Roster roster) {
     if (roster.allows(ReleaseLevel.V0_4)) {
       return original.copy();
     }
@@ -182,33 +199,5 @@ public final class SuccessorCarry {
   private static RefusedException inUse(OwnLog successor, String advice) throws IOException {
     return new RefusedException(
         successor.folder() + " has records already, and carried ones must be its first.", advice);
-  }
-
-  private void readStanding(OwnLog successor, Entry cutOff, Consumer<FieldRecord> firstUses)
-      throws IOException {
-    if (hub == null) {
-      throw new RefusedException(
-          "The unit in %s keeps only a part of its log, and cannot tell which of its records are retries of ones that stand."
-              .formatted(old),
-          "Nothing was written. Give --hub, so that the rest is read there.");
-    }
-    CheckedRead read =
-        CheckedRead.confirmed(hub.open(), new OwnKnowledge(successor, List.of()), READ_WAIT);
-    if (read.proof().label() != Label.COMPLETE) {
-      throw new IOException(
-          "The read was PROVISIONAL, so it may lack some of the old log. Nothing was written."
-              + " Try again, or ask another hub.");
-    }
-    String name = new Names(read.proof().roster()).unit(cutOff.unit());
-    read.visit(
-        Question.ofUnit(name, 0).withBlobs(),
-        row -> {
-          if (row instanceof Report report
-              && report.status().stands()
-              && report.id().position() < cutOff.size()
-              && !report.requestId().isEmpty()) {
-            firstUses.accept(report.toRecord());
-          }
-        });
   }
 }

@@ -152,7 +152,10 @@ final class GroundsReader {
     return new ProofFile(file.proof(), reads);
   }
 
-  /** A restored unit's outbox does not know the refs that it skipped, nor a successor's those of its earlier keys. */
+  /**
+   * A restored unit's outbox does not know the refs that it skipped, nor a successor's those of its
+   * earlier keys.
+   */
   private List<Evidence> searchesForRef(Hash proof) throws IOException {
     if (terms.takes().isEmpty()) {
       return List.of();
@@ -216,7 +219,8 @@ final class GroundsReader {
     List<Evidence> found = new ArrayList<>();
     for (String holder : holders.keySet()) {
       found.add(
-          signed(Question.of(new Question.RequestedOn(keys.kind(), key, holder, requestId)), proof));
+          signed(
+              Question.of(new Question.RequestedOn(keys.kind(), key, holder, requestId)), proof));
     }
     return found;
   }
@@ -306,6 +310,7 @@ final class GroundsReader {
   }
 
   private Reading ask(Question question, ReadOptions options) throws IOException {
-    return new AskedQueries(hub, name -> Objects.requireNonNull(holders.get(name))).ask(question, null, options);
+    return new AskedQueries(hub, name -> Objects.requireNonNull(holders.get(name)))
+        .ask(question, null, options);
   }
 }

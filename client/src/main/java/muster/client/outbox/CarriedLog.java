@@ -58,6 +58,17 @@ public final class CarriedLog {
     public FieldRecord copy() {
       return record.withoutTags().copyOf(id);
     }
+
+    /** What it shares with all its copies. */
+    public RecordId identity() {
+      return Objects.requireNonNullElse(record.details().origin(), id);
+    }
+
+    /** The note that it is left out. */
+    public String notCarried(String reason) {
+      return "Record %,d, of %s:%s, is not carried, since %s"
+          .formatted(id.position(), record.kind(), record.key(), reason);
+    }
   }
 
   /** Where the records that stand can be read, if the outbox does not know all their ids. */

@@ -33,8 +33,9 @@ record UndoneFile(
         known.all().stream().filter(one -> isAlikeUnderEarlierKey(one, request, unit)).toList();
     List<KnownImport> found =
         known.all().stream()
-            .filter(one -> contents.contains(one.about().content())
-                || (one.about().savedMillis() == file.savedMillis() && alike.contains(one)))
+            .filter(one ->
+                contents.contains(one.about().content())
+                    || (one.about().savedMillis() == file.savedMillis() && alike.contains(one)))
             .toList();
     if (found.isEmpty()) {
       // The file is untouched, but was read under other rules.
@@ -86,14 +87,17 @@ record UndoneFile(
   }
 
   /** Hashes of hidden cells depend on the key, so only the file's name and the rest can agree. */
-  private boolean isAlikeUnderEarlierKey(KnownImport other, ImportRequest request, UnitFolder unit) {
+  private boolean isAlikeUnderEarlierKey(
+      KnownImport other, ImportRequest request, UnitFolder unit) {
     return rows != null
         && rows.hidesCells()
         && !other.old()
         && other.kind().equals(request.kind)
         && other.about().file().equals(TableFile.nameOf(file.path()))
         && rows.hasOutlineOf(Hash.fromHex(other.version()))
-        && unit.roster().predecessors(unit.self().id()).contains(RecordId.parse(other.identity()).unit());
+        && unit.roster()
+            .predecessors(unit.self().id())
+            .contains(RecordId.parse(other.identity()).unit());
   }
 
   private static ImportRefusedException unclear(List<KnownImport> found) {

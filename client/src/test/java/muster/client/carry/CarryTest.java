@@ -10,11 +10,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import muster.api.secret.Encrypter;
 import muster.client.MemoryCluster;
 import muster.client.MemoryImports;
 import muster.client.MemoryUnit;
 import muster.client.WholeLog;
 import muster.client.input.RefusedException;
+import muster.client.outbox.IdInUseException;
 import muster.client.sheet.ImportRequest;
 import muster.client.sheet.Importer;
 import muster.client.sheet.TableFile;
@@ -323,6 +325,114 @@ class CarryTest {
     requireSum(sum);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 2"})
+  void aSuccessorGetsNoSheetWithRowsThatNeitherStandNorAreKept(boolean lost, int keep)
+      throws IOException {
+    MemoryUnit skipping = withoutFirstRowsOfGrownLedger();
+    if (lost) {
+      cluster.hub.loseFrom(depot.log().unit(), keep);
+    }
+    cluster.revoke(skipping, keep);
+    MemoryUnit heir = cluster.enrol("depot");
+
+    List<String> notes = heir.carryFrom(skipping);
+
+    heir.save(ADD.formatted(7));
+    requireSum(7);
+    assertThat(notes).anyMatch(note -> note.contains("of supply:s, is not carried"));
+    MemoryImports.at(heir, cluster, new Random(2)).run(sums().sheet("s"), grownLedger());
+    heir.flush();
+    requireSum(1108);
+  }
+
+  @Test
+  void rowsThatOnlyAHubHasAreCarriedSoThatALowerCutOffLeavesTheImportWhole() throws IOException {
+    MemoryUnit skipping = withoutFirstRowsOfGrownLedger();
+    cluster.revoke(skipping, 5);
+    MemoryUnit heir = cluster.enrol("depot");
+    SuccessorCarry withNoHub = new SuccessorCarry(skipping.backup().folder(), null, _ -> {});
+    assertThatThrownBy(() -> withNoHub.carryTo(heir, heir::appendCarried))
+        .hasMessageContaining("--hub");
+    assertThat(heir.carryFrom(skipping)).isEmpty();
+
+    cluster.revoke(skipping, 0);
+    cluster.hub.loseFrom(depot.log().unit(), 0);
+    heir.flush();
+
+    requireSum(1101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAVersionWithLostRowsReplacedDoesNotCountBesideALaterOne(boolean newKey)
+      throws IOException {
+    Importer importer = MemoryImports.at(depot, null, new Random(1));
+    String unnamed = importer.run(sums(), ledger("a", 7)).id();
+    depot.flush();
+    MemoryUnit atSavedEnd = depot.backup();
+    MemoryUnit skipping = depot.backup();
+    int saved = depot.log().size();
+    importer.run(sums().sheet("s").replaces(unnamed), ledger("b", 8));
+    cluster.hub.take(depot.log().prefix(saved + 1));
+    skipping.flush();
+    importer.run(sums().sheet("s"), ledger("c", 9));
+    skipping.append(null, depot.log().records().subList(saved + 1, depot.log().size()));
+    cluster.hub.loseFrom(depot.log().unit(), saved);
+
+    if (newKey) {
+      succeed(skipping, saved);
+    } else {
+      writeAgain(skipping, atSavedEnd);
+    }
+
+    Keys rice = Keys.one("supply", "rice");
+    assertThat(cluster.hub.view().sum(rice)).isEqualTo(9);
+    assertThat(cluster.hub.view().doubts(rice)).isEmpty();
+  }
+
+  @Test
+  void aProtectedRowThatOnlyAHubHasIsCarriedWithItsKey() throws IOException {
+    var rule = RosterChange.ProtectKind.erasable("supply", List.of());
+    cluster.change(rule);
+    MemoryUnit plain = depot.backup();
+    MemoryUnit skipping = depot.backup();
+    MemoryImports.at(plain, null, new Random(1)).run(sums().sheet("s"), ledger("a", 7));
+    Encrypter encrypter = new Encrypter(depot.log().key());
+    List<FieldRecord> rows =
+        plain.log().records().stream().limit(4).map(row -> encrypter.encrypt(row, rule)).toList();
+    depot.append(null, rows);
+    depot.flush();
+    skipping.flush();
+    skipping.append(null, List.of(plain.log().records().getLast()));
+
+    MemoryUnit heir = succeed(skipping, rows.size());
+
+    assertThat(heir.log().records().subList(0, rows.size()))
+        .map(FieldRecord::recordKey)
+        .doesNotContainNull()
+        .isEqualTo(rows.stream().map(FieldRecord::recordKey).toList());
+    requireSum(101);
+  }
+
+  /** A copy of the depot that has skipped the saved version, and has queued one more row. */
+  private MemoryUnit withoutFirstRowsOfGrownLedger() throws IOException {
+    MemoryUnit skipping = depot.backup();
+    Importer importer = MemoryImports.at(depot, null, new Random(1));
+    importer.run(sums().sheet("s"), ledger("ledger", 7));
+    depot.flush();
+    skipping.flush();
+    importer.run(sums().sheet("s"), grownLedger());
+    skipping.append(null, depot.log().records().subList(skipping.log().size(), depot.log().size()));
+    return skipping;
+  }
+
+  private TableFile grownLedger() throws IOException {
+    TableFile file = ledger("ledger", 7);
+    Files.writeString(file.content(), "\nwater,1000", StandardOpenOption.APPEND);
+    return file;
+  }
+
   @Test
   void aStaleSheetOrReportIsNotWrittenOverALaterOneThatItDidNotSee() throws IOException {
     MemoryUnit clone = depot.backup();
@@ -356,6 +466,40 @@ class CarryTest {
 
     heir.flush();
     requireSum(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRefThatTookStockUnderAnEarlierKeyTakesNoMore(int keep) throws IOException {
+    desk.save(ADD.formatted(600));
+    assertThat(depot.takes("TRUCK-17", WATER, 100)).isTrue();
+    depot.flush();
+
+    MemoryUnit second = succeed(depot, keep);
+    assertThatThrownBy(() -> second.takes("TRUCK-17", WATER, 100))
+        .isInstanceOf(IdInUseException.class);
+    MemoryUnit third = succeed(second, second.log().size());
+    assertThatThrownBy(() -> third.takes("truck-17", WATER, 100))
+        .isInstanceOf(IdInUseException.class);
+
+    assertThat(third.takes("TRUCK-18", WATER, 50)).isTrue();
+    third.flush();
+    requireSum(450);
+  }
+
+  @Test
+  void aReportUnderAnEarlierKeyIsContestedUntilItIsResolvedOnce() throws IOException {
+    String road = "{'kind':'road','key':'R1','op':'set','value':%d}";
+    Query contested = new Query.Contested(Keys.all("road"), Page.FIRST);
+    depot.save(road.formatted(1));
+    MemoryUnit heir = succeed(depot, 1);
+    heir.save(road.formatted(2));
+    assertThat(cluster.hub.view().answer(contested).results()).hasSize(1);
+
+    heir.resolve(Keys.one("road", "R1"), 2);
+    heir.save(road.formatted(3));
+
+    assertThat(cluster.hub.view().answer(contested).results()).isEmpty();
   }
 
   private void writeAgain(MemoryUnit stuck, MemoryUnit atSavedEnd) throws IOException {
