@@ -24,4 +24,5 @@ Before the fix, 17 of its first 30 stories failed.
 
 Then 8 of 500 new stories failed. In the four that were read, the model was wrong: it took a delivery that was withdrawn before a count, and brought back after it, for new goods.
 Its form was filled in before the count, so the goods were on the shelf.
-With that mended, all 8 passed. The final code then passed 660 new stories of all four plots, which is far short of the 20,000 that were wanted.
+With that mended, all 8 passed. The final code then played 1,160 new stories of all four plots, which is far short of the 20,000 that were wanted.
+One failed, with [a needless doubt](bugs/freed-waybill-doubts-its-own-earlier-amount.md).
