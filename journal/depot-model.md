@@ -41,3 +41,6 @@ mvn -pl client -am test -Dtest=DepotModelTest -Dsurefire.failIfNoSpecifiedTests=
 ## A long run on the rules of version 2
 
 Of 20,000 hostile days from seed 100,000, none had a sum that was wrong with no doubt. They had 39,624 restores, 25,090 carries and 8,382 revocations.
+
+From seed 200,000, with [pending records](pending-records.md) in the rules, 19,999 of 20,000 hostile days passed. The other has [a wrong sum](bugs/stale-ledger-outlasts-later-import.md). All of 20,000 clean days passed.
+The model has no grants and no lying hub, and that run came before the ids of takes were folded.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeded days at a depot, through the real outbox, importer, counter, dispatcher, carry and merge,
@@ -43,6 +44,14 @@ class DepotModelTest {
   @ValueSource(ints = {758, 853, 1527, 1569, 1826, 2832, 3436, 3902, 4094, 4519, 4859})
   void norOnTheDaysThatOnceEndedBadly(int seed) throws IOException {
     anyDay(new Depot(folder, seed, reached));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stale-ledger-outlasts-later-import.md",
+      withExceptions = AssertionError.class)
+  void norOnADayWhenAStaleLedgerIsFollowedByTheRightOne() throws IOException {
+    anyDay(new Depot(folder, 218_768, reached));
   }
 
   @Test
