@@ -7,6 +7,6 @@
 **Cause.** Every row took the time of the new saving, so the check for rows that are older than the unit's own reports found none.
 
 **Fix.** `UnchangedRows` finds since when the file has had a row. If the unit has reported otherwise since then, the import asks for `--older`. It cannot choose, because the road may truly be open again.
-A file in which no row changed is still a new report, since there was no other reason to save it. Rows that cannot be compared, being encrypted or gone from the outbox, are taken to be unchanged.
+A file in which no cell changed is still a new report, since there was no other reason to save it. The first fix had three faults: [remarks](remark-edit-reopens-resolved-road.md), [skipped rows](skipped-row-reopens-road-at-next-edit.md) and [encrypted ones](protected-sheet-skips-changed-closure.md).
 
 **Test.** `ImportedReportsTest.anEditOfAnotherRowReopensNoRoadUnasked`. **Cost.** One more pass over the outbox, and a sort of the earlier rows.

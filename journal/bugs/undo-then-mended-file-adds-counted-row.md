@@ -6,7 +6,8 @@
 
 **Cause.** A file with no sheet name was compared only with imports that still stood. The mended one began a new sheet, so every row took the new saving's time and looked later than the count.
 
-**Fix.** If it has the path or a sampled row of an unnamed import that was taken back, it is planned as `--replaces` of that undo would be. Unchanged rows keep their times, and the mended one puts its counted key in doubt.
+**Fix.** If it has the path or a sampled row of an unnamed import that was taken back, each row that could be one of that import's takes its time. A count since is then in doubt, unless a waybill shows that it took the row in.
+The first fix made the file that import's next version, which [swallowed a new delivery](undone-import-swallows-later-delivery.md).
 A refusal that offers `--replaces` was the other choice. It would have refused the plainest way to correct a file, even with no count in between.
 
 **Left.** A file with another path and no row in common is still new. So is one under a new sheet name, after a named sheet was undone, since the user has then said that they differ.

@@ -163,10 +163,6 @@ final class ImportPlanner {
         }
       }
     }
-    replaced =
-        replaced == null && known.versionsOf(request.kind, sheet).isEmpty()
-            ? undoOfThisFile()
-            : replaced;
     List<KnownImport> unnamed =
         rivalsOf(replaced).stream().filter(rival -> !rival.hasGivenName()).toList();
     return new Write(sheet, "", false, replaced, request.separate ? List.of() : unnamed);
@@ -200,10 +196,7 @@ final class ImportPlanner {
       return repeat(narrowed(found, standing::contains).getLast());
     }
     requireNotCarriedOver();
-    KnownImport undo = undoOfThisFile();
-    if (undo != null) {
-      return inPlaceOf(undo);
-    }
+    requireNoMendedStocktake();
     String occasion =
         about.reportsAsSaved() && (request.separate || !same.isEmpty())
             ? about.savedMillis() + " " + about.file()
@@ -211,24 +204,21 @@ final class ImportPlanner {
     return new Write(madeName(occasion), occasion, isUnnamed(), null, rivalsOf(null));
   }
 
-  /**
-   * The undo of an import with no name, if this file looks like its mended form. Its added rows
-   * must then keep their times, since a count may have taken them in.
-   */
-  private @Nullable KnownImport undoOfThisFile() {
-    if (request.separate || !about.addsWithoutTimes()) {
-      return null;
+  private void requireNoMendedStocktake() {
+    for (KnownImport other :
+        about.op() == Op.COUNT && !request.separate ? standing : List.<KnownImport>of()) {
+      Description its = other.about();
+      if (its.op() == Op.COUNT
+          && other.kind().equals(request.kind)
+          && its.lastMillis() >= request.seenMillis
+          && its.path().equals(about.path())
+          && !Collections.disjoint(its.someRows(), about.someRows())) {
+        throw new ImportRefusedException(
+            "Import " + other.text() + " seems to be of the same stocktake. Both would count.",
+            "If this file corrects it, give --replaces %s. If not, give --separate."
+                .formatted(other.id()));
+      }
     }
-    return known.all().reversed().stream()
-        .filter(one -> !one.old() && !one.hasGivenName() && one.kind().equals(request.kind))
-        .filter(one -> one.replacedBy() != null && one.about().addsWithoutTimes())
-        .filter(one ->
-            one.about().path().equals(about.path())
-                || !Collections.disjoint(one.about().someRows(), about.someRows()))
-        .map(known::latestOf)
-        .filter(latest -> latest != null && latest.undoes() && !latest.hasGivenName())
-        .findFirst()
-        .orElse(null);
   }
 
   /** Hidden cells that the unit imported under an earlier key cannot be compared with these. */

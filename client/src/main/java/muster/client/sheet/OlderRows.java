@@ -119,10 +119,7 @@ final class OlderRows implements Closeable {
     boolean isOlder =
         report != null
             && report.key().equals(row.key())
-            && (report.timeMillis() > rows.timeOf(row)
-                || (asSaved
-                    && report.timeMillis() > unchanged.sinceMillis(row)
-                    && report.cells() != CheckedRows.fingerprintOf(row)));
+            && (report.timeMillis() > rows.timeOf(row) || isOvertaken(row, report));
     if (rows.timeOf(row) < seenMillis) {
       requireTreatment(row);
       isOlder = true;
@@ -163,6 +160,23 @@ final class OlderRows implements Closeable {
   @Override
   public void close() throws IOException {
     reports.close();
+  }
+
+  /** Whether the unit has reported otherwise since the file came to have this row. */
+  private boolean isOvertaken(TableRow row, TableRow latest) {
+    if (!asSaved
+        || latest.timeMillis() <= unchanged.sinceMillis(row)
+        || latest.cells() == CheckedRows.fingerprintOf(row)) {
+      return false;
+    }
+    if (!unchanged.wasCompared(row)) {
+      throw new ImportRefusedException(
+          "%s: this unit has reported on \"%s\" since it imported the file, and cannot read the earlier row to tell whether %s is news."
+              .formatted(rows.path(), row.key(), rows.at(row)),
+          "If that row is true now, give --older keep. If not, correct it first, or take it out."
+              + (rows.hidesValues() ? "" : " With --hub, it looks for the earlier row there."));
+    }
+    return true;
   }
 
   private void requireTreatment(TableRow count) {

@@ -74,12 +74,20 @@ final class PendingRows implements Closeable {
       if (rows.description().addsWithoutTimes()) {
         try (RowSorts sorts = new RowSorts(scratch)) {
           LastVersion before = LastVersion.of(request.kind, plan, known, own, hub);
-          dateAdds(
-              rows,
-              before == null ? null : EarlierRows.read(before, own, hub, sorts),
-              sorts,
-              last != null,
-              named);
+          LastVersion undone =
+              before != null || request.separate
+                  ? null
+                  : LastVersion.takenBack(request.kind, rows.description(), known, own);
+          if (undone != null) {
+            dateAfterUndo(rows, EarlierRows.read(undone, own, hub, sorts), sorts, named);
+          } else {
+            dateAdds(
+                rows,
+                before == null ? null : EarlierRows.read(before, own, hub, sorts),
+                sorts,
+                last != null,
+                named);
+          }
         }
       } else if (request.op == Op.COUNT) {
         rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.sinceMillis(row))));
@@ -175,6 +183,27 @@ final class PendingRows implements Closeable {
     } else {
       ledger.nameByRowsAbove(action);
     }
+  }
+
+  /**
+   * A row that may be one that was taken back gets its time, but never its made name. A count since
+   * is then in doubt, unless a name from a column shows that it has taken the row in.
+   */
+  private void dateAfterUndo(
+      CheckedRows rows, EarlierRows undone, RowSorts sorts, Consumer<TableRow> action)
+      throws IOException {
+    GoneRows gone = new GoneRows();
+    undone.forEach(row -> gone.add(row, true));
+    long unreadMillis = undone.hasLastWhole() ? Long.MAX_VALUE : undone.last().oldestMillis();
+    SavingMarks marks = new SavingMarks(sorts);
+    dateAdds(
+        rows,
+        null,
+        sorts,
+        false,
+        row ->
+            action.accept(marks.backdate(row, Math.min(unreadMillis, gone.oldestMillisFor(row)))));
+    marks.forEach(rows, undone, action);
   }
 
   private void add(TableRow row) {

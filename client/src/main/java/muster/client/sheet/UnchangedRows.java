@@ -30,7 +30,7 @@ final class UnchangedRows implements Closeable {
   private @Nullable TableRow earlier;
   private long oldestMillis = Long.MAX_VALUE;
 
-  /** The time of the last version's reports, if some of them cannot be read. */
+  /** Since when the file may have had a report of which no earlier row can be read. */
   private long unreadableMillis = Long.MAX_VALUE;
 
   UnchangedRows(Path scratch, CheckedRows rows) {
@@ -67,10 +67,13 @@ final class UnchangedRows implements Closeable {
           }
         };
     own.visitKept((record, _) -> take.accept(record));
-    if (unseen[0] > 0 && hub != null) {
+    // A row that the last version left out is in an older one, or in none.
+    boolean leftSomeOut = last.about().leftOut() > 0;
+    if (hub != null && (unseen[0] > 0 || leftSomeOut)) {
       hub.visitHistory(Keys.all(request.kind), report -> take.accept(report.toRecord()));
-    } else if (unseen[0] > 0 && request.op == Op.SET) {
-      unreadableMillis = last.about().firstMillis();
+    }
+    if (request.op == Op.SET && (leftSomeOut || (hub == null && unseen[0] > 0))) {
+      unreadableMillis = leftSomeOut ? Long.MIN_VALUE : last.about().firstMillis();
     }
     unread = sorted.iterator();
   }
@@ -96,6 +99,11 @@ final class UnchangedRows implements Closeable {
         : Long.MAX_VALUE;
   }
 
+  /** Whether {@link #sinceMillis}, which was last given this row, could compare it. */
+  boolean wasCompared(TableRow row) {
+    return !rows.hidesValues() && earlier != null && earlier.key().equals(row.key());
+  }
+
   @Override
   public void close() throws IOException {
     sorted.close();
@@ -118,9 +126,12 @@ final class UnchangedRows implements Closeable {
                     || (!one.hasGivenName() && one.about().path().equals(about.path())))
             .sorted(Comparator.comparingLong(KnownImport::timeMillis))
             .toList();
-    // The only reason to save the same reports again is that they are true now.
+    // The only reason to save the same cells again is that they are true now.
     boolean confirms =
-        about.reportsAsSaved() && !versions.isEmpty() && rows.areThoseOf(versions.getLast());
+        about.reportsAsSaved()
+            && !versions.isEmpty()
+            && rows.areThoseOf(versions.getLast())
+            && about.cells() == versions.getLast().about().cells();
     return confirms ? List.of() : versions;
   }
 

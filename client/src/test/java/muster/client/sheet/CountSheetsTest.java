@@ -120,6 +120,16 @@ class CountSheetsTest extends OnAnImportSite {
   }
 
   @Test
+  void aMendedFileWithNoNameMustSayWhatItReplaces() throws IOException {
+    String replaces =
+        "--replaces " + u1.load(site.table("s.csv", "k,v~water,430~rice,6"), COUNT).id();
+    TableFile mended = site.table("s.csv", "k,v~water,430~rice,60");
+    assertThat(u1.refusal(mended, COUNT)).contains(replaces);
+    u1.load(mended, COUNT + " " + replaces);
+    assertThat(site.sureValues()).isEqualTo("oil=9 rice=60 water=430");
+  }
+
+  @Test
   void countsThatOnlyAHubStillHasKeepTheirTimesToo() throws IOException {
     u1.load("water,430~rice,6", COUNT + " --sheet shelves");
     u0.load("water,-30", "add --sheet issued");

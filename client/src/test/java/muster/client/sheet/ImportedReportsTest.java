@@ -44,6 +44,35 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
+  void norDoesAnEditOfAColumnThatIsNotImported() throws IOException {
+    u0.load(site.table("k,v,remark~R12,open,~R13,open,"), "set --sheet roads");
+    u0.report("R12", "closed");
+    u0.load(site.table("k,v,remark~R12,open,~R13,open,ruts"), "set --sheet roads --older skip");
+    assertThat(site.sureValues()).isEqualTo("R12=closed R13=open");
+  }
+
+  @Test
+  void aSkippedRowOfAnotherUnitsVersionStaysOut() throws IOException {
+    u1.load("R12,open~R13,open", "set --sheet roads");
+    u0.report("R12", "closed", u1.idAt(0));
+    u0.load("R12,open~R13,closed", "set --sheet roads --hub --older skip");
+    u0.load("R12,open~R13,slow", "set --sheet roads --hub --older skip");
+    assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
+  }
+
+  @Test
+  void aRowThatCannotBeComparedIsNeverSkipped() throws IOException {
+    u0.load("R12,slow", "set --sheet roads");
+    u0.trim();
+    u0.report("R12", "open");
+    TableFile edited = site.sheet("R12,closed");
+    assertThat(u0.refusal(edited, "set --sheet roads --older skip"))
+        .contains("cannot read the earlier row");
+    u0.load(edited, "set --sheet roads --hub");
+    assertThat(site.sureValues()).isEqualTo("R12=closed");
+  }
+
+  @Test
   void theLatestRowOfAKeyWinsWhereverItIsInTheFile() throws IOException {
     u0.load(
         site.table("k,v,t~R1,open,2/1/27~R1,closed,1/1/27~R2,007,1/1/27"),

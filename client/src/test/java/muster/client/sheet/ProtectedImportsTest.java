@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtectedImportsTest extends OnAnImportSite {
   private static final String ONE_PERSON = "k,v,name~C-1,100,Asha";
@@ -124,5 +125,16 @@ class ProtectedImportsTest extends OnAnImportSite {
       }
     }
     return hashes;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/protected-sheet-skips-changed-closure.md",
+      withExceptions = ImportRefusedException.class)
+  void aChangedRowReplacesALaterReportUnasked() throws IOException {
+    protect();
+    u0.load("R12,slow", "set --sheet roads");
+    u0.report("R12", "open");
+    assertThat(u0.load("R12,closed", "set --sheet roads").rows()).isEqualTo(1);
   }
 }

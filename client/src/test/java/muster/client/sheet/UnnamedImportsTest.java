@@ -330,7 +330,19 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.count("tents", 7);
     u0.load(wrong, "add --undo" + options);
     u0.load(site.table("in.csv", "w,k,v~WB-1,rice,100~WB-2,tents,7"), "add" + options);
-    assertThat(site.doubts()).containsExactly("rice");
-    assertThat(site.values()).contains("tents=7");
+    assertThat(site.doubts()).contains("rice");
+    assertThat(site.doubts().contains("tents")).isEqualTo(options.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "add --sheet thursday"})
+  void aLaterFileWithALikeRowIsNotSwallowedByACountOfOneThatWasTakenBack(String options)
+      throws IOException {
+    TableFile monday = site.sheet("water,100~rice,50");
+    u0.load(monday, "add");
+    u0.count("water", 100);
+    u0.load(monday, "add --undo");
+    u0.load("water,100~tents,7", options);
+    assertThat(site.doubts()).containsExactly("water");
   }
 }
