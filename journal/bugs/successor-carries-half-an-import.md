@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The [fix for the carry with one folder](gap-carry-counts-half-an-import.md) was made in a class that the other carry did not use.
 A known limit had the same cause: rows before the cut-off that the outbox had dropped were not copied, so a lower cut-off split the import.
 
-**Fix.** Both carries go through `CarriedSheets`, and a log gets a sheet record only with all its rows. A successor reads the dropped rows
+**Fix.** Both carries go through `WholeVersions`, and a log gets a sheet record only with all its rows. A successor reads the dropped rows
 before the cut-off at a hub, and copies those too. If some are still lacking, the version is left out and named. The limit is gone.
 
 | Option | What is wrong with it |

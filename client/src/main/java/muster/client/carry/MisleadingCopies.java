@@ -32,7 +32,7 @@ final class MisleadingCopies {
   /** The identities of the originals that would each be the last word on a series. */
   private final Map<Series, Set<RecordId>> lastWords = new HashMap<>();
 
-  private final CarriedSheets sheets = new CarriedSheets();
+  private final WholeVersions sheets = new WholeVersions();
 
   /** The saved log's last words on those series, if the old log does not have them. */
   private final Map<Series, Last> unseen = new HashMap<>();

@@ -48,7 +48,7 @@ record OldLogAtHub(
   }
 
   /** The rows that those sheets lacked, in order. They are noted there too. */
-  List<Original> rowsFor(CarriedSheets sheets) throws IOException {
+  List<Original> rowsFor(WholeVersions sheets) throws IOException {
     Set<Hash> parts = sheets.partsOfIncomplete();
     if (parts.isEmpty() || cutOff.size() == 0) {
       return List.of();

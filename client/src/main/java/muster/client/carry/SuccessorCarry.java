@@ -110,7 +110,7 @@ public final class SuccessorCarry {
 
   private Stream<Original> originals(Outbox outbox, OwnLog successor, Entry cutOff)
       throws IOException {
-    CarriedSheets sheets = new CarriedSheets();
+    WholeVersions sheets = new WholeVersions();
     new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), _ -> {})
         .allWithRows()
         .forEach(sheets::survey);

@@ -88,10 +88,11 @@ record LastVersion(
           && one.kind().equals(kind)
           && one.about().addsWithoutTimes()
           && (one.about().path().equals(file.path())
-              || !Collections.disjoint(one.about().someRows(), file.someRows()))
-          && known.latestOf(one) instanceof KnownImport latest
-          && latest.undoes()) {
-        return of(one, List.of(one), own);
+              || !Collections.disjoint(one.about().someRows(), file.someRows()))) {
+        KnownImport latest = known.latestOf(one);
+        if (latest != null && latest.undoes()) {
+          return of(one, List.of(one), own);
+        }
       }
     }
     return null;

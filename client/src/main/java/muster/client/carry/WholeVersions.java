@@ -21,7 +21,7 @@ import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 
 /** Keeps a carry from making a part of an import count. */
-final class CarriedSheets {
+final class WholeVersions {
   private final List<Original> sheets = new ArrayList<>();
 
   /** The identities of each part's rows, saved or to be copied. */
