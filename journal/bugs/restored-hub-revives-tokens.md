@@ -8,6 +8,7 @@
 
 **Fix.** `--restored` replaces the `hub` token with the hub's other own tokens, unless `last-write` shows that only `data/` is old.
 The first fix spared it if its inode's time of change was the one that the hub had noted. No copying tool can set that, but a rolled-back snapshot keeps it.
+[Both tests are needed](live-backup-revives-revoked-tokens.md).
 
 **Tests.** `EraseTest.aRestoredFolderHasANewOwnTokenAndRestoredDataKeepsIt` and `aRolledBackSnapshotHasANewOwnToken`. The first used to start an untouched folder with `--restored` and expect the old token to work.
 That is exactly what a snapshot looks like, so it now puts back an older `data/`.

@@ -96,8 +96,8 @@ public final class Hub implements AutoCloseable {
     FirstStart firstStart = new FirstStart(node, parts.disk());
     store = Store.open(parts.disk(), StoreLimits.DEFAULT);
     lastWrite = own(new LastWrite(folder.path(), store));
-    if (options.restored() && !lastWrite.isPastTheStore()) {
-      for (String name : new Tokens(folder.path()).revokeRestored()) {
+    if (options.restored()) {
+      for (String name : new Tokens(folder.path()).revokeRestored(!lastWrite.isPastTheStore())) {
         LOG.log(
             System.Logger.Level.WARNING,
             "The token "

@@ -357,6 +357,28 @@ class EraseTest extends OnAFreshCluster {
     assertThat(statusOf("/v1/status", ApiAccess.read(site.dir("h0")).token())).isEqualTo(200);
   }
 
+  /** A copy of a running hub reads {@code last-write} a moment after {@code data/}. */
+  @Test
+  void aFolderThatWasCopiedWhileItRanHasANewOwnToken() throws Exception {
+    String leaked = ApiAccess.read(site.dir("h0")).token();
+    site.stop("h0");
+    Path oldData = site.copy("h0", "earlier").resolve("data");
+    site.start("h0");
+    site.add("u0", "60s", 1).exitedWith(0);
+    site.total("h0");
+    site.stop("h0");
+    Path backup = site.copy("h0", "backup");
+    Files.move(backup.resolve("data"), oldData.resolveSibling("newer"));
+    Files.move(oldData, backup.resolve("data"));
+
+    muster("token", "revoke", site.dir("h0"), "--name=hub").exitedWith(0);
+    Files.move(site.dir("h0"), site.dir("aside"));
+    Files.move(backup, site.dir("h0"));
+    site.startRestored("h0");
+    assertThat(statusOf("/v1/status", leaked)).isEqualTo(401);
+    assertThat(statusOf("/v1/status", ApiAccess.read(site.dir("h0")).token())).isEqualTo(200);
+  }
+
   /** A snapshot that is rolled back has the very files that the hub once stopped with. */
   @Test
   void aRolledBackSnapshotHasANewOwnToken() throws Exception {

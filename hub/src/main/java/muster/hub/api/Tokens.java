@@ -123,6 +123,11 @@ public final class Tokens {
   public String add(Grant grant) throws IOException {
     String token = grant.name() + "." + Hash.random(new SecureRandom()).hex();
     PrivateJson.replace(fileOf(grant.name()), TokenFile.of(grant, digest(token)));
+    try {
+      PrivateJson.replace(stampOf(grant.name()), changeTimeOf(grant.name()));
+    } catch (IOException _) {
+      // The token works without it, until a restore.
+    }
     return token;
   }
 
@@ -138,15 +143,20 @@ public final class Tokens {
     } catch (NoSuchFileException _) {
       return false;
     }
+    Files.deleteIfExists(stampOf(name));
     FolderDisk.at(folder).syncFolder();
     return true;
   }
 
-  /** For what may be an old copy of the folder, which knows of no later revocation. */
-  public List<String> revokeRestored() throws IOException {
+  /**
+   * Revokes each token that may be from an old copy, which knows of no later revocation.
+   *
+   * @param maybeSnapshot whether the folder may have been rolled back with no file copied
+   */
+  public List<String> revokeRestored(boolean maybeSnapshot) throws IOException {
     List<String> revoked = new ArrayList<>();
     for (String name : names()) {
-      if (revoke(name)) {
+      if ((maybeSnapshot || !isOriginal(name)) && revoke(name)) {
         revoked.add(name);
       }
     }
@@ -211,6 +221,24 @@ public final class Tokens {
       throw new ApiException(
           503, "This hub cannot read that token's file just now. Try again, or ask another hub.");
     }
+  }
+
+  private boolean isOriginal(String name) {
+    try {
+      String noted = ApiJson.MAPPER.readValue(stampOf(name).toFile(), String.class);
+      return changeTimeOf(name).equals(noted);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** That of the file's inode, which no copying tool can set. */
+  private String changeTimeOf(String name) throws IOException {
+    return Files.getAttribute(fileOf(name), "unix:ctime").toString();
+  }
+
+  private Path stampOf(String name) {
+    return folder.resolve("." + name + ".made");
   }
 
   private Path blockOf(long id) {
