@@ -89,12 +89,13 @@ public final class Resolver {
       UnitFolder unit, CheckedRead read, CountBasis basis, ReadWait during) throws IOException {
     List<Result> values = read.firstPage(values()).results();
     List<Result> doubted = doubted(read, doubts());
-    Op op = opOf(values, doubted);
+    Op countedOp = opOf(values, doubted);
     List<Result> reported = new ArrayList<>(values);
     if (mayShowPending(read)) {
       reported.addAll(read.firstPage(values().withPending()).results());
       doubted.addAll(doubted(read, doubts().withPending()));
     }
+    Op op = countedOp == Op.SET && Stocktake.isWhole(json) ? opOf(reported, doubted) : countedOp;
     Stocktake found =
         op == Op.ADD ? Stocktake.parse(keys.kind(), keys.text(), json, List.of(), null) : null;
     boolean keepsSetValue =

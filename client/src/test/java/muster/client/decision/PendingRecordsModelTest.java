@@ -68,6 +68,21 @@ class PendingRecordsModelTest {
   }
 
   @Test
+  void alsoOneWhoseAmountWasSet() throws IOException {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      Story story = new Story(seed);
+      story.narrow();
+      story.desk.save(
+          "{'kind':'supply','key':'rice','op':'set','value':%d}".formatted(seed % 2 * 500));
+      story.desk.resolve(Keys.one("supply", "rice"), 500);
+
+      assertThat(story.desk.decide("T", List.of("supply:rice:>=400"), List.of()).unmet())
+          .as("seed %d: %s", seed, story.lines)
+          .isEmpty();
+    }
+  }
+
+  @Test
   void aUnitThatNeverHadTheKeysStopsNothing() throws IOException {
     List<KeyArea> others = List.of(new KeyArea("road", "R7"), new KeyArea("supply", "rice"));
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
