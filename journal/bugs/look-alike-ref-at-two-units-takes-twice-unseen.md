@@ -13,3 +13,4 @@ To adopt the spelling that the hub shows would change no id, but would miss two 
 **Test.** `RefsTest.twoUnitsThatSpellItDifferentlyAreInDoubtAndBothAreCancelled`.
 
 **Cost.** A ref such as `TRUCK-17` keeps its id. For one with small letters, a unit of 0.4.0 cannot cancel a new take, and hubs do not pair its take with a new one at another unit. A new cancellation lists both.
+That was [a bug](small-ref-takes-twice-across-releases.md), so the fold has moved from the id to the name.

@@ -135,7 +135,7 @@ record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
             .filter(move -> !found.includes().contains(move.requestId()))
             .filter(move ->
                 found.includes().stream()
-                    .noneMatch(ref -> Take.subtractsFor(ref).test(move.requestId())))
+                    .noneMatch(ref -> Take.subtractsFor(ref).test(move.nameOrRequestId())))
             .toList();
     requireNoTwin(added, sum);
     return new Moves(added);
@@ -163,8 +163,7 @@ record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
   }
 
   private static String labelOf(Report record) {
-    String name = record.details().name();
-    return Spelling.foldName(name.isEmpty() ? record.requestId() : name);
+    return Spelling.foldName(record.nameOrRequestId());
   }
 
   /** For two records with one label. */

@@ -103,7 +103,7 @@ record SumHistory(CheckedRead read, Series sum) {
       Predicate<String> subtracts = Take.subtractsFor(text);
       List<String> ids =
           since.stream()
-              .filter(record -> subtracts.test(record.requestId()))
+              .filter(record -> subtracts.test(record.nameOrRequestId()))
               .map(take -> take.id().text())
               .toList();
       if (!ids.isEmpty()

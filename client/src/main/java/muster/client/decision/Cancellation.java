@@ -228,7 +228,7 @@ public final class Cancellation {
           end.unit(),
           end.size(),
           (record, id) -> {
-            if (subtracts.test(record.requestId())
+            if (subtracts.test(record.nameOrRequestId())
                 || (ids.contains(record.requestId()) && isOfRef(Series.of(record)))) {
               found.add(Report.of(id, record, false, Report.Status.COUNTED, false));
             } else if (record.details().role() == RecordRole.CANCEL) {

@@ -173,7 +173,7 @@ public final class Dispatcher {
       records.set(0, new Encrypter(folder.key()).encrypt(records.getFirst(), forDecision));
     }
     if (ruling.decision().tookStock()) {
-      terms.takes().forEach(take -> records.add(take.record(ruling)));
+      terms.takes().forEach(take -> records.add(take.record(ruling, folder)));
     }
     // The proof may show a grant that the unit has yet to hear of.
     long unit = folder.self().id();

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import muster.client.unit.UnitFolder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -18,6 +19,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Spelling;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Stock that a go or an override takes from an {@code add} value, written {@code KIND:KEY=N}. */
@@ -79,24 +81,21 @@ public record Take(Item item, BigInteger amount) {
     return ID_PREFIX + hex(ref);
   }
 
-  /**
-   * What the request ids of its subtractions start with, however it is spelt. Release 0.4.0 and
-   * earlier went by the spelling, and agree with this on a ref in capitals.
-   */
-  static String subtractionsOf(String ref) {
-    Matcher small = SMALL_LETTERS.matcher(Spelling.fold(ref));
-    return exactIdOf(small.replaceAll(run -> run.group().toUpperCase(Locale.ROOT))) + ":";
-  }
-
-  /** With the start that those releases gave them. */
+  /** What the request ids of its subtractions start with, as it is spelt and in capitals. */
   static List<String> everyStartOf(String ref) {
-    return Stream.of(subtractionsOf(ref), exactIdOf(ref) + ":").distinct().toList();
+    return Stream.of(ref, inCapitals(ref)).distinct().map(one -> exactIdOf(one) + ":").toList();
   }
 
-  /** A test of whether a request id is that of one of the ref's subtractions. */
+  /** The one spelling that stands for all of a ref's. */
+  private static String inCapitals(String ref) {
+    Matcher small = SMALL_LETTERS.matcher(Spelling.fold(ref));
+    return small.replaceAll(run -> run.group().toUpperCase(Locale.ROOT));
+  }
+
+  /** A test of whether a request id or name is that of one of the ref's subtractions. */
   public static Predicate<String> subtractsFor(String ref) {
     List<String> starts = everyStartOf(ref);
-    return requestId -> starts.stream().anyMatch(requestId::startsWith);
+    return label -> starts.stream().anyMatch(label.toLowerCase(Locale.ROOT)::startsWith);
   }
 
   /** Whether this is such a decision, or one of its subtractions. */
@@ -107,21 +106,44 @@ public record Take(Item item, BigInteger amount) {
 
   /** The request id of the subtraction. Hubs count it once, however often the ref takes. */
   String requestId(String ref) {
-    return subtractionsOf(ref) + hex(item.text()).substring(0, KEY_DIGITS);
+    return exactIdOf(ref) + ":" + hex(item.text()).substring(0, KEY_DIGITS);
   }
 
-  FieldRecord record(Ruling ruling) {
+  /**
+   * Lets hubs pair it with a take under another spelling: the request id that it would have in
+   * capitals. The case of its letters follows the unit's id, since equal names count once with no
+   * doubt, and two units may have sent two trucks.
+   */
+  private String name(String ref, long unit) {
+    String capitals = inCapitals(ref);
+    if (capitals.equals(ref)) {
+      return "";
+    }
+    char[] name = requestId(capitals).toCharArray();
+    long bits = unit;
+    for (int i = ID_PREFIX.length(); i < name.length; i++) {
+      if (Character.isLetter(name[i])) {
+        name[i] = (bits & 1) == 0 ? name[i] : Character.toUpperCase(name[i]);
+        bits >>>= 1;
+      }
+    }
+    return new String(name);
+  }
+
+  FieldRecord record(Ruling ruling, UnitFolder unit) {
+    String ref = ruling.decision().ref();
+    String name = unit.roster().allows(ReleaseLevel.V0_4) ? name(ref, unit.self().id()) : "";
     byte[] value = amount.negate().toString().getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(
         item.keys().kind(),
         item.keys().text(),
         Op.ADD,
         ruling.timeMillis(),
-        requestId(ruling.decision().ref()),
+        requestId(ref),
         List.of(),
         value,
         new byte[0],
-        Details.NONE.withRole(RecordRole.TAKE));
+        Details.NONE.withRole(RecordRole.TAKE).withName(name));
   }
 
   private static String hex(String text) {

@@ -1,20 +1,29 @@
 package muster.client.decision;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
 import muster.client.count.CountRequest;
+import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A ref names its take at every unit and in a count, however it is spelt. */
 class RefsTest {
@@ -45,6 +54,52 @@ class RefsTest {
     depot.cancel("TRUCK-17", "desk", "depot");
     depot.flush();
     requireSum(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Truck-9,Truck-9", "Truck-9,truck-9", "truck 9,TRUCK9"})
+  void takesOfTwoUnitsBothCountAndAreInDoubt(String first, String second) throws IOException {
+    take(depot, first);
+    take(desk, second);
+
+    requireDoubtedSum(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Truck-9,true", "Truck-9,false", "TRUCK-9,true", "TRUCK-9,false"})
+  void soDoThoseOfAnEarlierReleaseAndOfThisOne(String oldRef, boolean oldFirst) throws IOException {
+    String id = "take:%s:%.16s".formatted(sha256(oldRef), sha256("supply:water"));
+    FieldRecord old =
+        FieldRecord.of(
+            "supply",
+            "water",
+            Op.ADD,
+            cluster.nowMillis(),
+            id,
+            List.of(),
+            "-100".getBytes(UTF_8),
+            new byte[0],
+            Details.NONE.withRole(RecordRole.TAKE));
+    depot.append(null, List.of(old));
+    if (oldFirst) {
+      depot.flush();
+    }
+    take(desk, "Truck-9");
+    depot.flush();
+
+    requireDoubtedSum(200);
+  }
+
+  @Test
+  void oneWithSmallLettersIsCountedAndCancelledInAnySpelling() throws IOException {
+    take(depot, "Truck-8");
+    countIncluding("TRUCK-17", "truck-8");
+    take(depot, "Truck-9");
+    requireSum(300);
+
+    new Cancellation(depot, "truck-9").cancel(null, Duration.ZERO);
+    depot.flush();
+    requireSum(400);
   }
 
   @Test
@@ -82,6 +137,15 @@ class RefsTest {
   private static void take(MemoryUnit unit, String ref) throws IOException {
     assertThat(unit.takes(ref, WATER, 100)).isTrue();
     unit.flush();
+  }
+
+  private static String sha256(String text) {
+    return Hash.of(text.getBytes(UTF_8)).hex();
+  }
+
+  private void requireDoubtedSum(long amount) {
+    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(amount);
+    assertThat(cluster.hub.view().doubts(WATER)).containsExactly(Cause.ENTERED_TWICE);
   }
 
   private void requireSum(long amount) {

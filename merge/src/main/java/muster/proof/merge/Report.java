@@ -122,6 +122,10 @@ public record Report(
     return RecordId.withoutTags(listedIds);
   }
 
+  public String nameOrRequestId() {
+    return details.name().isEmpty() ? requestId : details.name();
+  }
+
   /**
    * The record itself, so that it can be hashed.
    *
