@@ -113,3 +113,51 @@ test(`what ${FROM} added`, async (t) => {
     for (const name of ['bridge', 'wound', 'phone']) fetches('all.export', name);
   });
 });
+
+test(`no hub takes what a unit of ${FROM} queued under a weaker protection, until the unit is upgraded`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=5 --crashes=0 --liars=0');
+  await site.start(NEW, 'hub', hub(0));
+  const cases = [
+    { kind: 'sealed', before: '--erasable', after: '--seal=u3' },
+    { kind: 'hidden', before: '--seal=u3 --clear=name', after: '--clear=age' },
+    { kind: 'dropped', before: '--seal u3 u4', after: '--drop-reader=u4' },
+  ];
+  for (const [i, { kind, before, after }] of cases.entries()) {
+    await t.test(`${before}, then ${after}`, async () => {
+      change(site, NEW, `kind c/authority ${kind} ${before}`);
+      append(site, OLD, unit(i), road('open'));
+      append(site, OLD, unit(i), { ...casualty('C-1', 'EARLIER'), kind });
+      await site.stop(hub(0));
+      queue(site, OLD, unit(i), { ...casualty('C-2', 'QUEUED'), kind });
+      await site.start(NEW, 'hub', hub(0));
+      change(site, NEW, `kind c/authority ${kind} ${after}`);
+
+      const flushed = await eventually(() => {
+        const { status, text } = site.run(OLD, `flush ${unit(i)} --wait=3s`, { exits: [0, 3] });
+        if (status !== 0) assert.match(text, /upgrade the unit/);
+        return status === 0;
+      });
+      assert.ok(!flushed, 'the hub took it');
+      site.run(NEW, `flush ${unit(i)} --wait=60s`);
+
+      const readBy = (reader) => site.run(NEW, `query ${hub(0)} --kind=${kind} --history --fresh=60s --reader=${reader}`).text;
+      assert.match(readBy(unit(3)), /QUEUED/);
+      assert.doesNotMatch(readBy(unit(4)), /QUEUED/);
+    });
+  }
+});
+
+test(`a hub takes what a unit of ${FROM} sealed to a key that is newer than the hub's roster, or older for the same readers`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=2 --crashes=0 --liars=0 --seal=casualty');
+  await site.start(NEW, 'hub', hub(0));
+  append(site, OLD, unit(0), road('open'));
+  await site.stop(hub(0));
+  queue(site, OLD, unit(0), casualty('C-1', 'OLDER'));
+  await site.start(NEW, 'hub', hub(0));
+  change(site, NEW, 'kind c/authority casualty --rotate');
+  site.run(OLD, `flush ${unit(0)} --wait=60s`);
+
+  site.run(NEW, 'roster kind c/authority casualty --rotate -o unsent');
+  site.run(OLD, `join ${unit(1)} ${TRUST} --roster=unsent`);
+  append(site, OLD, unit(1), casualty('C-2', 'NEWER'));
+});

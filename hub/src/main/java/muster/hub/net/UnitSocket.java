@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import muster.api.secret.Exposure;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
@@ -49,6 +50,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   private final AtomicInteger waitingBytes = new AtomicInteger();
   private final boolean runsOldRelease;
   private volatile boolean turnedAway;
+  private volatile long unitsRosterSize;
   private @Nullable UnitOutlet outlet;
 
   UnitSocket(
@@ -116,15 +118,16 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   }
 
   /** No head of the unit then reaches the hub, so readers are told that it is silent. */
-  private boolean refusesAsPlain(List<FieldRecord> records) {
+  private boolean refusesAsExposed(List<FieldRecord> records) {
     Roster roster = links.roster().get();
     for (FieldRecord record : records) {
-      if (roster != null && roster.protectionLackedBy(record) != null) {
+      if (roster != null
+          && Exposure.showsTooMuch(roster, record, unitsRosterSize > roster.entry().size())) {
         turnedAway = true;
         Refused refusal =
             new Refused(
                 Refused.Cause.BUSY,
-                "%s is protected, and this unit would send it in the clear; upgrade the unit, and its records will be sent"
+                "%s is protected, and this unit would show too much of it; upgrade the unit, and its records will be sent"
                     .formatted(record.kind()));
         links.threads().onLoop(() -> send(refusal, Wire.encode(refusal)));
         return true;
@@ -145,9 +148,12 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
           || message instanceof OwnLogMessage.OfUnit)) {
         throw new MalformedException("that message is not one from a unit");
       }
+      if (message instanceof UnitMessage.Hello hello) {
+        unitsRosterSize = hello.roster().size();
+      }
       if (message instanceof UnitMessage.Append append) {
         // An answer to a fill wants no receipts, and has only records that hubs took before.
-        if (runsOldRelease && append.wantsReceipts() && refusesAsPlain(append.run().records())) {
+        if (runsOldRelease && append.wantsReceipts() && refusesAsExposed(append.run().records())) {
           return;
         }
         append.run().records().forEach(FieldRecord::leafHash);

@@ -1,0 +1,71 @@
+package muster.api.secret;
+
+import java.util.Objects;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordProtection;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.ProtectKind;
+import org.jspecify.annotations.Nullable;
+
+/** The ways in which a record that was written by an earlier roster shows what this one hides. */
+public final class Exposure {
+  private Exposure() {}
+
+  /** A writer that is ahead of this roster may rightly seal to a key that is not on it yet. */
+  public static boolean showsTooMuch(Roster roster, FieldRecord record, boolean writerIsAhead) {
+    return roster.protectionLackedBy(record) != null
+        || lacksSeal(roster, record)
+        || showsHiddenField(roster, record)
+        || (ruleSinceDrop(roster, record) != null
+            && (!writerIsAhead || knowsKeyOf(roster, record)));
+  }
+
+  /** Whether it is only erasable, though its kind is sealed. */
+  public static boolean lacksSeal(Roster roster, FieldRecord record) {
+    RecordProtection has = record.details().protection();
+    ProtectKind rule =
+        has != null && has.sealing() == null && record.recordKey() != null
+            ? roster.protection(record.kind())
+            : null;
+    return rule != null && rule.key() != null;
+  }
+
+  public static boolean showsHiddenField(Roster roster, FieldRecord record) {
+    ProtectKind rule = record.isProtected() ? roster.protection(record.kind()) : null;
+    return rule != null && Encrypter.showsHiddenField(record, rule);
+  }
+
+  /** The rule to seal a record by again, if a reader that has been dropped could open it. */
+  public static @Nullable ProtectKind ruleSinceDrop(Roster roster, FieldRecord record) {
+    RecordProtection has = record.details().protection();
+    if (has == null || has.sealing() == null || record.recordKey() == null) {
+      return null;
+    }
+    // A decision is sealed to another kind than its own, and each key opens those before it.
+    ProtectKind now = null;
+    for (ProtectKind change : roster.protectionChanges()) {
+      if (now == null && change.key() != null && change.key().id() == has.sealing().keyId()) {
+        now = Objects.requireNonNull(roster.protection(change.kind()));
+        if (change.key().equals(now.key())) {
+          return null;
+        }
+      }
+      if (now != null
+          && now.equals(roster.protection(change.kind()))
+          && !now.readers().containsAll(change.readers())) {
+        return now;
+      }
+    }
+    // The key of another branch may have had any readers.
+    ProtectKind own = now == null ? roster.protection(record.kind()) : null;
+    return own == null || own.key() == null ? null : own;
+  }
+
+  private static boolean knowsKeyOf(Roster roster, FieldRecord record) {
+    RecordProtection has = record.details().protection();
+    RecordProtection.Sealing sealing = has == null ? null : has.sealing();
+    return sealing != null
+        && roster.protectionChanges().stream()
+            .anyMatch(change -> change.key() != null && change.key().id() == sealing.keyId());
+  }
+}
