@@ -18,4 +18,4 @@ Equal names would count once with no doubt, so the case of the name's letters fo
 **Tests.** `RefsTest.soDoThoseOfAnEarlierReleaseAndOfThisOne`, and the two beside it.
 
 **Cost.** Such a take has a name of 86 bytes. Two units' takes on one key under such a ref are in doubt even if their amounts differ.
-As in 0.4.0, two spellings are not paired below level 0.4, which has no names, nor once one of the two takes is cancelled.
+As in 0.4.0, two spellings [are not always paired](cancelled-ref-in-other-spelling-raises-no-doubt.md).

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ref names its take at every unit and in a count, however it is spelt. */
 class RefsTest {
@@ -100,6 +101,18 @@ class RefsTest {
     new Cancellation(depot, "truck-9").cancel(null, Duration.ZERO);
     depot.flush();
     requireSum(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cancelled-ref-in-other-spelling-raises-no-doubt.md",
+      withExceptions = AssertionError.class)
+  void aTakeIsInDoubtBesideACancelledOneOfAnotherSpelling() throws IOException {
+    take(desk, "Truck-17");
+    depot.cancel("TRUCK-17", "depot");
+    depot.flush();
+
+    requireDoubtedSum(400);
   }
 
   @Test
