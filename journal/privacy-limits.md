@@ -44,3 +44,10 @@ None searches for the hash of an erased key, which each record states by design.
 `muster sim --erasing --granting` passed 3,000 new seeds from 9100000 on, 1,500 of them with `--attaching`, and failed none. The aim was 20,000, but the run had the lowest priority on a crowded machine.
 Another 1,000 with `--attaching`, from 9103000 on, passed too, which makes 4,000.
 Both runs used builds from before these fixes. The simulator does not run a unit's `Driver`, so it tests neither late protection nor the check of denials.
+
+Build `66feae7f6` ran 3,200 more, 9300000 to 9303199, with `--erasing --granting --attaching`. Two failed, and both failed the same way when replayed. Their causes were not traced then.
+
+| Seed | Message | What came before |
+|---|---|---|
+| 9300468 | `h1 is done with its orders, and still has the keys of [FieldRecord[log casualty:p0, 105 bytes]]` | That hub's disk had refused writes, and had just begun to take them again |
+| 9300669 | `the hand-over of shares does not end` | A forked roster, two forced changes of hubs and an emptied disk |
