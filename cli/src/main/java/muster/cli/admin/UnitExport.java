@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import muster.client.unit.LateProtection;
 import muster.cli.CommandFailure;
 import muster.cli.NewFile;
 import muster.cli.admin.AttachmentTally.Result;
@@ -127,8 +128,9 @@ final class UnitExport {
    * has.
    *
    * @param neededFrom the first record of the file that this one replaces
+   * @param isRepeat whether an export has these records already, so that they must stay as they are
    */
-  static long write(Path folder, OutputStream out, ExportedAttachments beside, long neededFrom)
+  static long write(Path folder, OutputStream out, ExportedAttachments beside, long neededFrom, boolean isRepeat)
       throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Roster roster = unit.roster();
@@ -144,7 +146,10 @@ final class UnitExport {
               "Keep it, and give -o a new name.");
         }
         // This drops the notes of an append that a crash cut short.
-        Attachments _ = new Attachments(folder, signer.unit(), outbox);
+        Attachments attachments = new Attachments(folder, signer.unit(), outbox);
+        if (!isRepeat) {
+          LateProtection.protectQueue(unit, outbox, attachments);
+        }
         beside.write(Listed.EARLIER, new AttachmentFolder(folder).unsaved().files());
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =

@@ -101,6 +101,24 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
+  void soIsWhatItExportsOnceAFileHasBroughtTheRoster() throws IOException {
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    try (Unit unit = away()) {
+      Attachment face =
+          unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
+      unit.append(record(REPORT).with(Details.NONE.withAttachments(List.of(face))));
+    }
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    Path stick = root.resolve("stick");
+    muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
+    muster("ingest", site.dir("h1"), stick).exitedWith(0);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(opened()).singleElement().asString().contains(NAME);
+    assertNoFolderHasTheName();
+  }
+
+  @Test
   void anErasableRecordIsSealedIfItsKindHasBeenSince() throws IOException {
     protect("--erasable");
     site.add("u0", "60s", 1).exitedWith(0);

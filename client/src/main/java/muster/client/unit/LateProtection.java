@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import muster.client.outbox.KeptRecords;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RefusedException;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * they are. It holds back the batch that has the first of them, and then replaces each record from
  * there on with a copy at the same position, encrypted as the roster now asks. Not thread-safe.
  */
-final class LateProtection {
+public final class LateProtection {
   private static final long NONE = -1;
 
   /** What the outbox had up to {@code end}, by that roster. */
@@ -59,6 +60,29 @@ final class LateProtection {
     this.givenOut = GivenOut.size(folder.disk(), outbox);
   }
 
+  /**
+   * Protects all that has yet to leave a unit that is not running, by the roster in its folder.
+   *
+   * @throws RefusedException if it cannot, so that the log must not be given out
+   */
+  public static void protectQueue(UnitFolder folder, Outbox outbox, Attachments attachments)
+      throws IOException {
+    var late = new LateProtection(folder, outbox, attachments);
+    KeptRecords.visit(
+        folder.disk(),
+        late.givenOut,
+        outbox.queued().size(),
+        (record, position) -> {
+          if (late.firstExposed == NONE && late.isExposed(record, position, folder.roster(), List.of())) {
+            late.firstExposed = position;
+          }
+        });
+    if (late.firstExposed != NONE && !late.protect(late.givenOut, folder.roster(), List.of())) {
+      throw new RefusedException(
+          "The record at " + late.trouble + ".", "Nothing has left the unit. Mend that, and try again.");
+    }
+  }
+
   /** Whether a batch or a head may be sent. After one that may not, none may on that link. */
   boolean lets(long onLink, Run run, long accepted, Roster roster, List<Roster> otherBranches) {
     if (onLink != link) {
@@ -77,8 +101,7 @@ final class LateProtection {
     firstExposed = NONE;
     for (long position = first; position < run.end(); position++) {
       FieldRecord record = run.records().get((int) (position - run.start()));
-      if (Protector.isExposed(record, roster, otherBranches)
-          || showsHashOfCells(record, position, roster)) {
+      if (isExposed(record, position, roster, otherBranches)) {
         firstExposed = position;
         linkIsHeld = true;
         return false;
@@ -87,6 +110,10 @@ final class LateProtection {
     signedOnLink = Math.max(signedOnLink, run.end());
     trouble = first < run.end() ? "" : trouble;
     return true;
+  }
+
+  private boolean isExposed(FieldRecord record, long position, Roster roster, List<Roster> otherBranches) {
+    return Protector.isExposed(record, roster, otherBranches) || showsHashOfCells(record, position, roster);
   }
 
   private boolean showsHashOfCells(FieldRecord record, long position, Roster roster) {
