@@ -86,13 +86,24 @@ public final class Encrypter {
   /** The sealed form of an erasable record that has its key. Its files stay as they are. */
   public FieldRecord seal(FieldRecord erasable, ProtectKind rule) {
     RecordProtection protection = Objects.requireNonNull(erasable.details().protection());
-    Plaintext plain =
+    return lock(
+        opened(erasable), rule, erasable.details().attachments(), plaintextOf(erasable).files(), protection.retryDigest());
+  }
+
+  private static Plaintext plaintextOf(FieldRecord erasable) {
+    RecordProtection protection = Objects.requireNonNull(erasable.details().protection());
+    return
         Plaintext.open(
             BodyCipher.header(erasable.kind(), erasable.key(), erasable.timeMillis()),
             protection.ciphertext().toArray(),
             Bytes.of(erasable.blob()),
             BodyCipher.erasable(Objects.requireNonNull(erasable.recordKey())));
-    FieldRecord opened =
+  }
+
+  /** An erasable record that has its key, with its plain value and blob. */
+  public static FieldRecord opened(FieldRecord erasable) {
+    Plaintext plain = plaintextOf(erasable);
+    return
         FieldRecord.of(
             erasable.kind(),
             erasable.key(),
@@ -103,8 +114,6 @@ public final class Encrypter {
             plain.value().toArray(),
             Objects.requireNonNull(plain.blob()).toArray(),
             erasable.details().withProtection(null));
-    return lock(
-        opened, rule, erasable.details().attachments(), plain.files(), protection.retryDigest());
   }
 
   /** A sealed record that has its key, under an {@link OuterSeal} to that key of its kind. */
@@ -141,6 +150,11 @@ public final class Encrypter {
 
   /** Takes such fields out of the clear part. It needs no key: the ciphertext has them too. */
   public static FieldRecord hideFields(FieldRecord record, ProtectKind rule) {
+    return withClearPart(record, clearPart(record, rule.clear()));
+  }
+
+  /** An encrypted record that shows another JSON object to those who cannot open it. */
+  public static FieldRecord withClearPart(FieldRecord record, byte[] clear) {
     return FieldRecord.of(
             record.kind(),
             record.key(),
@@ -148,7 +162,7 @@ public final class Encrypter {
             record.timeMillis(),
             record.requestId(),
             record.listedIds(),
-            clearPart(record, rule.clear()),
+            clear,
             record.blob(),
             record.details())
         .withRecordKey(record.recordKey());

@@ -236,6 +236,49 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(photo).hasContent(NAME);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueuedDecisionIsSealedAsTheKindThatItJudges(boolean wasErasable) throws IOException {
+    if (wasErasable) {
+      protect("--erasable");
+      site.add("u0", "60s", 1).exitedWith(0);
+    }
+    protect("--seal=u1");
+    overrideWhileAway();
+
+    assertThat(decisionsReadBy("u1")).contains(NAME);
+    assertThat(decisionsReadBy("u0")).contains("AMB-1").doesNotContain(NAME);
+    assertNoFolderHasTheName();
+  }
+
+  @Test
+  void aReaderDroppedFromEitherKindCannotOpenAQueuedDecision() throws IOException {
+    site.sign("kind", "bed", "--seal", "u0", "u1").exitedWith(0);
+    protect("--seal=u0");
+    protect("--seal=u1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--drop-reader=u1");
+    overrideWhileAway();
+
+    assertThat(decisionsReadBy("u0")).contains(NAME);
+    assertThat(decisionsReadBy("u1")).contains("AMB-1").doesNotContain(NAME);
+  }
+
+  private void overrideWhileAway() throws IOException {
+    site.stop("h0", "h1", "h2");
+    muster("decide", site.dir("u0"), "--hub", site.dir("h0"), "--ref=AMB-1", "--require=bed:B1:state=free",
+            "--require=casualty:C-1:name=" + NAME, "--override=urgent", "--wait=0s", "--fresh=1s")
+        .exitedWith(4);
+    site.start("h0", "h1", "h2");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+  }
+
+  private String decisionsReadBy(String unit) {
+    return muster("query", site.dir("h1"), "--kind=decision", "--fresh=60s", "--json", "--reader", site.dir(unit))
+        .exitedWith(0)
+        .out();
+  }
+
   @Test
   void neitherACopyNorARetryStatesThePlainDigest() throws IOException {
     protect("--seal=u1");

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import muster.api.ApiJson;
 import muster.api.secret.LockedRecord;
 import muster.api.secret.Opening;
@@ -194,6 +195,25 @@ public final class DecisionRecord {
     if (bytes.length == 0) {
       return Ruling.unread(terms, occasion, "");
     }
+    Grounds grounds = groundsIn(bytes, occasion, checker, opener);
+    MalformedException.require(
+        grounds.later().fit(terms.judged(), new Grounds(grounds.file(), grounds.verdict())),
+        "it counts records that its proof cannot place");
+    return Ruling.of(terms, occasion, grounds, "", null);
+  }
+
+  /** Those of a plain decision, or null if it read nothing or its proof is in parts. */
+  static @Nullable Grounds groundsIn(FieldRecord decision, Checker checker) {
+    Decoder in = new Decoder(decision.blob());
+    Occasion occasion = new Occasion(in.u8(), decision.timeMillis());
+    var _ = Signature.read(in);
+    boolean isInParts = !occasion.isFirstVersion() && in.count(ProofParts.MAX_PARTS) > 0;
+    return isInParts || in.remaining() == 0
+        ? null
+        : groundsIn(in.raw(in.remaining()), occasion, checker, RecordOpener.NONE);
+  }
+
+  private static Grounds groundsIn(byte[] bytes, Occasion occasion, Checker checker, RecordOpener opener) {
     Decoder in = new Decoder(bytes);
     ProofFile file = ProofFile.read(in);
     LaterRecords later =
@@ -203,12 +223,7 @@ public final class DecisionRecord {
     return switch (checker.check(file)) {
       case Verdict.Invalid(String reason) ->
           throw new MalformedException("its proof is not valid: " + reason);
-      case Verdict.Valid valid -> {
-        Grounds signed = new Grounds(file, valid);
-        MalformedException.require(
-            later.fit(terms.judged(), signed), "it counts records that its proof cannot place");
-        yield Ruling.of(terms, occasion, signed.with(later).opening(opened), "", null);
-      }
+      case Verdict.Valid valid -> new Grounds(file, valid).with(later).opening(opened);
     };
   }
 

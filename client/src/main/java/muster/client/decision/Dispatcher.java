@@ -167,10 +167,7 @@ public final class Dispatcher {
     List<FieldRecord> records =
         new ArrayList<>(DecisionRecord.of(written, roster.cluster(), folder.key()));
     if (rule != null) {
-      var forDecision =
-          new RosterChange.ProtectKind(
-              Decision.KIND, Decision.CLEAR_FIELDS, rule.key(), rule.readers(), List.of());
-      records.set(0, new Encrypter(folder.key()).encrypt(records.getFirst(), forDecision));
+      records.set(0, DecisionProtection.encrypt(records.getFirst(), rule, roster, grounds, new Encrypter(folder.key())));
     }
     if (ruling.decision().tookStock()) {
       terms.takes().forEach(take -> records.add(take.record(ruling, folder)));

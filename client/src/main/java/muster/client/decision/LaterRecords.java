@@ -63,6 +63,10 @@ record LaterRecords(List<Later> records) {
         });
   }
 
+  boolean reportsOn(Keys keys) {
+    return on(keys).stream().anyMatch(later -> later.record().op() == Op.SET);
+  }
+
   boolean changesSum(Keys keys) {
     return on(keys).stream().anyMatch(later -> later.record().op() == Op.ADD);
   }

@@ -171,15 +171,18 @@ public record Requirement(Item item, Comparison comparison) {
   /** That of its kind, unless the grounds show that it asks only what is in the clear. */
   RosterChange.@Nullable ProtectKind protection(Roster roster, @Nullable Grounds grounds) {
     RosterChange.ProtectKind rule = roster.protection(item.keys().kind());
-    if (rule == null || limitsAge()) {
-      return null;
+    return rule != null && wouldGiveAway(rule, grounds) ? rule : null;
+  }
+
+  boolean wouldGiveAway(RosterChange.ProtectKind rule, @Nullable Grounds grounds) {
+    if (limitsAge()) {
+      return false;
     }
-    boolean hidden =
+    return
         asksWhatIsHidden(grounds == null ? List.of() : grounds.values(item).results(), rule)
             || (grounds != null
                 && grounds.hasPending(item)
                 && asksWhatIsHidden(grounds.withPending().values(item).results(), rule));
-    return hidden ? rule : null;
   }
 
   private boolean asksWhatIsHidden(List<Result> values, RosterChange.ProtectKind rule) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import muster.client.decision.DecisionProtection;
 import muster.api.secret.Encrypter;
 import muster.client.attach.StagedFiles;
 import muster.client.input.RecordVersions;
@@ -69,10 +70,12 @@ final class Protector {
         || showsHiddenField(roster, record)
         || ruleSinceDrop(roster, record) != null
         || RowHashes.areShownBy(record, roster)
+        || !DecisionProtection.rulesLackedBy(record, roster).isEmpty()
         || (!otherBranches.isEmpty()
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
+                        || DecisionProtection.rulesLackedBy(record, branch).stream().anyMatch(rule -> isStricter(branch, roster, rule.kind()))
                         || ((showsHiddenField(branch, record)
                                 || ruleSinceDrop(branch, record) != null
                                 || RowHashes.areShownBy(record, branch))
@@ -127,11 +130,11 @@ final class Protector {
     if (!isExposed(copy, roster, otherBranches)) {
       return copy;
     }
-    FieldRecord ready = protect(copy, roster, true);
+    encrypter = encrypter == null ? new Encrypter(key) : encrypter;
+    FieldRecord ready = protect(protectIfDecision(copy, roster, encrypter), roster, true);
     if (showsHiddenField(roster, ready)) {
       ready = Encrypter.hideFields(ready, Objects.requireNonNull(roster.protection(ready.kind())));
     }
-    encrypter = encrypter == null ? new Encrypter(key) : encrypter;
     ProtectKind sinceDrop = ruleSinceDrop(roster, ready);
     try {
       if (sinceDrop != null) {
@@ -142,6 +145,17 @@ final class Protector {
           : ready;
     } catch (MalformedException tooLarge) {
       return ready;
+    }
+  }
+
+  private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
+    for (Roster branch : otherBranches) {
+      DecisionProtection.rulesLackedBy(copy, branch).forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
+    }
+    try {
+      return DecisionProtection.protect(copy, roster, with);
+    } catch (MalformedException tooLarge) {
+      return copy;
     }
   }
 

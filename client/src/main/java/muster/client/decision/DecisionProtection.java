@@ -1,0 +1,156 @@
+package muster.client.decision;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.Map;
+import muster.api.ApiJson;
+import muster.api.secret.Encrypter;
+import muster.proof.check.Checker;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.ProtectKind;
+import org.jspecify.annotations.Nullable;
+
+/** Protects a decision as the kinds that it judges are, when it is made and while it is queued. */
+public final class DecisionProtection {
+  /**
+   * A clear field of a sealed decision, which its writer may be unable to open. It has each kind
+   * that the decision could give away, and the id of the key that the seal has allowed for.
+   */
+  private static final String SEALED_FOR = "sealed_for";
+
+  private DecisionProtection() {}
+
+  /** Encrypts a new decision by the strictest rule of the kinds that it judges. */
+  static FieldRecord encrypt(
+      FieldRecord plain, ProtectKind rule, Roster roster, @Nullable Grounds grounds, Encrypter with) {
+    FieldRecord locked =
+        with.encrypt(
+            plain, forDecisions(rule));
+    return rule.key() == null ? locked : noted(locked, kindsToWatch(plain, roster, grounds), roster);
+  }
+
+  /** It gets a seal for each kind that lacks one, so that only a reader of them all can open it. */
+  public static FieldRecord protect(FieldRecord record, Roster roster, Encrypter with) {
+    FieldRecord ready = record;
+    for (ProtectKind rule : rulesLackedBy(record, roster)) {
+      if (!ready.isProtected()) {
+        ready = encrypt(ready, rule, roster, groundsOf(ready, roster), with);
+      } else if (rule.key() != null && isSealed(ready)) {
+        ready = noted(with.sealAgain(ready, rule.key()), List.of(), roster);
+      } else if (rule.key() != null) {
+        FieldRecord plain = Encrypter.opened(ready);
+        ready =
+            noted(
+                with.seal(ready, forDecisions(rule)),
+                kindsToWatch(plain, roster, groundsOf(plain, roster)),
+                roster);
+      }
+    }
+    return ready;
+  }
+
+  private static ProtectKind forDecisions(ProtectKind rule) {
+    return new ProtectKind(Decision.KIND, Decision.CLEAR_FIELDS, rule.key(), rule.readers(), List.of());
+  }
+
+  /** The rules of the kinds that a decision would give away. Any other record has none. */
+  public static List<ProtectKind> rulesLackedBy(FieldRecord record, Roster roster) {
+    if (!record.kind().equals(Decision.KIND)
+        || record.blobLength() == 0
+        || !record.details().attachments().isEmpty()
+        || roster.protections().isEmpty()
+        || (record.isProtected() && record.recordKey() == null)) {
+      return List.of();
+    }
+    if (isSealed(record)) {
+      return ApiJson.valueOf(record.valueText()).path(SEALED_FOR).properties().stream()
+          .flatMap(noted ->
+              Stream.ofNullable(roster.protection(noted.getKey()))
+                  .filter(rule -> rule.key() != null && !keyIdOf(rule).equals(noted.getValue().asText())))
+          .distinct()
+          .toList();
+    }
+    try {
+      return rulesOf(record.isProtected() ? Encrypter.opened(record) : record, roster)
+          .filter(rule -> !record.isProtected() || rule.key() != null)
+          .toList();
+    } catch (MalformedException _) {
+      // Any app can write a record of this kind.
+      return List.of();
+    }
+  }
+
+  /** Its proof may also hold queued reports of the dispatcher's own. */
+  private static Stream<ProtectKind> rulesOf(FieldRecord plain, Roster roster) {
+    List<Requirement> required = requirementsOf(plain);
+    if (required.stream().allMatch(one -> roster.protection(kindOf(one)) == null)) {
+      return Stream.empty();
+    }
+    Grounds grounds = groundsOf(plain, roster);
+    LaterRecords own = grounds == null ? LaterRecords.NONE : grounds.later();
+    return Stream.concat(
+            required.stream().flatMap(one -> Stream.ofNullable(one.protection(roster, grounds))),
+            own.records().stream().flatMap(one -> Stream.ofNullable(roster.protectionLackedBy(one.record()))))
+        .distinct();
+  }
+
+  /** Those of which it asks what is hidden, and those that may yet be protected. */
+  private static List<String> kindsToWatch(FieldRecord plain, Roster roster, @Nullable Grounds grounds) {
+    return requirementsOf(plain).stream()
+        .filter(one ->
+            roster.protection(kindOf(one)) == null
+                ? one.wouldGiveAway(ProtectKind.erasable(kindOf(one), List.of()), grounds)
+                    || (grounds != null && grounds.later().reportsOn(one.item().keys()))
+                : one.protection(roster, grounds) != null)
+        .map(DecisionProtection::kindOf)
+        .toList();
+  }
+
+  /** Notes the present key of these kinds, and of those that it has noted already. */
+  private static FieldRecord noted(FieldRecord sealed, List<String> kinds, Roster roster) {
+    ObjectNode clear = (ObjectNode) ApiJson.valueOf(sealed.valueText());
+    ObjectNode keyIds = clear.withObjectProperty(SEALED_FOR);
+    Stream.concat(keyIds.properties().stream().map(Map.Entry::getKey), kinds.stream())
+        .toList()
+        .forEach(kind -> keyIds.put(kind, keyIdOf(roster.protection(kind))));
+    return Encrypter.withClearPart(sealed, clear.toString().getBytes(UTF_8));
+  }
+
+  private static String keyIdOf(@Nullable ProtectKind rule) {
+    return rule == null || rule.key() == null ? "" : HexFormat.of().toHexDigits(rule.key().id());
+  }
+
+  private static boolean isSealed(FieldRecord record) {
+    var protection = record.details().protection();
+    return protection != null && protection.sealing() != null;
+  }
+
+  private static String kindOf(Requirement requirement) {
+    return requirement.item().keys().kind();
+  }
+
+  private static List<Requirement> requirementsOf(FieldRecord plain) {
+    Decision decision = Decision.parse(plain.value());
+    try {
+      return decision == null ? List.of() : decision.require().stream().map(Requirement::parse).toList();
+    } catch (IllegalArgumentException _) {
+      return List.of();
+    }
+  }
+
+  /** With none, each field that is not clear counts as hidden. */
+  private static @Nullable Grounds groundsOf(FieldRecord plain, Roster roster) {
+    try {
+      return DecisionRecord.groundsIn(plain, new Checker(roster.cluster()));
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+}
