@@ -87,33 +87,35 @@ public final class Encrypter {
   public FieldRecord seal(FieldRecord erasable, ProtectKind rule) {
     RecordProtection protection = Objects.requireNonNull(erasable.details().protection());
     return lock(
-        opened(erasable), rule, erasable.details().attachments(), plaintextOf(erasable).files(), protection.retryDigest());
+        opened(erasable),
+        rule,
+        erasable.details().attachments(),
+        plaintextOf(erasable).files(),
+        protection.retryDigest());
   }
 
   private static Plaintext plaintextOf(FieldRecord erasable) {
     RecordProtection protection = Objects.requireNonNull(erasable.details().protection());
-    return
-        Plaintext.open(
-            BodyCipher.header(erasable.kind(), erasable.key(), erasable.timeMillis()),
-            protection.ciphertext().toArray(),
-            Bytes.of(erasable.blob()),
-            BodyCipher.erasable(Objects.requireNonNull(erasable.recordKey())));
+    return Plaintext.open(
+        BodyCipher.header(erasable.kind(), erasable.key(), erasable.timeMillis()),
+        protection.ciphertext().toArray(),
+        Bytes.of(erasable.blob()),
+        BodyCipher.erasable(Objects.requireNonNull(erasable.recordKey())));
   }
 
   /** An erasable record that has its key, with its plain value and blob. */
   public static FieldRecord opened(FieldRecord erasable) {
     Plaintext plain = plaintextOf(erasable);
-    return
-        FieldRecord.of(
-            erasable.kind(),
-            erasable.key(),
-            erasable.op(),
-            erasable.timeMillis(),
-            erasable.requestId(),
-            erasable.listedIds(),
-            plain.value().toArray(),
-            Objects.requireNonNull(plain.blob()).toArray(),
-            erasable.details().withProtection(null));
+    return FieldRecord.of(
+        erasable.kind(),
+        erasable.key(),
+        erasable.op(),
+        erasable.timeMillis(),
+        erasable.requestId(),
+        erasable.listedIds(),
+        plain.value().toArray(),
+        Objects.requireNonNull(plain.blob()).toArray(),
+        erasable.details().withProtection(null));
   }
 
   /** A sealed record that has its key, under an {@link OuterSeal} to that key of its kind. */

@@ -190,7 +190,8 @@ public final class ExportCommand implements Callable<Integer> {
 
     long records;
     if (!old.isDamaged()) {
-      records = UnitExport.write(hub, OutputStream.nullOutputStream(), beside, Long.MAX_VALUE, true);
+      records =
+          UnitExport.write(hub, OutputStream.nullOutputStream(), beside, Long.MAX_VALUE, true);
     } else {
       try (NewFile target = new NewFile(file)) {
         records = UnitExport.write(hub, target.out(), beside, old.from(), Files.exists(file));

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import muster.client.unit.LateProtection;
 import muster.cli.CommandFailure;
 import muster.cli.NewFile;
 import muster.cli.admin.AttachmentTally.Result;
@@ -16,6 +15,7 @@ import muster.client.attach.Attachments;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxInspector;
+import muster.client.unit.LateProtection;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -130,7 +130,8 @@ final class UnitExport {
    * @param neededFrom the first record of the file that this one replaces
    * @param isRepeat whether an export has these records already, so that they must stay as they are
    */
-  static long write(Path folder, OutputStream out, ExportedAttachments beside, long neededFrom, boolean isRepeat)
+  static long write(
+      Path folder, OutputStream out, ExportedAttachments beside, long neededFrom, boolean isRepeat)
       throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Roster roster = unit.roster();

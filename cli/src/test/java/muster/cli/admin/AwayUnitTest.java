@@ -24,6 +24,7 @@ import muster.client.unit.UnitOptions;
 import muster.client.unit.WriteState;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
+import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -266,15 +267,31 @@ class AwayUnitTest extends OnAFreshCluster {
 
   private void overrideWhileAway() throws IOException {
     site.stop("h0", "h1", "h2");
-    muster("decide", site.dir("u0"), "--hub", site.dir("h0"), "--ref=AMB-1", "--require=bed:B1:state=free",
-            "--require=casualty:C-1:name=" + NAME, "--override=urgent", "--wait=0s", "--fresh=1s")
+    muster(
+            "decide",
+            site.dir("u0"),
+            "--hub",
+            site.dir("h0"),
+            "--ref=AMB-1",
+            "--require=bed:B1:state=free",
+            "--require=casualty:C-1:name=" + NAME,
+            "--override=urgent",
+            "--wait=0s",
+            "--fresh=1s")
         .exitedWith(4);
     site.start("h0", "h1", "h2");
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
   }
 
   private String decisionsReadBy(String unit) {
-    return muster("query", site.dir("h1"), "--kind=decision", "--fresh=60s", "--json", "--reader", site.dir(unit))
+    return muster(
+            "query",
+            site.dir("h1"),
+            "--kind=decision",
+            "--fresh=60s",
+            "--json",
+            "--reader",
+            site.dir(unit))
         .exitedWith(0)
         .out();
   }
@@ -321,6 +338,66 @@ class AwayUnitTest extends OnAFreshCluster {
 
     assertThat(log().getLast().details().sheet().version())
         .isNotEqualTo(plain.getLast().details().sheet().version());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"neither", "first", "second"})
+  void aWithdrawnEntryIsInDoubtWhenAProtectedVersionRepeatsIt(String queued, @TempDir Path outside)
+      throws IOException {
+    for (String version : List.of("first", "second")) {
+      Files.writeString(outside.resolve("ward.csv"), "case,name\nC-1,Bob\nC-2,Ann\nC-3," + version);
+      String how = "--op=log --value=name --sheet=list --wait=";
+      if (version.equals(queued)) {
+        protect("--erasable");
+        site.stop("h0", "h1", "h2");
+        importFrom(outside, how + "0s").exitedWith(3);
+        site.start("h0", "h1", "h2");
+        muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+      } else {
+        importFrom(outside, how + "60s").exitedWith(0);
+      }
+      if (version.equals("first")) {
+        String bob = query().json().at("/results/0").findPath("record_id").asText();
+        site.append("u0", "60s", REPORT.replace("'id':'r1'", "'supersedes':['" + bob + "']"))
+            .exitedWith(0);
+        assertThat(query().out()).doesNotContain("revived");
+        if (queued.equals("neither")) {
+          protect("--erasable");
+          site.add("u0", "60s", 1).exitedWith(0);
+        }
+      }
+    }
+
+    assertThat(query().out()).contains("revived");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/queued-count-doubted-after-late-encryption.md",
+      withExceptions = AssertionError.class)
+  void aQueuedCountOfReplacedRecordsIsNotInDoubt() throws IOException {
+    protect("--erasable");
+    try (Unit unit = away()) {
+      unit.append(List.of(record(REPORT), record(WATER.formatted(50))));
+      unit.append(
+          FieldRecord.of(
+              "supply",
+              "water",
+              Op.COUNT,
+              System.currentTimeMillis(),
+              "",
+              List.of(),
+              "40".getBytes(UTF_8),
+              new byte[0],
+              Details.NONE.withCount(Count.covering(List.of(unit.end())))));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(
+            muster("query", site.dir("h1"), "--kind=supply", "--fresh=60s", "--json")
+                .exitedWith(0)
+                .out())
+        .doesNotContain("lacked_records");
   }
 
   @Test

@@ -5,9 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.Map;
+import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.proof.check.Checker;
@@ -29,11 +28,15 @@ public final class DecisionProtection {
 
   /** Encrypts a new decision by the strictest rule of the kinds that it judges. */
   static FieldRecord encrypt(
-      FieldRecord plain, ProtectKind rule, Roster roster, @Nullable Grounds grounds, Encrypter with) {
-    FieldRecord locked =
-        with.encrypt(
-            plain, forDecisions(rule));
-    return rule.key() == null ? locked : noted(locked, kindsToWatch(plain, roster, grounds), roster);
+      FieldRecord plain,
+      ProtectKind rule,
+      Roster roster,
+      @Nullable Grounds grounds,
+      Encrypter with) {
+    FieldRecord locked = with.encrypt(plain, forDecisions(rule));
+    return rule.key() == null
+        ? locked
+        : noted(locked, kindsToWatch(plain, roster, grounds), roster);
   }
 
   /** It gets a seal for each kind that lacks one, so that only a reader of them all can open it. */
@@ -57,7 +60,8 @@ public final class DecisionProtection {
   }
 
   private static ProtectKind forDecisions(ProtectKind rule) {
-    return new ProtectKind(Decision.KIND, Decision.CLEAR_FIELDS, rule.key(), rule.readers(), List.of());
+    return new ProtectKind(
+        Decision.KIND, Decision.CLEAR_FIELDS, rule.key(), rule.readers(), List.of());
   }
 
   /** The rules of the kinds that a decision would give away. Any other record has none. */
@@ -73,7 +77,8 @@ public final class DecisionProtection {
       return ApiJson.valueOf(record.valueText()).path(SEALED_FOR).properties().stream()
           .flatMap(noted ->
               Stream.ofNullable(roster.protection(noted.getKey()))
-                  .filter(rule -> rule.key() != null && !keyIdOf(rule).equals(noted.getValue().asText())))
+                  .filter(rule ->
+                      rule.key() != null && !keyIdOf(rule).equals(noted.getValue().asText())))
           .distinct()
           .toList();
     }
@@ -97,12 +102,14 @@ public final class DecisionProtection {
     LaterRecords own = grounds == null ? LaterRecords.NONE : grounds.later();
     return Stream.concat(
             required.stream().flatMap(one -> Stream.ofNullable(one.protection(roster, grounds))),
-            own.records().stream().flatMap(one -> Stream.ofNullable(roster.protectionLackedBy(one.record()))))
+            own.records().stream()
+                .flatMap(one -> Stream.ofNullable(roster.protectionLackedBy(one.record()))))
         .distinct();
   }
 
   /** Those of which it asks what is hidden, and those that may yet be protected. */
-  private static List<String> kindsToWatch(FieldRecord plain, Roster roster, @Nullable Grounds grounds) {
+  private static List<String> kindsToWatch(
+      FieldRecord plain, Roster roster, @Nullable Grounds grounds) {
     return requirementsOf(plain).stream()
         .filter(one ->
             roster.protection(kindOf(one)) == null
@@ -139,7 +146,9 @@ public final class DecisionProtection {
   private static List<Requirement> requirementsOf(FieldRecord plain) {
     Decision decision = Decision.parse(plain.value());
     try {
-      return decision == null ? List.of() : decision.require().stream().map(Requirement::parse).toList();
+      return decision == null
+          ? List.of()
+          : decision.require().stream().map(Requirement::parse).toList();
     } catch (IllegalArgumentException _) {
       return List.of();
     }

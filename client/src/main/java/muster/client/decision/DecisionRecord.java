@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import muster.api.ApiJson;
 import muster.api.secret.LockedRecord;
 import muster.api.secret.Opening;
@@ -29,6 +28,7 @@ import muster.proof.merge.Content;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A decision as a {@code log} record. The value is the {@link Decision}; the blob is a version, the
@@ -213,7 +213,8 @@ public final class DecisionRecord {
         : groundsIn(in.raw(in.remaining()), occasion, checker, RecordOpener.NONE);
   }
 
-  private static Grounds groundsIn(byte[] bytes, Occasion occasion, Checker checker, RecordOpener opener) {
+  private static Grounds groundsIn(
+      byte[] bytes, Occasion occasion, Checker checker, RecordOpener opener) {
     Decoder in = new Decoder(bytes);
     ProofFile file = ProofFile.read(in);
     LaterRecords later =

@@ -167,7 +167,10 @@ public final class Dispatcher {
     List<FieldRecord> records =
         new ArrayList<>(DecisionRecord.of(written, roster.cluster(), folder.key()));
     if (rule != null) {
-      records.set(0, DecisionProtection.encrypt(records.getFirst(), rule, roster, grounds, new Encrypter(folder.key())));
+      records.set(
+          0,
+          DecisionProtection.encrypt(
+              records.getFirst(), rule, roster, grounds, new Encrypter(folder.key())));
     }
     if (ruling.decision().tookStock()) {
       terms.takes().forEach(take -> records.add(take.record(ruling, folder)));

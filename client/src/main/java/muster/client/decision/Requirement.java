@@ -178,11 +178,10 @@ public record Requirement(Item item, Comparison comparison) {
     if (limitsAge()) {
       return false;
     }
-    return
-        asksWhatIsHidden(grounds == null ? List.of() : grounds.values(item).results(), rule)
-            || (grounds != null
-                && grounds.hasPending(item)
-                && asksWhatIsHidden(grounds.withPending().values(item).results(), rule));
+    return asksWhatIsHidden(grounds == null ? List.of() : grounds.values(item).results(), rule)
+        || (grounds != null
+            && grounds.hasPending(item)
+            && asksWhatIsHidden(grounds.withPending().values(item).results(), rule));
   }
 
   private boolean asksWhatIsHidden(List<Result> values, RosterChange.ProtectKind rule) {

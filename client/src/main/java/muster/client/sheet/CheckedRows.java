@@ -30,6 +30,7 @@ import muster.client.sheet.Totals.Label;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.client.unit.RowHashes;
+import muster.client.unit.UnitFolder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -136,7 +137,13 @@ final class CheckedRows implements Closeable {
   }
 
   /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
-  void forEach(String seed, Consumer<TableRow> action) {
+  void forEach(String seed, UnitFolder unit, Consumer<TableRow> action) throws IOException {
+    boolean hidesNames = op == Op.LOG && hidesValues() && request.nameBy.isEmpty();
+    forEachNamed(seed, hidesNames ? new NamesBeforeProtection(unit) : null, action);
+  }
+
+  private void forEachNamed(
+      String seed, @Nullable NamesBeforeProtection earlier, Consumer<TableRow> action) {
     long[] ordinal = {0};
     Map<Long, Long> usedTags = new TreeMap<>();
     forEachWithLast((row, last) -> {
@@ -156,18 +163,26 @@ final class CheckedRows implements Closeable {
         }
         Encoder place = new Encoder().text(seed).text(row.key()).i64(row.timeMillis());
         long tag = hiding.tag(new Encoder().raw(place.toByteArray()).text(row.value()));
-        action.accept(row.namedByHash(place.i64(tag).varint(usedTags.merge(tag, 1L, Long::sum))));
+        place.i64(tag).varint(usedTags.merge(tag, 1L, Long::sum));
+        String kept =
+            earlier == null
+                ? null
+                : earlier.find(request.kind, row.key(), plainlyNamed(row, seed, ordinal[0]).name());
+        action.accept(kept == null ? row.namedByHash(place) : row.named(kept));
       } else {
-        Encoder name =
-            new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal[0]);
-        action.accept(row.namedByHash(name));
+        action.accept(plainlyNamed(row, seed, ordinal[0]));
       }
     });
   }
 
+  private static TableRow plainlyNamed(TableRow row, String seed, long ordinal) {
+    return row.namedByHash(
+        new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal));
+  }
+
   /** The same, with no names but those from a column, and with places that may be stored. */
   void forEach(Consumer<TableRow> action) {
-    forEach("", row -> action.accept(row.withOtherCells(cells -> (int) toStore(cells))));
+    forEachNamed("", null, row -> action.accept(row.withOtherCells(cells -> (int) toStore(cells))));
   }
 
   void forEachKey(Consumer<String> action) {

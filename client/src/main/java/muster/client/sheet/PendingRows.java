@@ -92,7 +92,7 @@ final class PendingRows implements Closeable {
       } else if (request.op == Op.COUNT) {
         rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.sinceMillis(row))));
       } else {
-        rows.forEach(seed, named);
+        rows.forEach(seed, own.unit(), named);
       }
       if (last != null) {
         kept.compare(last, own, request.seen);

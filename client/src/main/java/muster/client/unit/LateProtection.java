@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import muster.client.outbox.KeptRecords;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RefusedException;
 import muster.client.outbox.GivenOut;
+import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -73,13 +73,15 @@ public final class LateProtection {
         late.givenOut,
         outbox.queued().size(),
         (record, position) -> {
-          if (late.firstExposed == NONE && late.isExposed(record, position, folder.roster(), List.of())) {
+          if (late.firstExposed == NONE
+              && late.isExposed(record, position, folder.roster(), List.of())) {
             late.firstExposed = position;
           }
         });
     if (late.firstExposed != NONE && !late.protect(late.givenOut, folder.roster(), List.of())) {
       throw new RefusedException(
-          "The record at " + late.trouble + ".", "Nothing has left the unit. Mend that, and try again.");
+          "The record at " + late.trouble + ".",
+          "Nothing has left the unit. Mend that, and try again.");
     }
   }
 
@@ -112,8 +114,10 @@ public final class LateProtection {
     return true;
   }
 
-  private boolean isExposed(FieldRecord record, long position, Roster roster, List<Roster> otherBranches) {
-    return Protector.isExposed(record, roster, otherBranches) || showsHashOfCells(record, position, roster);
+  private boolean isExposed(
+      FieldRecord record, long position, Roster roster, List<Roster> otherBranches) {
+    return Protector.isExposed(record, roster, otherBranches)
+        || showsHashOfCells(record, position, roster);
   }
 
   private boolean showsHashOfCells(FieldRecord record, long position, Roster roster) {

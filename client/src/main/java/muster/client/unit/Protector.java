@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import muster.client.decision.DecisionProtection;
 import muster.api.secret.Encrypter;
 import muster.client.attach.StagedFiles;
+import muster.client.decision.DecisionProtection;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
@@ -75,7 +75,8 @@ final class Protector {
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
-                        || DecisionProtection.rulesLackedBy(record, branch).stream().anyMatch(rule -> isStricter(branch, roster, rule.kind()))
+                        || DecisionProtection.rulesLackedBy(record, branch).stream()
+                            .anyMatch(rule -> isStricter(branch, roster, rule.kind()))
                         || ((showsHiddenField(branch, record)
                                 || ruleSinceDrop(branch, record) != null
                                 || RowHashes.areShownBy(record, branch))
@@ -150,7 +151,8 @@ final class Protector {
 
   private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
     for (Roster branch : otherBranches) {
-      DecisionProtection.rulesLackedBy(copy, branch).forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
+      DecisionProtection.rulesLackedBy(copy, branch)
+          .forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
     }
     try {
       return DecisionProtection.protect(copy, roster, with);

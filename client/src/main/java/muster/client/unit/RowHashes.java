@@ -38,6 +38,9 @@ public final class RowHashes {
   /** For each part of such an import, whether its rows are named by a hash. */
   private final Map<Hash, Boolean> namedByHash = new HashMap<>();
 
+  /** Hubs have these already, and tell a withdrawn entry by them. */
+  private final RowNames sent;
+
   /** For the imports that an outbox has from a position on. */
   public RowHashes(Disk outbox, long from, SigningKey writer, Roster roster) throws IOException {
     this.writer = new Encrypter(writer);
@@ -45,11 +48,17 @@ public final class RowHashes {
     if (!roster.protections().isEmpty()) {
       KeptRecords.visit(outbox, from, Long.MAX_VALUE, (record, _) -> note(record));
     }
+    this.sent = new RowNames(outbox, 0, namedByHash.isEmpty() ? 0 : from);
   }
 
   /** What an import of a protected kind stores for a hash of cells. */
   public static long keyed(long hashOfCells, Encrypter writer) {
     return writer.tag(new Encoder().text("").i64(hashOfCells));
+  }
+
+  /** What the protected copy of a log entry has for the name that its import made. */
+  public static String keyedName(String plain, Encrypter writer) {
+    return HexFormat.of().toHexDigits(writer.tag(new Encoder().text("").text(plain)));
   }
 
   static boolean hasHashOfCells(FieldRecord record) {
@@ -89,9 +98,9 @@ public final class RowHashes {
               .replaceFirst(plain -> keyedDigits(plain.group()))
               .getBytes(UTF_8));
     }
-    if (copy.op() == Op.LOG && isNamedByHash) {
-      long name = writer.tag(new Encoder().text("").text(copy.details().name()));
-      return copy.with(copy.details().withName(HexFormat.of().toHexDigits(name)));
+    String name = copy.details().name();
+    if (copy.op() == Op.LOG && isNamedByHash && !sent.has(copy.kind(), copy.key(), name)) {
+      return copy.with(copy.details().withName(keyedName(name, writer)));
     }
     return copy;
   }
