@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** We expected the sampler's budget of CPU. A trace showed 251 surveys open with hardly a job waiting: the hub [paced its link at 20 kB/s](starved-node-underrates-its-uplink.md).
 Each new request then added its own messages to that queue, so none ended until the rate came back. A link that is really thin would do the same.
 
-**Fix.** Besides the pacer's, `OpenSurveys` runs at most 16 surveys of one scope, and a further request shares the newest. Only a request unlike all of 256 running surveys is refused.
+**Fix.** Besides the pacer's, `OpenSurveys` runs at most 20 surveys of one scope, and a further request shares [the next](shared-sample-calls-known-loss-available.md). Only a request unlike all of 256 running surveys is refused.
 
 **Cost.** Requests that share a survey get the same stripes, and it may have begun before they were made.
 

@@ -357,12 +357,13 @@ final class FormRules {
   }
 
   private String name(Rule rule, FormNode turn) {
-    boolean blank =
+    List<String> parts =
         QUESTION
             .matcher(rule.name)
             .results()
             .map(found -> labelPart(found.group(1), turn))
-            .anyMatch(part -> part.isEmpty() || Table.NO_NAME.matcher(part).matches());
+            .toList();
+    boolean blank = parts.stream().anyMatch(part -> part.isEmpty() || Table.isPlaceholder(part, parts));
     return blank ? "" : label(rule.name, turn);
   }
 

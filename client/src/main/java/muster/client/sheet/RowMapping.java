@@ -103,8 +103,9 @@ final class RowMapping {
 
   String name(Row row) {
     String name = joined(row, request.nameBy, "the name");
+    List<String> parts = request.nameBy.stream().map(row::text).toList();
     for (String column : request.nameBy) {
-      if (Table.NO_NAME.matcher(row.text(column)).matches()) {
+      if (Table.isPlaceholder(row.text(column), parts)) {
         throw new MalformedException(
             "the name is \""
                 + name

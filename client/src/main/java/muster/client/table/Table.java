@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.Collection;
+import java.util.List;
 import java.util.regex.Pattern;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,16 @@ public interface Table extends Closeable {
           "(?i)~++|~*+(?:0[0\\p{Punct}\\s]*+|n~*+a|t~*+b~*+[acd]|none|null|nil|unknown)~*+|"
                   .replace("~", "[^\\p{L}\\p{N}]")
               + SpoiltCells.LOST);
+
+  /**
+   * Whether one of a name's parts stands for none. Beside a number, several zeros are a branch or a
+   * line, as in {@code 000/004711}.
+   */
+  static boolean isPlaceholder(String part, List<String> parts) {
+    return NO_NAME.matcher(part).matches()
+        && !(part.matches("00++")
+            && parts.stream().flatMapToInt(String::chars).anyMatch(c -> c >= '1' && c <= '9'));
+  }
 
   /**
    * The next row that is not blank, or null at the end.

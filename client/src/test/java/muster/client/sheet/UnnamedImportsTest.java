@@ -345,4 +345,13 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load("water,100~tents,7", options);
     assertThat(site.doubts()).containsExactly("water");
   }
+
+  @Test
+  void zerosBesideANumberArePartOfAName() throws IOException {
+    String options = "add --name-by branch,w";
+    u0.load(site.table("branch,w,k,v~000,004711,water,100"), options);
+    u1.load(site.table("branch,w,k,v~000,004711,water,100~000,004712,water,5"), options);
+    assertThat(site.sureValues()).isEqualTo("water=105");
+    assertThat(u0.refusal(site.table("branch,w,k,v~north,000,rice,1"), options)).contains("its own w");
+  }
 }
