@@ -363,7 +363,8 @@ final class FormRules {
             .results()
             .map(found -> labelPart(found.group(1), turn))
             .toList();
-    boolean blank = parts.stream().anyMatch(part -> part.isEmpty() || Table.isPlaceholder(part, parts));
+    boolean blank =
+        parts.stream().anyMatch(part -> part.isEmpty() || Table.isPlaceholder(part, parts));
     return blank ? "" : label(rule.name, turn);
   }
 

@@ -352,6 +352,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(site.table("branch,w,k,v~000,004711,water,100"), options);
     u1.load(site.table("branch,w,k,v~000,004711,water,100~000,004712,water,5"), options);
     assertThat(site.sureValues()).isEqualTo("water=105");
-    assertThat(u0.refusal(site.table("branch,w,k,v~north,000,rice,1"), options)).contains("its own w");
+    assertThat(u0.refusal(site.table("branch,w,k,v~north,000,rice,1"), options))
+        .contains("its own w");
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The surveys under way, and who waits for each. When requests come faster than surveys end, those
- * that ask the same share the next, so that slow links cost time and bring no more work. One that has begun might miss a loss from before the request.
+ * that ask the same share the next, so that slow links cost time and bring no more work. One that
+ * has begun might miss a loss from before the request.
  */
 final class OpenSurveys {
   private static final int MAX_ALIKE = 20;
