@@ -49,7 +49,9 @@ class EditedDeliveriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/corrected-then-moved-delivery-counts-at-both-depots.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/corrected-then-moved-delivery-counts-at-both-depots.md",
+      withExceptions = AssertionError.class)
   void aCorrectionIsInDoubtOnceItsDeliveryHasMoved() throws IOException {
     Patrol form = deliver("1", "WB-881", 100);
     List<RecordId> delivery =
@@ -69,7 +71,9 @@ class EditedDeliveriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/mended-second-load-doubted-after-count.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/mended-second-load-doubted-after-count.md",
+      withExceptions = AssertionError.class)
   void aLoadThatWasMistypedAsACountedOneAddsToTheCount() throws IOException {
     checkMendedSecondLoad("WB-1");
   }
@@ -77,7 +81,8 @@ class EditedDeliveriesTest {
   private void checkMendedSecondLoad(String mistyped) throws IOException {
     deliver("1", "WB-1", 100);
     Entry seen = Entry.of(gateway.unit.id(), gateway.unit.log.getLast().after());
-    writeAtOffice(Op.COUNT, "100", List.of(), Details.NONE.withCount(Count.covering(List.of(seen))));
+    writeAtOffice(
+        Op.COUNT, "100", List.of(), Details.NONE.withCount(Count.covering(List.of(seen))));
     send(deliver("2", mistyped, 50).edit("3", "waybill=WB-2", finished()));
 
     assertThat(sum("d1")).isEqualTo(150);
@@ -97,7 +102,9 @@ class EditedDeliveriesTest {
   private void writeAtOffice(Op op, String value, List<RecordId> supersedes, Details details) {
     long timeMillis = anHourLater().toEpochMilli();
     byte[] bytes = value.getBytes(UTF_8);
-    office.append(FieldRecord.of("supply", "d1", op, timeMillis, "", supersedes, bytes, new byte[0], details));
+    office.append(
+        FieldRecord.of(
+            "supply", "d1", op, timeMillis, "", supersedes, bytes, new byte[0], details));
   }
 
   private String finished() {
