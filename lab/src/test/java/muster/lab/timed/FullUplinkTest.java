@@ -1,0 +1,110 @@
+package muster.lab.timed;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import muster.cli.cluster.BudgetOptions;
+import muster.lab.history.History;
+import muster.lab.history.HistoryFile;
+import muster.lab.history.Observation;
+import muster.lab.history.Stage;
+import muster.lab.load.Workload;
+import muster.lab.report.RunReport;
+import muster.lab.scenario.Scenario;
+import muster.lab.scenario.ScenarioFile;
+import muster.lab.scenario.Timeline;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A hub with a thin uplink keeps saving for units that can use no other. Time is virtual. */
+class FullUplinkTest {
+  private static final int QUIET_UNIT = 1;
+  private static final int REPORT_MILLIS = 10_000;
+  private static final String QUIET_REPORT =
+      """
+      {"at_s": %s, "do": "burst", "on": "u%s", "records": 1}
+      """
+          .formatted(REPORT_MILLIS / 1_000, QUIET_UNIT);
+
+  @TempDir Path out;
+
+  @Test
+  void aHubKeepsUpWithAUnitThatNearlyFillsItsUplink() throws IOException {
+    assertKeepsSaving(play(1, 150, 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/short-cut-stops-saving-on-full-uplink.md",
+      withExceptions = AssertionError.class)
+  void soItDoesAfterAShortCut() throws IOException {
+    String cut =
+        """
+        {"at_s": 8, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 5}
+        """;
+
+    assertKeepsSaving(play(1, 150, 2, cut));
+  }
+
+  @Test
+  void aQuietUnitsRecordIsSavedAheadOfABusyUnitsOverload() throws IOException {
+    play(2, 100, 0.8, QUIET_REPORT);
+
+    assertSavesTheQuietReportSoon();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/quiet-unit-starves-behind-busy-one.md",
+      withExceptions = AssertionError.class)
+  void soItIsAfterTheHubPauses() throws IOException {
+    String pause =
+        """
+        {"at_s": 10.15, "do": "pause", "on": "h0", "for_s": 3}
+        """;
+    play(2, 100, 0.8, QUIET_REPORT, pause);
+
+    assertSavesTheQuietReportSoon();
+  }
+
+  /** The unit writes about 5,250 records in these 35 seconds. */
+  private static void assertKeepsSaving(RunReport run) {
+    assertThat(run.series().subList(23, 58).stream().mapToLong(RunReport.Second::saved).sum())
+        .isGreaterThan(4_000);
+  }
+
+  private void assertSavesTheQuietReportSoon() throws IOException {
+    Scenario scenario = ScenarioFile.parse(Files.readString(out.resolve("scenario.json")));
+    int serial =
+        new Workload(scenario, Timeline.of(scenario)).firstDueFrom(QUIET_UNIT, REPORT_MILLIS);
+    History history =
+        requireNonNull(HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst())));
+    Observation.Reached saved =
+        history.all(Observation.Reached.class).stream()
+            .filter(reached -> reached.unit() == QUIET_UNIT && reached.stage() == Stage.SAVED)
+            .filter(reached -> reached.size() > serial)
+            .findFirst()
+            .orElseThrow();
+    assertThat(saved.atMillis() - REPORT_MILLIS).isLessThan(15_000);
+  }
+
+  /** The skews put all units at h0, and give u0 all but a thousandth of the rate. */
+  private RunReport play(int units, int perSecond, double uplinkMbit, String... events)
+      throws IOException {
+    String scenario =
+        """
+        {"version": 1, "name": "full-uplink", "seed": 1, "duration_s": 60, "settle_s": 240,
+         "hubs": 3, "hub_cores": 2, "units": %s, "reach": 1, "skew": {"units": 10, "hubs": 2},
+         "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "skew": 0, "bytes": [1000, 1000]}],
+         "rate": [[0, %s]], "reads": [], "links": [{"on": "h0", "delay_ms": 20, "up_mbit": %s}],
+         "events": [%s]}
+        """
+            .formatted(units, perSecond, uplinkMbit, String.join(",", events));
+    return new Playback(BudgetOptions.quorum(3, 1, 0), Hardware.MEASURED, 1)
+        .play(scenario, out, _ -> {});
+  }
+}
