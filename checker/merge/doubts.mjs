@@ -4,8 +4,8 @@ import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
-import { isByAnotherFact, seriesName } from './records.mjs';
-import { sumBy, sumOf } from './sums.mjs';
+import { hasMoved, isByAnotherFact, seriesName } from './records.mjs';
+import { MAX_RENAMINGS, sumBy, sumOf } from './sums.mjs';
 import { notPlainlyNew, presumedCounted } from './unseen.mjs';
 
 /** In place of a record: the row is the series' value. */
@@ -48,11 +48,19 @@ function reusedId({ series, sum }) {
     .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded && outlives(repeat.uses)));
 }
 
+function correctionsOf(first) {
+  const correcting = (add) => add.superseders.filter((by) => add.status === 'void' && isAdd(by) && by.amount !== 0n && !isByAnotherFact(add, by));
+  const found = new Set();
+  for (let step = 0; step < MAX_RENAMINGS; step++) [...first, ...found].flatMap(correcting).forEach((by) => found.add(by));
+  return found;
+}
+
 function nameConflict({ records, series, sum }) {
   const compared = (record) => (records.version > 1 && isAdd(record) ? { ...record, protection: undefined } : record);
   const entryOf = ({ amount, name }) => `${amount} ${name}`;
   const voided = new Set(series.standing.filter((record) => isAdd(record) && record.name && record.status === 'void').map(entryOf));
-  const givesWay = (record) => record.isLeftBehind && !voided.has(entryOf(record.namesake));
+  const corrections = correctionsOf(series.standing.filter(hasMoved));
+  const givesWay = (record) => record.isLeftBehind && !corrections.has(record.namesake) && !voided.has(entryOf(record.namesake));
   return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record) && !givesWay(record));
 }
 

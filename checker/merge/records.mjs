@@ -9,6 +9,7 @@ import { Sheets } from './sheets.mjs';
 export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
 
 export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
+export const hasMoved = (add) => add.op === 'add' && add.status === 'void' && add.superseders.some((by) => isByAnotherFact(add, by));
 export const hasOnlyFiles = ({ requestId }) => requestId.startsWith('phone/') && requestId.endsWith('/files');
 
 function markFirstUses(log) {
@@ -193,7 +194,6 @@ export class Records {
         named.push(record);
       }
     }
-    const hasMoved = (add) => add.op === 'add' && add.status === 'void' && add.superseders.some((by) => isByAnotherFact(add, by));
     for (const add of this.version > 1 ? series.records.filter(hasMoved) : []) {
       add.superseders.filter((by) => !isByAnotherFact(add, by) && by.amount === 0n).forEach((by) => (by.isLeftBehind = true));
     }

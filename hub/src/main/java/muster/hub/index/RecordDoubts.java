@@ -1,5 +1,10 @@
 package muster.hub.index;
 
+import muster.proof.merge.UnseenAdds;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Collection;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -90,7 +95,30 @@ final class RecordDoubts {
       return !holder.equals(record.address())
           && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
           && !onTop.takesIn(record, verdicts)
-          && (!verdicts.isLeftBehind(record) || hasVoidTwin(source.postingAt(holder), verdicts));
+          && (!verdicts.isLeftBehind(record) || hasVoidTwin(source.postingAt(holder), verdicts) || correctsMoved(source.postingAt(holder), verdicts));
+    }
+
+    /** Whether it corrects an amount that has moved away, also by way of other corrections. */
+    private static boolean correctsMoved(Posting holder, Verdicts verdicts) {
+      Collection<Posting> later = List.of(holder);
+      for (int step = 0; step < UnseenAdds.MAX_RENAMINGS; step++) {
+        Map<RecordAddress, Posting> earlier = new HashMap<>();
+        for (Posting by : later) {
+          Predicate<Posting> moved =
+              add -> {
+                if (!verdicts.isCorrectedBy(add, by)) {
+                  return false;
+                }
+                earlier.put(add.address(), add);
+                return verdicts.hasMoved(add);
+              };
+          if (!by.has(Trait.ZERO) && FactsAtCount.supersedesAny(by, verdicts, moved)) {
+            return true;
+          }
+        }
+        later = earlier.values();
+      }
+      return false;
     }
 
     private static boolean hasVoidTwin(Posting add, Verdicts verdicts) {

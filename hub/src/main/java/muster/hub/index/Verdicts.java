@@ -147,10 +147,16 @@ final class Verdicts {
         && FactsAtCount.supersedesAny(
             record,
             this,
-            add ->
-                statusByItself(add) == Status.VOID
-                    && !isOfAnotherFact(add, record.address())
-                    && anySuperseding(add, by -> isOfAnotherFact(add, by.address())));
+            add -> isCorrectedBy(add, record) && hasMoved(add));
+  }
+
+  /** Whether an add is void, and has the name and series of a record that supersedes it. */
+  boolean isCorrectedBy(Posting add, Posting superseder) {
+    return statusByItself(add) == Status.VOID && !isOfAnotherFact(add, superseder.address());
+  }
+
+  boolean hasMoved(Posting add) {
+    return anySuperseding(add, by -> isOfAnotherFact(add, by.address()));
   }
 
   private boolean isOfAnotherFact(Posting add, RecordAddress by) {

@@ -29,6 +29,9 @@ final class SeriesRecords {
   /** The adds of 0 that stay behind where an amount has moved to another name or key. */
   private final ScratchTable leftBehind;
 
+  /** The adds that correct an amount which has moved away, each with its number of steps. */
+  private final ScratchTable correctsMoved;
+
   /** The name and amount of each void add. */
   private final ScratchTable voidAmounts;
 
@@ -43,6 +46,7 @@ final class SeriesRecords {
     byName = records.newTable();
     byStatus = records.newLists();
     leftBehind = records.newTable();
+    correctsMoved = records.newTable();
     voidAmounts = records.newTable();
     all().forEach(this::sort);
     if (version() != QueryVersion.V1) {
@@ -50,6 +54,7 @@ final class SeriesRecords {
     }
     listed(NAMED).filter(one -> !isLeftBehind(one)).forEach(one -> records.keepFirst(byName, one));
     if (!leftBehind.isEmpty()) {
+      noteLaterCorrections();
       listed(NAMED)
           .filter(one -> !byName.has(LookupKey.ofFact(one)) || isLeftBehind(countedFor(one)))
           .forEach(one -> records.keepFirst(byName, one));
@@ -107,7 +112,7 @@ final class SeriesRecords {
     return statusByItself(record) == Status.COUNTED
         && losesItsName(record)
         && !Content.isSame(countedFor(record).record(), record.record(), version())
-        && (!isLeftBehind(record) || voidAmounts.has(amountOf(countedFor(record))));
+        && (!isLeftBehind(record) || correctsMoved.has(LookupKey.of(countedFor(record).id())) || voidAmounts.has(amountOf(countedFor(record))));
   }
 
   /** The record that counts for the name of this one, which must have one. */
@@ -186,7 +191,25 @@ final class SeriesRecords {
           .superseding(add)
           .filter(by -> !moves.test(by) && by.amount().signum() == 0)
           .forEach(by -> leftBehind.add(LookupKey.of(by.id())));
+      noteCorrectionsOf(add, 1);
     }
+  }
+
+  private void noteLaterCorrections() {
+    for (int step = 1; step < UnseenAdds.MAX_RENAMINGS && !correctsMoved.isEmpty(); step++) {
+      int steps = step;
+      with(Status.VOID)
+          .filter(one -> correctsMoved.get(LookupKey.of(one.id())) == steps)
+          .forEach(one -> noteCorrectionsOf(one, steps + 1));
+    }
+  }
+
+  private void noteCorrectionsOf(PlacedRecord add, int steps) {
+    records
+        .superseding(add)
+        .filter(by -> removes(by) && !Withdrawals.isByAnotherFact(add.record(), by.record()))
+        .filter(by -> by.amount().signum() != 0 && !correctsMoved.has(LookupKey.of(by.id())))
+        .forEach(by -> correctsMoved.put(LookupKey.of(by.id()), steps));
   }
 
   private boolean isLeftBehind(PlacedRecord record) {
