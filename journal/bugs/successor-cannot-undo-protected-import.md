@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A file is known by a hash of its cells. For a protected kind that hash depends on the unit's key.
 
-**Fix.** An import under an earlier key is known by its file's name and time of saving, and by all of its rows that is not hidden.
+**Fix.** An import under an earlier key is known by its file's path and time of saving, and by all of its rows that is not hidden.
 If the file has been saved since, its hidden cells may be others, so the refusal names the import and asks for `--replaces`.
 
 **Tests.** `ProtectedImportsTest.aSuccessorTakesAnImportBackByItsFile` and the one after it.

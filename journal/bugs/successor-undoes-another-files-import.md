@@ -1,15 +1,15 @@
-# After a new key, an undo takes back another file's import
+# A unit with a new key undid the import of another file
 
-Status: open
+Status: fixed
 
-**Found by** a tester's script, `successor-undoes-another-files-import`, in three runs of three.
+**Found by.** A tester of [the fix that lets a new key undo](successor-cannot-undo-protected-import.md). No release had the bug.
 
-**How it shows.** A unit with a new key runs `import --undo` on a file of a protected kind that was never imported.
-That takes back the import of a file in another folder with the same name, time of saving and keys, as two files from one archive may have.
-The history keeps the rows, and importing again brings them back. This came with 4c4f20d39. The old key refuses the undo, and so does release bce50d03.
+**How it showed.** `import --undo` of a protected file that was never imported took back that of a file in another folder, with the same name, time and keys.
 
-**Cause.** `UndoneFile` accepts an import by the file's name, time and outline. It has the path too, but does not compare it.
+**Cause.** Hidden cells cannot be compared across keys, and the paths were not compared.
 
-**Likely fix, not tried.** If the path differs, give the refusal that asks for `--replaces`.
+**Fix.** The path must agree too. Otherwise the refusal names the import and asks for `--replaces`.
 
-**Test.** It has no test yet.
+**Test.** `ProtectedImportsTest.aSuccessorAsksForTheIdIfTheFileIsInAnotherFolder`.
+
+**Cost.** After a new key, the undo of a protected file that has moved needs `--replaces`.

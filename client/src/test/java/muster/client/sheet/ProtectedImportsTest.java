@@ -94,6 +94,17 @@ class ProtectedImportsTest extends OnAnImportSite {
   }
 
   @Test
+  void aSuccessorAsksForTheIdIfTheFileIsInAnotherFolder() throws IOException {
+    protect();
+    TableFile file = site.table("list.csv", ONE_PERSON);
+    String id = u0.load(file, "log").id();
+    SiteUnit heir = site.carry(u0, 0);
+    TableFile other = new TableFile(site.table("k,v,name~C-1,100,Bina").content(), "/other/list.csv", file.savedMillis());
+
+    assertThat(heir.refusal(other, "log --undo --hub")).contains("--replaces", id);
+  }
+
+  @Test
   void anotherUnitsStaleCopyIsRefused() throws IOException {
     protect();
     u0.load("C-1,ill", "log --sheet s");
