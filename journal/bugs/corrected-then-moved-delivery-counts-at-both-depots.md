@@ -12,6 +12,8 @@ Both depots had 90 in no doubt, so a take from the empty one was a go.
 **Fix.** It is a `name_conflict` also if the counted add corrects the moved one, in at most 8 steps. The merge, the hub's index and the checker have the rule.
 To doubt every corrected add was simpler, but would doubt the true owner as soon as its amount is mended.
 
-**Test.** Two cases in the transcript `mended.txt`.
+**Tests.** `EditedDeliveriesTest.aCorrectionIsInDoubtOnceItsDeliveryHasMoved`, and two cases in the transcript `mended.txt`.
 
 **Cost.** Nine corrections in a row, all to new amounts, still hide the move.
+
+[A second case](another-item-frees-a-disputed-waybill.md) is still open.

@@ -49,9 +49,6 @@ class EditedDeliveriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/corrected-then-moved-delivery-counts-at-both-depots.md",
-      withExceptions = AssertionError.class)
   void aCorrectionIsInDoubtOnceItsDeliveryHasMoved() throws IOException {
     Patrol form = deliver("1", "WB-881", 100);
     List<RecordId> delivery =

@@ -35,7 +35,9 @@ record UndoneFile(
         known.all().stream()
             .filter(one ->
                 contents.contains(one.about().content())
-                    || (one.about().savedMillis() == file.savedMillis() && one.about().path().equals(path) && alike.contains(one)))
+                    || (one.about().savedMillis() == file.savedMillis()
+                        && one.about().path().equals(path)
+                        && alike.contains(one)))
             .toList();
     if (found.isEmpty()) {
       // The file is untouched, but was read under other rules.

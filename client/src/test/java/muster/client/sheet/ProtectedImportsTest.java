@@ -99,7 +99,9 @@ class ProtectedImportsTest extends OnAnImportSite {
     TableFile file = site.table("list.csv", ONE_PERSON);
     String id = u0.load(file, "log").id();
     SiteUnit heir = site.carry(u0, 0);
-    TableFile other = new TableFile(site.table("k,v,name~C-1,100,Bina").content(), "/other/list.csv", file.savedMillis());
+    TableFile other =
+        new TableFile(
+            site.table("k,v,name~C-1,100,Bina").content(), "/other/list.csv", file.savedMillis());
 
     assertThat(heir.refusal(other, "log --undo --hub")).contains("--replaces", id);
   }

@@ -1,14 +1,13 @@
 package muster.hub.index;
 
-import muster.proof.merge.UnseenAdds;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Collection;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
@@ -16,6 +15,7 @@ import muster.proof.merge.Content;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
+import muster.proof.merge.UnseenAdds;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of records that are in doubt for a cause that any op can have. */
@@ -95,7 +95,9 @@ final class RecordDoubts {
       return !holder.equals(record.address())
           && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
           && !onTop.takesIn(record, verdicts)
-          && (!verdicts.isLeftBehind(record) || hasVoidTwin(source.postingAt(holder), verdicts) || correctsMoved(source.postingAt(holder), verdicts));
+          && (!verdicts.isLeftBehind(record)
+              || hasVoidTwin(source.postingAt(holder), verdicts)
+              || correctsMoved(source.postingAt(holder), verdicts));
     }
 
     /** Whether it corrects an amount that has moved away, also by way of other corrections. */

@@ -145,9 +145,7 @@ final class Verdicts {
     return source.version() != QueryVersion.V1
         && record.has(Trait.ZERO)
         && FactsAtCount.supersedesAny(
-            record,
-            this,
-            add -> isCorrectedBy(add, record) && hasMoved(add));
+            record, this, add -> isCorrectedBy(add, record) && hasMoved(add));
   }
 
   /** Whether an add is void, and has the name and series of a record that supersedes it. */

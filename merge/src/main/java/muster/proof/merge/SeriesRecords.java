@@ -112,7 +112,9 @@ final class SeriesRecords {
     return statusByItself(record) == Status.COUNTED
         && losesItsName(record)
         && !Content.isSame(countedFor(record).record(), record.record(), version())
-        && (!isLeftBehind(record) || correctsMoved.has(LookupKey.of(countedFor(record).id())) || voidAmounts.has(amountOf(countedFor(record))));
+        && (!isLeftBehind(record)
+            || correctsMoved.has(LookupKey.of(countedFor(record).id()))
+            || voidAmounts.has(amountOf(countedFor(record))));
   }
 
   /** The record that counts for the name of this one, which must have one. */
