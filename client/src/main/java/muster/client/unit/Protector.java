@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
+import muster.api.secret.Exposure;
 import muster.client.attach.StagedFiles;
 import muster.client.decision.DecisionProtection;
 import muster.client.input.RecordVersions;
@@ -67,8 +68,8 @@ final class Protector {
   /** Whether a queued record shows more than some branch of the roster now allows. */
   static boolean isExposed(FieldRecord record, Roster roster, List<Roster> otherBranches) {
     return showsMoreThan(roster, record)
-        || showsHiddenField(roster, record)
-        || ruleSinceDrop(roster, record) != null
+        || Exposure.showsHiddenField(roster, record)
+        || Exposure.ruleSinceDrop(roster, record) != null
         || RowHashes.areShownBy(record, roster)
         || !DecisionProtection.rulesLackedBy(record, roster).isEmpty()
         || (!otherBranches.isEmpty()
@@ -77,41 +78,10 @@ final class Protector {
                     showsMoreThan(branch, record)
                         || DecisionProtection.rulesLackedBy(record, branch).stream()
                             .anyMatch(rule -> isStricter(branch, roster, rule.kind()))
-                        || ((showsHiddenField(branch, record)
-                                || ruleSinceDrop(branch, record) != null
+                        || ((Exposure.showsHiddenField(branch, record)
+                                || Exposure.ruleSinceDrop(branch, record) != null
                                 || RowHashes.areShownBy(record, branch))
                             && isStricter(branch, roster, record.kind()))));
-  }
-
-  private static boolean showsHiddenField(Roster roster, FieldRecord record) {
-    ProtectKind rule = record.isProtected() ? roster.protection(record.kind()) : null;
-    return rule != null && Encrypter.showsHiddenField(record, rule);
-  }
-
-  /** The rule to seal a record by again, if a reader that has been dropped could open it. */
-  private static @Nullable ProtectKind ruleSinceDrop(Roster roster, FieldRecord record) {
-    RecordProtection has = record.details().protection();
-    if (has == null || has.sealing() == null || record.recordKey() == null) {
-      return null;
-    }
-    // A decision is sealed to another kind than its own, and each key opens those before it.
-    ProtectKind now = null;
-    for (ProtectKind change : roster.protectionChanges()) {
-      if (now == null && change.key() != null && change.key().id() == has.sealing().keyId()) {
-        now = Objects.requireNonNull(roster.protection(change.kind()));
-        if (change.key().equals(now.key())) {
-          return null;
-        }
-      }
-      if (now != null
-          && now.equals(roster.protection(change.kind()))
-          && !now.readers().containsAll(change.readers())) {
-        return now;
-      }
-    }
-    // The key of another branch may have had any readers.
-    ProtectKind own = now == null ? roster.protection(record.kind()) : null;
-    return own == null || own.key() == null ? null : own;
   }
 
   private static boolean showsMoreThan(Roster roster, FieldRecord record) {
@@ -133,10 +103,10 @@ final class Protector {
     }
     encrypter = encrypter == null ? new Encrypter(key) : encrypter;
     FieldRecord ready = protect(protectIfDecision(copy, roster, encrypter), roster, true);
-    if (showsHiddenField(roster, ready)) {
+    if (Exposure.showsHiddenField(roster, ready)) {
       ready = Encrypter.hideFields(ready, Objects.requireNonNull(roster.protection(ready.kind())));
     }
-    ProtectKind sinceDrop = ruleSinceDrop(roster, ready);
+    ProtectKind sinceDrop = Exposure.ruleSinceDrop(roster, ready);
     try {
       if (sinceDrop != null) {
         return encrypter.sealAgain(ready, Objects.requireNonNull(sinceDrop.key()));
