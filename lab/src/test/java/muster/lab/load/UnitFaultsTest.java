@@ -14,6 +14,7 @@ import muster.lab.history.HistoryFile;
 import muster.lab.history.Observation;
 import muster.lab.history.Observation.Opened;
 import muster.lab.history.Observation.Tip;
+import muster.lab.run.FaultPlays;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,8 +47,17 @@ class UnitFaultsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noPromiseBreaksAndTheForkIsKept(boolean lean, @TempDir Path folder) throws IOException {
-    String file = Files.writeString(folder.resolve("faults.json"), SCENARIO).toString();
     Path out = folder.resolve("out");
+    FaultPlays.untilEffective(
+        SCENARIO,
+        out,
+        scenario -> keepsEveryPromise(scenario, lean, out),
+        () -> showsTheFaults(out));
+  }
+
+  private static void keepsEveryPromise(String scenario, boolean lean, Path out)
+      throws IOException {
+    String file = Files.writeString(out.resolveSibling("faults.json"), scenario).toString();
     StringWriter printed = new StringWriter();
     PrintWriter writer = new PrintWriter(printed);
     String[] command = {
@@ -57,6 +67,9 @@ class UnitFaultsTest {
     int exitCode = muster.cli.Main.run(LabMain.commands(), writer, writer, command);
 
     assertThat(exitCode).as("%s", printed).isEqualTo(Exit.DONE);
+  }
+
+  private static void showsTheFaults(Path out) throws IOException {
     History history = HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst()));
     assertThat(history.all(Opened.class)).filteredOn(start -> start.unit() == 1).hasSize(4);
     assertThat(history.all(Opened.class))

@@ -55,7 +55,18 @@ class ScenarioRunTest {
 
   @Test
   void everyRecordIsSavedThroughFaultsAndNothingIsLeftBehind() throws IOException {
-    assertThat(run(FAULTS, "--crashes", "1")).as("%s", printed).isEqualTo(Exit.DONE);
+    FaultPlays.untilEffective(
+        FAULTS,
+        folder.resolve("out"),
+        this::savesEveryRecordAndLeavesNothing,
+        () -> assertThat(folder.resolve("out/logs/h0.log")).content().contains("lost"));
+
+    assertThat(run(FAULTS, "--crashes", "1")).isEqualTo(Exit.BAD_INPUT);
+    assertThat(printed.toString()).contains("holds an earlier run");
+  }
+
+  private void savesEveryRecordAndLeavesNothing(String scenario) throws IOException {
+    assertThat(run(scenario, "--crashes", "1")).as("%s", printed).isEqualTo(Exit.DONE);
     JsonNode report = new ObjectMapper().readTree(folder.resolve("out/report.json").toFile());
     assertThat(report.get("violations")).isEmpty();
     assertThat(report.at("/records/saved").asLong())
@@ -65,13 +76,9 @@ class ScenarioRunTest {
     assertThat(report.at("/hub_links/h3/control_bytes").asLong())
         .isPositive()
         .isLessThan(report.at("/hub_links/h3/sent_bytes").asLong());
-    assertThat(folder.resolve("out/logs/h0.log")).content().contains("lost");
     assertThat(folder.resolve("out/data-0")).doesNotExist();
     assertThat(ProcessHandle.current().descendants().map(child -> child.info().commandLine()))
         .noneMatch(line -> line.orElse("").contains(folder.toString()));
-
-    assertThat(run(FAULTS, "--crashes", "1")).isEqualTo(Exit.BAD_INPUT);
-    assertThat(printed.toString()).contains("holds an earlier run");
   }
 
   @Test
