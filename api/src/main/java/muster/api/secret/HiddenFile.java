@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
 
@@ -25,6 +26,13 @@ public record HiddenFile(Attachment plain, FileKey key) {
   /** Writes a file's ciphertext. */
   public interface Stored {
     void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** Throws unless the hash that was asked for is that of its ciphertext or of its plain bytes. */
+  public void requireAnswers(Hash asked, Hash stored) throws IOException {
+    if (!asked.equals(stored) && !asked.equals(plain.hash())) {
+      throw new IOException("The encrypted copy of that attachment is of another file.");
+    }
   }
 
   /** Throws if the result has another hash, so use none of it until this has returned. */

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import muster.api.secret.HiddenFile;
 import muster.api.secret.ProtectedJson;
 import muster.api.secret.RecordOpener;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
@@ -33,7 +34,7 @@ record AttachmentRequests(ReadConnection connection) {
     }
 
     Map<String, @Nullable Object> parameters() {
-      return this == OPENED ? Map.of("open", true) : Map.of();
+      return Map.of("open", this == OPENED);
     }
   }
 
@@ -52,14 +53,24 @@ record AttachmentRequests(ReadConnection connection) {
   long fetch(Hash hash, RecordOpener opener, OutputStream out) throws IOException {
     AttachmentStatus status = statusWhereReadable(hash);
     JsonNode record = status.record();
+    Hash stored = storedAs(status, hash);
     HiddenFile hidden =
-        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, hash, opener);
+        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, stored, opener);
     if (hidden == null) {
       // A status that found no share says nothing of encryption.
       return copy(hash, status.shares() == 0 ? Form.OPENED : Form.AS_STORED, out);
     }
-    hidden.decrypt(ciphertext -> copy(hash, Form.AS_STORED, ciphertext), out);
+    hidden.requireAnswers(hash, stored);
+    hidden.decrypt(ciphertext -> copy(stored, Form.AS_STORED, ciphertext), out);
     return hidden.plain().size();
+  }
+
+  private static Hash storedAs(AttachmentStatus status, Hash asked) throws IOException {
+    try {
+      return status.storedAs() == null ? asked : Hash.fromHex(status.storedAs());
+    } catch (MalformedException e) {
+      throw new IOException("The hub sent a status that does not parse. Ask another hub.", e);
+    }
   }
 
   long fetchAsStored(Hash hash, OutputStream out) throws IOException {

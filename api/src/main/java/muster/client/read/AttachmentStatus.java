@@ -7,10 +7,17 @@ import org.jspecify.annotations.Nullable;
  * How an attachment is kept, by the hubs that the asked one reaches now. It is not signed.
  *
  * @param shares how many hubs in service have just signed for their shares
+ * @param storedAs the hash of its ciphertext, if its unit sent only that. The rest is then about
+ *     that
  * @param record the one that has the file's key, unopened; null if the file is plain
  */
 public record AttachmentStatus(
-    boolean saved, int shares, int neededToSave, int neededToRead, @Nullable JsonNode record) {
+    boolean saved,
+    int shares,
+    int neededToSave,
+    int neededToRead,
+    @Nullable String storedAs,
+    @Nullable JsonNode record) {
   /** How many of a file's first bytes a hub has been given, and whether it is now saved. */
   public record Taken(long bytes, boolean saved) {}
 }

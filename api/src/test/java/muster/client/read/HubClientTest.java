@@ -167,7 +167,8 @@ class HubClientTest {
           try (var reply = exchange.getResponseBody()) {
             reply.write(
                 asked.contains("/status/")
-                    ? ApiJson.MAPPER.writeValueAsBytes(new AttachmentStatus(false, 0, 2, 1, null))
+                    ? ApiJson.MAPPER.writeValueAsBytes(
+                        new AttachmentStatus(false, 0, 2, 1, null, null))
                     : file.getBytes(UTF_8));
           }
         });

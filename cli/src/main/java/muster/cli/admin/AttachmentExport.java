@@ -5,6 +5,7 @@ import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,12 +21,18 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.io.disk.FolderDisk;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.share.Attached;
 
-/** Fills the folder beside a hub's export, whose roster has these branches. */
-record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> branches) {
+/**
+ * Fills the folder beside a hub's export, whose roster has these branches.
+ *
+ * @param isPartial whether the export leaves out records that are held already
+ */
+record AttachmentExport(
+    HubClient hub, ExportedAttachments beside, List<Roster> branches, boolean isPartial) {
   /**
    * What the next export of a chain must make up for. Only a copy with the right hash counts, so it
    * makes no difference how this one ended.
@@ -33,14 +40,32 @@ record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> 
   static List<Attached> lackedBy(Path export) throws IOException {
     ExportedAttachments beside = new ExportedAttachments(export);
     try {
-      return beside.named().kept(TransferFiles.branches(export)).stream()
-          .filter(attached -> !beside.hasSound(attached))
+      NamedAttachments named = beside.named();
+      return named.kept(TransferFiles.branches(export)).stream()
+          .filter(attached -> !beside.hasSound(attached) && !named.hasEncryptedCopyOf(attached))
           .toList();
     } catch (MalformedException e) {
       throw CommandFailure.badInput(
           "Cannot go on from " + export + ": " + e.getMessage() + ".",
           "Give --since the export before it, or leave --since out.");
     }
+  }
+
+  /** Leaves out the plain files that were sent only encrypted, since their copies name those. */
+  static List<Attached> stillWanted(List<Attached> lacked, HubClient hub) throws IOException {
+    Frontier held = lacked.isEmpty() ? Frontier.of(List.of()) : hub.frontier();
+    List<Attached> wanted = new ArrayList<>();
+    for (Attached each : lacked) {
+      if (held.entriesOf(each.unit()).size() < 2 || !isSentEncrypted(each, hub)) {
+        wanted.add(each);
+      }
+    }
+    return wanted;
+  }
+
+  private static boolean isSentEncrypted(Attached attached, HubClient hub) throws IOException {
+    return attached.erasable() == null
+        && hub.attachmentStatus(attached.file().hash(), attached.kind()).storedAs() != null;
   }
 
   /** Lists what an export takes over, before it appears. One that it replaces keeps its items. */
@@ -98,7 +123,7 @@ record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> 
         tally.fail(new IOException("An erased one could not be deleted: " + e.getMessage(), e));
       }
     }
-    tally.tryEach(named.kept(branches), this::fetch);
+    tally.tryEach(named.kept(branches), attached -> fetch(attached, named));
     try {
       beside.write(Listed.GIVEN_UP, tally.givenUp());
       beside.syncNames();
@@ -108,8 +133,11 @@ record AttachmentExport(HubClient hub, ExportedAttachments beside, List<Roster> 
     return tally;
   }
 
-  private Result fetch(Attached attached) throws IOException {
-    if (beside.hasSound(attached) || copies(attached)) {
+  private Result fetch(Attached attached, NamedAttachments named) throws IOException {
+    if (beside.hasSound(attached)
+        || copies(attached)
+        || named.hasEncryptedCopyOf(attached)
+        || (isPartial && isSentEncrypted(attached, hub))) {
       return Result.DONE;
     }
     if (!(isOfRevokedUnit(attached, branches) || isFromBeforeALoss(attached))

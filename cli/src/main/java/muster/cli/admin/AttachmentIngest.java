@@ -57,7 +57,11 @@ final class AttachmentIngest {
             upload(attached);
             return Result.DONE;
           }
-          if (hub.attachmentStatus(attached.file().hash(), attached.kind()).saved()) {
+          if (named.hasEncryptedCopyOf(attached)) {
+            return Result.DONE;
+          }
+          AttachmentStatus status = hub.attachmentStatus(attached.file().hash(), attached.kind());
+          if (status.saved() || status.storedAs() != null) {
             return Result.DONE;
           }
           return givenUp.contains(attached) && AttachmentExport.mayBeGivenUp(attached, branches)

@@ -93,6 +93,7 @@ public final class ExportCommand implements Callable<Integer> {
             client -> {
               UnseenEntries replaced = recordsToKeep();
               Frontier proved = Hubs.currentFrontier(client);
+              List<Attached> wanted = AttachmentExport.stillWanted(lacked, client);
               Frontier from = known;
               if (known != null && chained) {
                 from = comparable(known, proved == null ? client.frontier() : proved);
@@ -100,14 +101,16 @@ public final class ExportCommand implements Callable<Integer> {
               try (NewFile target = new NewFile(file)) {
                 Exported copied =
                     copy(client.export(from, lastCopy), target.out(), replaced, proved);
-                named.addAll(AttachmentExport.listEarlier(file, lacked));
+                named.addAll(AttachmentExport.listEarlier(file, wanted));
                 target.commit();
                 return copied;
               }
             });
     List<Roster> branches = TransferFiles.branches(file);
     AttachmentTally tally =
-        Hubs.use(hub, client -> new AttachmentExport(client, beside, branches).fetch(named));
+        Hubs.use(
+            hub,
+            client -> new AttachmentExport(client, beside, branches, since != null).fetch(named));
     output.result(
         named.isEmpty() ? done : done.with(tally.moved()),
         "Wrote %s: the roster and %s, %s. %s"

@@ -95,17 +95,20 @@ public final class ExportVerification {
   private static Lacked lackedAttachments(List<Path> chain, List<Roster> branches)
       throws IOException {
     List<ExportedAttachments> folders = new ArrayList<>();
+    List<NamedAttachments> named = new ArrayList<>();
     Set<Attached> lacked = new LinkedHashSet<>();
     Set<Attached> givenUp = new LinkedHashSet<>();
     for (Path file : chain) {
       ExportedAttachments beside = new ExportedAttachments(file);
       folders.add(beside);
-      beside.named().kept(branches).stream()
+      named.add(beside.named());
+      named.getLast().kept(branches).stream()
           .filter(attached -> !beside.hasSound(attached))
           .forEach(lacked::add);
       givenUp.addAll(beside.read(Listed.GIVEN_UP));
     }
     lacked.removeIf(attached -> folders.stream().anyMatch(other -> other.hasSound(attached)));
+    lacked.removeIf(attached -> named.stream().anyMatch(one -> one.hasEncryptedCopyOf(attached)));
     givenUp.removeIf(attached ->
         !lacked.contains(attached) || !AttachmentExport.mayBeGivenUp(attached, branches));
     lacked.removeAll(givenUp);

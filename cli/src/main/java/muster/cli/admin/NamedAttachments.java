@@ -3,6 +3,7 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +18,16 @@ import muster.protocol.share.Attached;
 
 /** The attachments that an export's records and its list name, in the order in which they came. */
 final class NamedAttachments {
+  /** What a file has in common with its ciphertext in a copy that took its record's place. */
+  private record Place(long unit, long position, String kind, long bytes) {
+    static Place of(Attached attached) {
+      return new Place(
+          attached.unit(), attached.position(), attached.kind(), attached.file().size());
+    }
+  }
+
   private final Set<Attached> all = new LinkedHashSet<>();
+  private final Set<Place> inEncryptedCopies = new HashSet<>();
 
   static List<Attached> in(Run run) {
     List<Attached> found = new ArrayList<>();
@@ -29,7 +39,18 @@ final class NamedAttachments {
   }
 
   void see(Run run) {
-    addAll(in(run));
+    for (Attached each : in(run)) {
+      all.add(each);
+      FieldRecord record = run.records().get((int) (each.position() - run.start()));
+      if (record.isProtected() && record.details().origin() != null) {
+        inEncryptedCopies.add(Place.of(each));
+      }
+    }
+  }
+
+  /** Whether it is a plain file that its unit may have sent only encrypted, as another of these. */
+  boolean hasEncryptedCopyOf(Attached attached) {
+    return attached.erasable() == null && inEncryptedCopies.contains(Place.of(attached));
   }
 
   void seeAll(TransferReader export) throws IOException {

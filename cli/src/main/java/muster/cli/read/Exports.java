@@ -17,6 +17,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.read.ApiException;
+import muster.hub.read.EncryptedCopies;
 import muster.hub.read.ExportReads;
 import muster.hub.read.KeyReader;
 import muster.io.disk.TemporaryScratch;
@@ -127,6 +128,20 @@ public final class Exports {
   }
 
   /**
+   * The hashes of the ciphertexts that were sent in place of a plain file. It reads all records.
+   */
+  List<Hash> encryptedCopiesOf(Hash plain) throws IOException {
+    if (!mayProtectAnyKind(null)) {
+      return List.of();
+    }
+    try (ExportChain chain = checkOrFail(null)) {
+      return EncryptedCopies.of(plain, chain.holdings(chain.roster())).stream()
+          .map(copy -> copy.file().hash())
+          .toList();
+    }
+  }
+
+  /**
    * What an attachment beside that export hides, or null if it is plain. Where a kind is protected,
    * this reads all records.
    */
@@ -157,7 +172,7 @@ public final class Exports {
   /**
    * The other files may be older than a protection, so only the roster of its own rules one out.
    */
-  private boolean mayProtectAnyKind(Path own) throws IOException {
+  private boolean mayProtectAnyKind(@Nullable Path own) throws IOException {
     for (Path export : files) {
       try (TransferReader in = new TransferReader(Files.newInputStream(export))) {
         if (SignedRoster.readFrom(in).stream()

@@ -83,12 +83,13 @@ public final class FetchCommand implements Callable<Integer> {
   /** Several exports may have a copy, and any sound one will do. */
   private int copyFrom(Exports exports, Hash wanted) throws IOException {
     String fault = "No such attachment lies beside the export.";
+    Hash stored = storedAs(wanted, exports);
     for (Path export : exports.files()) {
-      Path copy = ExportedAttachments.folderOf(export).resolve(wanted.hex());
+      Path copy = ExportedAttachments.folderOf(export).resolve(stored.hex());
       if (!Files.isRegularFile(copy)) {
         continue;
       }
-      if (!ExportedAttachments.copyHasHash(copy, wanted, OutputStream.nullOutputStream())) {
+      if (!ExportedAttachments.copyHasHash(copy, stored, OutputStream.nullOutputStream())) {
         fault = copy + " is damaged.";
         continue;
       }
@@ -97,9 +98,10 @@ public final class FetchCommand implements Callable<Integer> {
             new Written(copy.toString(), Files.size(copy)), "A sound copy is at " + copy + ".");
         return Exit.DONE;
       }
-      HiddenFile hidden = exports.hiddenIn(export, wanted, reader.key());
+      HiddenFile hidden = exports.hiddenIn(export, stored, reader.key());
       try (NewFile target = new NewFile(file)) {
         if (hidden != null) {
+          hidden.requireAnswers(wanted, stored);
           hidden.decrypt(out -> Files.copy(copy, out), target.out());
         } else if (!ExportedAttachments.copyHasHash(copy, wanted, target.out())) {
           throw new IOException(copy + " changed while it was read.");
@@ -110,6 +112,26 @@ public final class FetchCommand implements Callable<Integer> {
     }
     throw CommandFailure.failed(
         fault, "Name every export of the chain, each with its .attachments folder beside it.");
+  }
+
+  private static Hash storedAs(Hash wanted, Exports exports) throws IOException {
+    if (!liesBeside(wanted, exports)) {
+      for (Hash encrypted : exports.encryptedCopiesOf(wanted)) {
+        if (liesBeside(encrypted, exports)) {
+          return encrypted;
+        }
+      }
+    }
+    return wanted;
+  }
+
+  private static boolean liesBeside(Hash stored, Exports exports) throws IOException {
+    for (Path export : exports.files()) {
+      if (Files.isRegularFile(ExportedAttachments.folderOf(export).resolve(stored.hex()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int written(Path target, long bytes) {

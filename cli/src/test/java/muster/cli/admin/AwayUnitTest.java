@@ -1,6 +1,7 @@
 package muster.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -434,17 +435,42 @@ class AwayUnitTest extends OnAFreshCluster {
   @Test
   void aKilledUnitKeepsThePhotoOfAnAcceptedReport() throws IOException {
     killOnceAPhotoIsAccepted();
-    assertThatSealingLeavesItWhole();
+    protectWithoutTheFirstHub("--seal=u1");
+
+    String hash = Hash.of(NAME.getBytes(UTF_8)).hex();
+    muster("fetch", site.dir("h1"), hash, "-o", root.resolve("photo")).exitedWith(0);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/killed-unit-deletes-accepted-photo.md",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatNeverHeardOfTheAcceptance() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"--seal=u1", "--erasable"})
+  void soDoesOneThatNeverHeardOfTheAcceptance(String how, @TempDir Path outside) throws Exception {
     killOnceAPhotoIsAccepted();
     Files.delete(site.dir("u0").resolve("data/given-out"));
-    assertThatSealingLeavesItWhole();
+    protectWithoutTheFirstHub(how);
+    Path first = outside.resolve("first");
+    muster("export", site.dir("h1"), "-o", first).exitedWith(0);
+    site.start("h0");
+    String hash = Hash.of(NAME.getBytes(UTF_8)).hex();
+    eventually(() -> query().json().findPath("sha256").asText(), hash::equals);
+
+    Path whole = outside.resolve("whole");
+    Path second = outside.resolve("second");
+    Path third = outside.resolve("third");
+    muster("export", site.dir("h1"), "-o", whole).exitedWith(0);
+    muster("export", site.dir("h1"), "-o", second, "--since", first).exitedWith(0);
+    muster("export", site.dir("h1"), "-o", third, "--since", second).exitedWith(0);
+    muster("verify", whole, "--trust", site.trust).exitedWith(0);
+    muster("verify", first, second, third, "--trust", site.trust).exitedWith(0);
+    muster("verify", third, "--since", second, "--trust", site.trust).exitedWith(0);
+    muster("ingest", site.dir("h1"), second).exitedWith(0);
+    assertThat(whole.resolveSibling("whole.attachments").resolve(hash)).doesNotExist();
+    for (Path source : List.of(site.dir("h1"), whole)) {
+      Path photo = outside.resolve(source.getFileName() + ".jpg");
+      muster("fetch", source, hash, "-o", photo, "--reader", site.dir("u1")).exitedWith(0);
+      assertThat(photo).hasContent(NAME);
+      muster("fetch", source, hash, "-o", outside.resolve(source.getFileName() + ".open"))
+          .exitedWith(how.equals("--erasable") ? 0 : 1);
+    }
   }
 
   private void killOnceAPhotoIsAccepted() throws IOException {
@@ -465,15 +491,12 @@ class AwayUnitTest extends OnAFreshCluster {
     site.stop("h0");
   }
 
-  private void assertThatSealingLeavesItWhole() throws IOException {
+  private void protectWithoutTheFirstHub(String how) throws IOException {
     site.start("h1", "h2");
-    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    site.sign("kind", "casualty", how).exitedWith(0);
     site.submit("h1").exitedWith(0);
     muster("flush", site.dir("u0"), "--via=h1", "--wait=60s").exitedWith(0);
     site.total("h1");
-
-    String hash = Hash.of(NAME.getBytes(UTF_8)).hex();
-    muster("fetch", site.dir("h1"), hash, "-o", root.resolve("photo")).exitedWith(0);
   }
 
   /** Returns the records as they were first queued. */

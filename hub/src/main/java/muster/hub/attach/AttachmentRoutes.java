@@ -21,6 +21,7 @@ import muster.hub.api.Reply;
 import muster.hub.api.Request;
 import muster.hub.api.Role;
 import muster.hub.api.Route;
+import muster.hub.read.EncryptedCopies;
 import muster.hub.read.KeyReader;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
@@ -48,6 +49,9 @@ public record AttachmentRoutes(AttachmentLoop loop) {
   /** How long a status goes on counting shares beyond those that save the file. */
   private static final long COUNT_MILLIS = 250;
 
+  /** {@code copy} is the ciphertext that was searched for, if the plain file was never sent. */
+  private record Located(AttachmentNode.Search search, @Nullable Attached copy) {}
+
   public List<Route> routes() {
     return List.of(
         Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind", "open"), this::fetch)
@@ -59,7 +63,9 @@ public record AttachmentRoutes(AttachmentLoop loop) {
   }
 
   private Reply status(Request request) throws IOException {
-    AttachmentNode.Found found = find(request, COUNT_MILLIS).found();
+    Located located = findOrItsCopy(request, COUNT_MILLIS);
+    AttachmentNode.Found found = located.search.found();
+    Attached named = found == null ? located.copy : found.coding().attached();
     Roster roster = loop.view().roster();
     Keepers keepers =
         found == null ? Keepers.of(roster, roster.quorum().epoch()) : found.signers().keepers();
@@ -70,12 +76,17 @@ public record AttachmentRoutes(AttachmentLoop loop) {
             shares,
             keepers.receipts(),
             keepers.needed(),
-            found == null ? null : protectedRecordOf(found.coding())));
+            located.copy == null ? null : located.copy.file().hash().hex(),
+            named == null ? null : protectedRecordOf(named)));
   }
 
   /** Always as plain bytes: a type that its writer chose could make a browser run it. */
   private Reply fetch(Request request) throws IOException {
-    AttachmentNode.Search search = find(request, 0);
+    Located located =
+        "false".equals(request.text("open"))
+            ? new Located(find(request, request.lastSegmentAsHash(), 0), null)
+            : findOrItsCopy(request, 0);
+    AttachmentNode.Search search = located.search;
     AttachmentNode.Found found = search.found();
     if (!search.certain()) {
       throw new ApiException(
@@ -92,20 +103,23 @@ public record AttachmentRoutes(AttachmentLoop loop) {
       // While a refusal can still say why. The node keeps the stripe for a moment.
       var _ = stripe(coding, 0);
     }
-    JsonNode record = request.flag("open") ? protectedRecordOf(coding) : null;
+    JsonNode record =
+        request.flag("open") || located.copy != null ? protectedRecordOf(coding.attached()) : null;
     HiddenFile hidden =
         record == null
             ? null
             : ProtectedJson.fileIn(
                 record, coding.file().hash(), KeyReader.ofHub(loop.view()).opener(null));
+    if (hidden != null) {
+      hidden.requireAnswers(request.lastSegmentAsHash(), coding.file().hash());
+    }
     return new Reply.Streamed(
         hidden == null
             ? out -> write(coding, out)
             : out -> hidden.decrypt(stored -> write(coding, stored), out));
   }
 
-  private @Nullable JsonNode protectedRecordOf(Coding coding) throws ApiException {
-    Attached attached = coding.attached();
+  private @Nullable JsonNode protectedRecordOf(Attached attached) throws ApiException {
     if (attached.erasable() == null) {
       return null;
     }
@@ -148,13 +162,32 @@ public record AttachmentRoutes(AttachmentLoop loop) {
     return grid;
   }
 
-  private AttachmentNode.Search find(Request request, long lingerMillis) throws IOException {
+  private Located findOrItsCopy(Request request, long lingerMillis) throws IOException {
     Hash hash = request.lastSegmentAsHash();
+    Located located = new Located(find(request, hash, lingerMillis), null);
+    if (located.search.found() != null) {
+      return located;
+    }
+    List<String> kinds = kindsOf(request);
+    for (Attached copy : EncryptedCopies.of(hash, loop.view().holdings())) {
+      if (located.search.found() == null && (kinds == null || kinds.contains(copy.kind()))) {
+        located = new Located(find(request, copy.file().hash(), lingerMillis), copy);
+      }
+    }
+    return located;
+  }
+
+  /** Null for all. */
+  private static @Nullable List<String> kindsOf(Request request) throws ApiException {
     String named = request.text("kind");
-    List<String> kinds =
-        named != null
-            ? List.of(named)
-            : request.kinds() instanceof Kinds.Only only ? only.names() : null;
+    return named != null
+        ? List.of(named)
+        : request.kinds() instanceof Kinds.Only only ? only.names() : null;
+  }
+
+  private AttachmentNode.Search find(Request request, Hash hash, long lingerMillis)
+      throws IOException {
+    List<String> kinds = kindsOf(request);
     Predicate<ShareName> wanted =
         name ->
             kinds == null || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
@@ -163,7 +196,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
     if (found == null || kinds == null || kinds.contains(found.coding().attached().kind())) {
       return search;
     }
-    if (named != null) {
+    if (request.text("kind") != null) {
       return new AttachmentNode.Search(null, true);
     }
     throw new ApiException(
