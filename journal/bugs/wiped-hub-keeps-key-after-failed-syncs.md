@@ -1,11 +1,17 @@
-# A hub whose syncs had failed keeps an erased key
-
-Status: open
+# A hub whose syncs had failed kept an erased key
 
 **Found by** `muster sim --seeds 9300468 --erasing --granting --attaching`, one of 3,200 seeds. It has not been seen on real processes.
 
-**How it shows.** Three orders come while a hub's disk refuses writes. Within 200 ms of the disk's return the hub is done with them, and what a power cut would leave still has an erased record's key.
+**How it showed.** A hub was done with its orders, and what a power cut would leave still had an erased record's key.
 
-**Cause.** Not traced, and no fix was tried. `KeyWipe` searches only up to the synced end of the store, so the key may lie past that, in a write whose sync failed.
+**Cause.** A refused batch had left the key past the end of its segment. The wipe cut that off, and the sync of the cut failed.
+The file now read as short, so the next try cut nothing and its sync succeeded. The disk still had the long file.
+The first guess, that the key lay past the synced end of the store, was wrong.
 
-**Test.** `SimulationTest.aHubWhoseSyncsFailedKeepsNoErasedKey`, which is expected to fail.
+**Fix.** A segment that already has the right length gets one more byte and is cut again. That needs no memory of the failure, so it holds across a restart, and also for the cut of a torn tail.
+
+Zeroing the bytes before the cut was rejected on paper. They may lie in the very sector that refused the batch, and the cut would then never come.
+
+**Test.** `KeyWipeTest.aRefusedBatchIsCutOffAgainIfTheSyncOfThatCutFailed`, and the seed.
+
+**Cost.** A write of one byte for each segment that a wipe searches. So the first order changes the time of every segment, and a backup by file times copies them once more.

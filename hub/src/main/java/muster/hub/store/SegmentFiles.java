@@ -267,7 +267,12 @@ final class SegmentFiles implements Closeable {
   private void cut(Map.Entry<Long, String> segment, long address) throws IOException {
     try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
       DiskFile file = lease.file;
-      file.truncate(address - segment.getKey());
+      long size = address - segment.getKey();
+      if (file.size() == size) {
+        // After a cut whose sync failed the file only seems this short, and would not be cut again.
+        file.write(size, new byte[1]);
+      }
+      file.truncate(size);
       file.sync();
     }
   }

@@ -223,6 +223,27 @@ class KeyWipeTest {
   }
 
   @Test
+  void aRefusedBatchIsCutOffAgainIfTheSyncOfThatCutFailed() throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      records.clear();
+      MemoryDisk failing = new MemoryDisk(seed);
+      Store store = Stores.open(failing);
+      append(store, 4);
+      failing.setSyncsFail(true);
+      append(store, 12);
+      failing.setSyncsFail(false);
+      store.erase(ORDERS);
+      Stores.commitAll(store);
+      failing.setSyncsFail(true);
+      assertThat(wipe(store, ORDERS)).isFalse();
+      failing.setSyncsFail(false);
+
+      assertThat(wipe(seed % 2 == 0 ? store : Stores.open(failing), ORDERS)).isTrue();
+      assertThat(keysLeft(failing)).as("disk %d", seed).isEqualTo(kept());
+    }
+  }
+
+  @Test
   void anOrderIsNotDoneWhileARecordIsTooDamagedToSayWhoseItIs() throws IOException {
     filled(8).close();
     disk.rot(Arrays.copyOf(records.get(7).toArray(), 24));
