@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import muster.lab.LabMain;
 import muster.lab.sim.Simulation.Extra;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final long SEEDS = 200;
@@ -85,22 +84,7 @@ class SimulationTest {
   void everySeedThatOnceFailedPasses() {
     run(LongStream.of(ONCE_FAILED));
     run(LongStream.of(5014492, 5015099, 5015313, 5015519, 5015620), Extra.ERASING, Extra.GRANTING);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wiped-hub-keeps-key-after-failed-syncs.md",
-      withExceptions = AssertionError.class)
-  void aHubWhoseSyncsFailedKeepsNoErasedKey() {
-    run(LongStream.of(9300468), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hand-over-of-shares-never-ends.md",
-      withExceptions = AssertionError.class)
-  void aHandOverOfSharesEndsAfterForcedChanges() {
-    run(LongStream.of(9300669), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
+    run(LongStream.of(9300468, 9300669), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
   }
 
   @Test

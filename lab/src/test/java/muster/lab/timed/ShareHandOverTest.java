@@ -241,6 +241,41 @@ class ShareHandOverTest {
   }
 
   @Test
+  void norDoesItWaitForThatHubOverAFileOfWhichOnlyHubsThatStayHaveShares() {
+    ShareCluster six = withOneShareOfTwoAtTheFirstHub();
+    six.hubs.get(1).destroy();
+    six.changeHubs(1, List.of(5), 2, 0, true);
+
+    assertThat(six.runUntil(() -> six.hubs.getLast().node().awaitedHubs().isEmpty(), 120)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aFileThatNeedsThatHubIsSavedAgainOnceItReturns(int retired) {
+    ShareCluster six = withOneShareOfTwoAtTheFirstHub();
+    six.hubs.get(1).crash();
+    six.changeHubs(1, List.of(retired), 2, 0, true);
+    six.run(120);
+    assertThat(six.hubs.getLast().node().awaitedHubs().contains(0)).isEqualTo(retired == 0);
+
+    six.startAll();
+    six.run(120);
+    assertThat(six.hubs.getLast().node().awaitedHubs()).isEmpty();
+    assertThat(six.serving()).allMatch(hub -> !hub.disk.shares.isEmpty());
+  }
+
+  /** The second hub has the only other share. */
+  private static ShareCluster withOneShareOfTwoAtTheFirstHub() {
+    ShareCluster six = new ShareCluster(1, 6, 2, 0);
+    six.attach(1_000);
+    six.saveAll();
+    six.run(5);
+    six.hubs.subList(2, 6).forEach(hub -> hub.disk.shares.clear());
+    six.hubs.forEach(Member::start);
+    return six;
+  }
+
+  @Test
   void aHubWithFewOfManyFilesCanRetire() {
     IntStream.range(0, 1_300).forEach(_ -> cluster.attach(40));
     cluster.saveAll();

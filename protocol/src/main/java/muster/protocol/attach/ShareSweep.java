@@ -163,9 +163,11 @@ final class ShareSweep {
     if (name.hash().equals(ShareCensus.EMPTY_FILE)) {
       return;
     }
-    if (lacked <= 0
-        || own.isUnreadable(name)
-        || handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
+    boolean seemsLeftOver = lacked > 0 && !own.isUnreadable(name);
+    if (seemsLeftOver && handOver.doesWithout(holders.of(name), firstEpoch, holders.certain())) {
+      return;
+    }
+    if (!seemsLeftOver || handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
       lapIsClean = false;
       context.host.callRetiredHubs();
       return;
