@@ -218,6 +218,7 @@ final class CheckedRows implements Closeable {
         times.getCount(),
         times.getCount(),
         "",
+        null,
         null);
   }
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     sheet's name
  * @param renamedTo for the undo that a renaming leaves, the id of the import under the new name.
  *     The seed has gone there too.
+ * @param skipped some or all of the reports that were left out, if there are any
  */
 record Description(
     @Nullable Op op,
@@ -43,12 +44,14 @@ record Description(
     long rows,
     long written,
     String seed,
-    @Nullable String renamedTo) {
+    @Nullable String renamedTo,
+    @Nullable List<SkippedRow> skipped) {
   static final Description UNDO = ofRows(null, "", false, 0, 0, 0);
 
   Description {
     Stream.of(file, path, content, someRows, seed).forEach(Objects::requireNonNull);
     someRows = List.copyOf(someRows);
+    skipped = skipped == null || skipped.isEmpty() ? null : List.copyOf(skipped);
   }
 
   /** Of an import whose file is not known. */
@@ -74,12 +77,13 @@ record Description(
         rows,
         rows,
         "",
+        null,
         null);
   }
 
   static Description ofRenaming(String seed, String successor) {
     return new Description(
-        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor);
+        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null);
   }
 
   /** Any program may have written the record. */
@@ -96,7 +100,7 @@ record Description(
     return Fingerprint.digits(new Encoder().text(path));
   }
 
-  Description writtenAs(long records, String nameSeed) {
+  Description writtenAs(long records, String nameSeed, List<SkippedRow> skippedRows) {
     return new Description(
         op,
         file,
@@ -112,7 +116,8 @@ record Description(
         rows,
         records,
         nameSeed,
-        null);
+        null,
+        skippedRows);
   }
 
   /** Whether it says how things stand as its file is saved, so that the same rows can be news. */

@@ -165,6 +165,7 @@ final class OldImportScan {
             note.rows,
             note.rows,
             "",
+            null,
             null);
     return KnownImport.old(id, note.kind, about, end);
   }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,6 +37,8 @@ final class OlderRows implements Closeable {
 
   /** The unit's own records that it has superseded, counted from the first that was seen. */
   private final BitSet superseded = new BitSet();
+
+  private final List<SkippedRow> skippedRows = new ArrayList<>();
 
   private long firstSeen = -1;
   private List<KnownImport> imports = List.of();
@@ -127,6 +130,10 @@ final class OlderRows implements Closeable {
     older = isOlder && treatment == null ? row : null;
     if (isOlder && treatment == Treatment.SKIP) {
       skipped++;
+      if (asSaved && !rows.hidesValues() && skippedRows.size() < SkippedRow.MOST_LISTED) {
+        skippedRows.add(
+            SkippedRow.of(row, Math.min(rows.timeOf(row), unchanged.of(row).sinceMillis())));
+      }
     } else {
       taken.accept(row);
     }
@@ -157,6 +164,10 @@ final class OlderRows implements Closeable {
     return skipped;
   }
 
+  List<SkippedRow> skippedRows() {
+    return skippedRows;
+  }
+
   @Override
   public void close() throws IOException {
     reports.close();
@@ -164,14 +175,16 @@ final class OlderRows implements Closeable {
 
   /** Whether the unit has reported otherwise since the file came to have this row. */
   private boolean isOvertaken(TableRow row, TableRow latest) {
-    if (!asSaved
-        || latest.timeMillis() <= unchanged.sinceMillis(row)
-        || latest.cells() == CheckedRows.fingerprintOf(row)) {
+    if (!asSaved || latest.cells() == CheckedRows.fingerprintOf(row)) {
       return false;
     }
-    if (!unchanged.wasCompared(row)) {
+    UnchangedRows.Age age = unchanged.of(row);
+    if (latest.timeMillis() <= age.sinceMillis()) {
+      return false;
+    }
+    if (!age.certain()) {
       throw new ImportRefusedException(
-          "%s: this unit has reported on \"%s\" since it imported the file, and cannot read the earlier row to tell whether %s is news."
+          "%s: this unit has reported on \"%s\" since it imported the file, and cannot tell from the earlier rows whether %s is news."
               .formatted(rows.path(), row.key(), rows.at(row)),
           "If that row is true now, give --older keep. If not, correct it first, or take it out."
               + (rows.hidesValues() ? "" : " With --hub, it looks for the earlier row there."));

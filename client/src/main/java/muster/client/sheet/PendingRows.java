@@ -21,6 +21,7 @@ final class PendingRows implements Closeable {
   private final SortedRows sorted;
   private final List<FieldRecord> endings = new ArrayList<>();
   private List<Hash> keptParts = List.of();
+  private List<SkippedRow> skippedRows = List.of();
   private String seed = "";
   private long keptRows;
   private long skipped;
@@ -90,7 +91,7 @@ final class PendingRows implements Closeable {
           }
         }
       } else if (request.op == Op.COUNT) {
-        rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.sinceMillis(row))));
+        rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.of(row).sinceMillis())));
       } else {
         rows.forEach(seed, own.unit(), named);
       }
@@ -99,6 +100,7 @@ final class PendingRows implements Closeable {
         kept.forEachMissing(filter::add);
       }
       skipped = filter.finish();
+      skippedRows = filter.skippedRows();
       CountBasis basis = request.basis;
       if (basis != null) {
         forEachKey(key -> endings.addAll(basis.endingSetAmounts(own.unit(), request.kind, key)));
@@ -153,7 +155,7 @@ final class PendingRows implements Closeable {
 
   /** Of the version that has these rows and the kept ones. */
   Description describe(CheckedRows rows) {
-    return rows.description().writtenAs(keptRows + count, seed);
+    return rows.description().writtenAs(keptRows + count, seed, skippedRows);
   }
 
   @Override

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * file for the sake of one row is not to see the others afresh.
  */
 final class UnchangedRows implements Closeable {
+  /** The tag of a report that is not of the last version, and so may have changed since. */
+  private static final int OLDER_REPORT = 1;
+
   private final CheckedRows rows;
+  private final Map<Long, SkippedRow> skipped = new HashMap<>();
   private final SortedRows sorted;
   private Iterator<TableRow> unread = Collections.emptyIterator();
   private @Nullable TableRow earlier;
@@ -33,12 +39,21 @@ final class UnchangedRows implements Closeable {
   /** Since when the file may have had a report of which no earlier row can be read. */
   private long unreadableMillis = Long.MAX_VALUE;
 
+  /**
+   * @param sinceMillis since when the file may have had a row, or {@code Long.MAX_VALUE} if it is
+   *     new
+   * @param certain whether it is known to have had it all that time
+   */
+  record Age(long sinceMillis, boolean certain) {
+    static final Age NEW = new Age(Long.MAX_VALUE, true);
+  }
+
   UnchangedRows(Path scratch, CheckedRows rows) {
     this.rows = rows;
     sorted =
         new SortedRows(
             scratch,
-            Comparator.comparing(TableRow::key).thenComparingLong(row -> -row.timeMillis()));
+            Comparator.comparing(TableRow::key).thenComparingInt(TableRow::tag).thenComparingLong(row -> -row.timeMillis()));
   }
 
   /** Reads the rows of the file's earlier imports, from the outbox or else from the hub. */
@@ -61,14 +76,20 @@ final class UnchangedRows implements Closeable {
         record -> {
           SheetRow row = record.details().row();
           if (row != null && sheets.contains(row.sheet()) && isLike(request, record)) {
-            sorted.add(TableRow.of(record, record.timeMillis(), 0));
+            boolean isLast = lastParts.contains(row.part());
+            int tag = request.op == Op.SET && !isLast ? OLDER_REPORT : 0;
+            sorted.add(TableRow.of(record, record.timeMillis(), tag));
             oldestMillis = Math.min(oldestMillis, record.timeMillis());
-            unseen[0] -= lastParts.contains(row.part()) ? 1 : 0;
+            unseen[0] -= isLast ? 1 : 0;
           }
         };
     own.visitKept((record, _) -> take.accept(record));
-    // A row that the last version left out is in an older one, or in none.
-    boolean leftSomeOut = last.about().leftOut() > 0;
+    for (SkippedRow row : Objects.requireNonNullElse(last.about().skipped(), List.<SkippedRow>of())) {
+      skipped.put(row.key(), row);
+      oldestMillis = Math.min(oldestMillis, row.sinceMillis());
+    }
+    // A row that the last version left out, and does not list, is in an older one or in none.
+    boolean leftSomeOut = last.about().leftOut() > skipped.size();
     if (hub != null && (unseen[0] > 0 || leftSomeOut)) {
       hub.visitHistory(Keys.all(request.kind), report -> take.accept(report.toRecord()));
     }
@@ -83,25 +104,25 @@ final class UnchangedRows implements Closeable {
     return Math.min(oldestMillis, unreadableMillis);
   }
 
-  /**
-   * The time of the key's last row in this file, if that may be the same as this one. Otherwise
-   * {@code Long.MAX_VALUE}. It takes the rows in the order of their keys.
-   */
-  long sinceMillis(TableRow row) {
+  /** It takes the rows in the order of their keys. */
+  Age of(TableRow row) {
     while ((earlier == null || earlier.key().compareTo(row.key()) < 0) && unread.hasNext()) {
       earlier = unread.next();
     }
-    if (earlier == null || !earlier.key().equals(row.key())) {
-      return unreadableMillis;
+    SkippedRow left = skipped.isEmpty() ? null : skipped.get(SkippedRow.keyOf(row));
+    if (left != null) {
+      return left.cells() == CheckedRows.fingerprintOf(row)
+          ? new Age(left.sinceMillis(), true)
+          : Age.NEW;
     }
-    return rows.hidesValues() || earlier.value().equals(row.value())
-        ? earlier.timeMillis()
-        : Long.MAX_VALUE;
-  }
-
-  /** Whether {@link #sinceMillis}, which was last given this row, could compare it. */
-  boolean wasCompared(TableRow row) {
-    return !rows.hidesValues() && earlier != null && earlier.key().equals(row.key());
+    if (earlier == null || !earlier.key().equals(row.key())) {
+      return new Age(unreadableMillis, false);
+    }
+    boolean mayBeSame = rows.hidesValues() || earlier.value().equals(row.value());
+    long sinceMillis = mayBeSame ? earlier.timeMillis() : Long.MAX_VALUE;
+    return earlier.tag() == OLDER_REPORT
+        ? new Age(Math.min(sinceMillis, unreadableMillis), false)
+        : new Age(sinceMillis, !rows.hidesValues());
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -83,6 +84,9 @@ public final class RowHashes {
       JsonNode description = descriptionIn(copy);
       if (description.path(SOME_ROWS) instanceof ArrayNode hashes) {
         hashes.removeAll();
+      }
+      if (description instanceof ObjectNode fields) {
+        fields.remove("skipped");
       }
       return copy.withBlob(description.toString().getBytes(UTF_8));
     }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.StringJoiner;
 import java.util.Random;
 import java.util.stream.LongStream;
 import muster.proof.log.FieldRecord;
@@ -60,6 +62,57 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
   }
 
+  /** A row is as old as the first of the imported files that have had it without a break. */
+  @RepeatedTest(60)
+  void theNewerOfARowAndAReportWinsWhateverWasSkipped(RepetitionInfo repetition)
+      throws IOException {
+    Random random = new Random(repetition.getCurrentRepetition());
+    List<String> states = List.of("open", "closed", "slow");
+    String options = (random.nextBoolean() ? "set --sheet roads" : "set") + " --older skip";
+    String row = "";
+    String truth = "";
+    for (int version = 0; version < 12; version++) {
+      String next = version == 0 || random.nextBoolean() ? states.get(random.nextInt(3)) : row;
+      truth = next.equals(row) ? truth : next;
+      row = next;
+      TableFile file = site.table("roads.csv", "k,v~R12," + row + "~R13,v" + version);
+      if (random.nextInt(3) == 0) {
+        truth = states.get(random.nextInt(3));
+        u0.report("R12", truth);
+      }
+      u0.load(file, options);
+      assertThat(site.sureValues()).isEqualTo("R12=" + truth + " R13=v" + version);
+      if (random.nextInt(3) == 0) {
+        truth = states.get(random.nextInt(3));
+        u0.report("R12", truth);
+      }
+    }
+  }
+
+  @Test
+  void aRowThatComesBackIsNeitherSkippedNorTakenForNews() throws IOException {
+    u0.load("R12,closed~R13,open", "set --sheet roads");
+    u0.report("R12", "open");
+    u0.load("R13,slow", "set --sheet roads");
+    assertThat(u0.refusal("R12,closed~R13,slow", "set --sheet roads --older skip"))
+        .contains("cannot tell");
+    u0.load("R12,mud~R13,slow", "set --sheet roads");
+    assertThat(site.sureValues()).isEqualTo("R12=mud R13=slow");
+  }
+
+  @Test
+  void aSkippedRowThatItsVersionHasNoRoomToListIsNotTakenForNews() throws IOException {
+    StringJoiner rows = new StringJoiner("~");
+    IntStream.rangeClosed(0, SkippedRow.MOST_LISTED).forEach(road -> rows.add("R" + road + ",open"));
+    TableFile stale = site.sheet(rows + "~S,open");
+    for (int road = 0; road <= SkippedRow.MOST_LISTED; road++) {
+      u0.report("R" + road, "closed");
+    }
+    u0.load(stale, "set --sheet roads --older skip");
+    assertThat(u0.refusal(rows + "~S,slow", "set --sheet roads --older skip"))
+        .contains("cannot tell");
+  }
+
   @Test
   void aRowThatCannotBeComparedIsNeverSkipped() throws IOException {
     u0.load("R12,slow", "set --sheet roads");
@@ -67,7 +120,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "open");
     TableFile edited = site.sheet("R12,closed");
     assertThat(u0.refusal(edited, "set --sheet roads --older skip"))
-        .contains("cannot read the earlier row");
+        .contains("cannot tell");
     u0.load(edited, "set --sheet roads --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
