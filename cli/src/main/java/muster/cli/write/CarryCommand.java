@@ -16,7 +16,6 @@ import muster.client.carry.SuccessorCarry;
 import muster.client.outbox.Outbox.Span;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
-import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,11 +78,6 @@ public final class CarryCommand implements Callable<Integer> {
               output::progress);
       Span span = submitter.appendAtOwnUnit(unit -> carrier.carryTo(unit, patience));
       InheritedForms.pass(oldFolder, newFolder, output::progress);
-      for (Hash file : carrier.lackedFiles()) {
-        output.progress(
-            "NOT CARRIED: %s has no sound copy of the attachment %s. Unless `muster fetch` finds it saved, attach that file again."
-                .formatted(oldFolder, file));
-      }
       int code =
           submitter
               .awaitWithAttachments(span.from(), span.to(), 0, delivery.patience())

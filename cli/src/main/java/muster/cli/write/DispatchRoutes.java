@@ -66,7 +66,7 @@ final class DispatchRoutes {
 
   /** Waits, as long as the app asked, for queued records to be saved. */
   interface Saving {
-    Sent await(long from, long to);
+    Sent await(long from, long to) throws IOException;
   }
 
   private final OwnLog log;
@@ -218,11 +218,11 @@ final class DispatchRoutes {
       throw new RefusedException(String.valueOf(e.getMessage()), e.wayOut());
     }
     List<String> notes = new ArrayList<>();
-    Outbox.Span span =
-        new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add)
-            .carryTo(unit, CARRY_PATIENCE);
+    SuccessorCarry carrier =
+        new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add);
+    Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
     InheritedForms.pass(old.path(), unit.folder().path(), notes::add);
-    Sent sent = saving.await(span.from(), span.to());
+    Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());
     ObjectNode json = json(sent).put("records", span.to() - span.from());
     notes.forEach(json.putArray("notes")::add);
     return new JsonReply(sent.httpStatus(), json);

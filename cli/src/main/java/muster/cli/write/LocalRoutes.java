@@ -254,7 +254,7 @@ final class LocalRoutes implements UnitServer.Routes {
       span = handle.append(null, spool);
     }
     String next = expect == null ? null : expect.next(handle);
-    Sent sent = sentWithAttachments(app, span, wait);
+    Sent sent = sentWithAttachments(app, span.from(), span.to(), span.from(), wait);
     var code = HttpResponseStatus.valueOf(sent.httpStatus());
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
@@ -286,7 +286,10 @@ final class LocalRoutes implements UnitServer.Routes {
     Duration fresh = Durations.parse(parameters.getOrDefault("fresh", "5s"));
     MalformedException.require(
         fresh.compareTo(ReadOptions.MAX_FRESH) <= 0, "fresh may be at most 60s");
-    DispatchRoutes.Saving saving = (from, to) -> sent(app, from, to, wait);
+    DispatchRoutes.Saving saving =
+        // A carry also takes over the files of the records that it need not copy.
+        (from, to) ->
+            sentWithAttachments(app, from, to, path.equals(DispatchRoutes.CARRY) ? 0 : from, wait);
     DispatchRoutes.JsonReply reply = dispatch.answer(path, app.body(), fresh, saving);
     app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
   }
@@ -300,20 +303,21 @@ final class LocalRoutes implements UnitServer.Routes {
     }
   }
 
-  private Sent sentWithAttachments(LocalConnection app, Span span, Duration wait)
+  private Sent sentWithAttachments(
+      LocalConnection app, long from, long to, long attachedFrom, Duration wait)
       throws IOException {
     long deadlineNanos = System.nanoTime() + wait.toNanos();
-    Sent sent = sent(app, span.from(), span.to(), wait);
+    Sent sent = sent(app, from, to, wait);
     Attachments attachments = handle.unit().attachments();
-    long left = attachments.unsaved(span.from(), span.to());
+    long left = attachments.unsaved(attachedFrom, to);
     while (left > 0
         && sent.saved()
         && System.nanoTime() < deadlineNanos
         && attachments.isOpen()
         && !app.gone()) {
-      left = attachments.awaitSaved(span.from(), span.to(), TURN);
+      left = attachments.awaitSaved(attachedFrom, to, TURN);
     }
-    return new Sent(folder, span.from(), span.to(), sent.status(), left);
+    return new Sent(folder, from, to, sent.status(), left);
   }
 
   private void takeRecords(LocalConnection app, @Nullable Entry after) throws IOException {

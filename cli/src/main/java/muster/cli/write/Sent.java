@@ -27,6 +27,11 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
     this(folder, from, to, status, 0);
   }
 
+  /** With so many more attachments that are not saved. */
+  Sent lacking(long files) {
+    return new Sent(folder, from, to, status, unsavedAttachments + files);
+  }
+
   public boolean saved() {
     return status.saved() >= to;
   }

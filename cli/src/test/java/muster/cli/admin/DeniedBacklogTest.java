@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import muster.client.attach.FileState;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitStatus;
 import muster.client.unit.WriteState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,15 @@ class DeniedBacklogTest extends OnAFreshCluster {
       assertThat(unit.awaitOutcome(List.of(138L), Duration.ZERO).state())
           .isEqualTo(WriteState.UNJUDGED);
     }
+  }
+
+  @Test
+  void aCommandThatWaitsWhileAnotherSendsLearnsOfTheGrant() throws IOException {
+    UnitFolder beforeTheGrant = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(1);
+
+    assertThat(WriteState.of(UnitStatus.stored(beforeTheGrant), 139, 140, FileState.SAVED))
+        .isEqualTo(WriteState.DENIED);
   }
 
   @Test

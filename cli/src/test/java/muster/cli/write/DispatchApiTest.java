@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,9 @@ import muster.client.unit.UnitStatus;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,7 +216,43 @@ class DispatchApiTest {
 
   @Test
   void aRunningUnitCarriesItsPredecessorsRecords() throws Exception {
+    Path heir = enrolHeir();
+    String body = "{'from':'" + cluster.folder.unit(0) + "'}";
+    assertThat(post("/v1/carry", body).status()).as("u2 is no successor").isEqualTo(400);
+    serveInstead(heir);
+
+    assertThat(post("/v1/carry?wait=60s", body).json().path("records").asInt()).isEqualTo(1);
+    assertThat(water()).isEqualTo(250);
+  }
+
+  @Test
+  void aCarryWaitsForSoundPhotosAndNamesADamagedOne() throws Exception {
     Path old = cluster.folder.unit(0);
+    Attachment rotten;
+    try (Unit away = Unit.open(old, UnitOptions.defaults().withHubs(List.of()))) {
+      rotten = away.attachments().add(Files.writeString(temp.resolve("a.jpg"), "rotten"));
+      Attachment sound = away.attachments().add(Files.writeString(temp.resolve("b.jpg"), "sound"));
+      FieldRecord report =
+          FieldRecord.of("road", "R1", Op.SET, 1, "", List.of(), new byte[] {'1'}, new byte[0]);
+      away.append(List.of(report.with(report.details().withAttachments(List.of(rotten, sound)))));
+    }
+    Files.writeString(old.resolve("attachments/" + rotten.hash()), "ROTTEN");
+    serveInstead(enrolHeir());
+
+    Response carried = post("/v1/carry?wait=60s", "{'from':'" + old + "'}");
+
+    assertThat(carried.status()).isEqualTo(202);
+    assertThat(carried.json().path("notes").toString()).contains("NOT CARRIED", "" + rotten.hash());
+    assertThat(unit.attachments().unsaved()).isZero();
+  }
+
+  private void serveInstead(Path folder) throws IOException {
+    server.close();
+    unit.close();
+    serve(folder);
+  }
+
+  private Path enrolHeir() {
     Path heir = temp.resolve("heir");
     Path request = temp.resolve("request");
     Path change = temp.resolve("change");
@@ -225,14 +265,7 @@ class DispatchApiTest {
         .exitedWith(0);
     muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
     muster("join", heir, "--trust", cluster.folder.trust(), "--roster", change).exitedWith(0);
-    String body = "{'from':'" + old + "'}";
-    assertThat(post("/v1/carry", body).status()).as("u2 is no successor").isEqualTo(400);
-    server.close();
-    unit.close();
-    serve(heir);
-
-    assertThat(post("/v1/carry?wait=60s", body).json().path("records").asInt()).isEqualTo(1);
-    assertThat(water()).isEqualTo(250);
+    return heir;
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class SuccessorCarry {
 
   /**
    * @param hub where to read what the old outbox lacks
-   * @param notes told of each record that is not carried
+   * @param notes told of each record or attachment that is not carried
    */
   public SuccessorCarry(
       UnitFolder old, Dispatcher.@Nullable HubOpener hub, Consumer<String> notes) {
@@ -76,7 +76,12 @@ public final class SuccessorCarry {
       return carryTo(
           log,
           (after, copies) -> {
-            lackedFiles.addAll(successor.attachments().adopt(old.path(), cutOff(log.folder())));
+            for (Hash file : successor.attachments().adopt(old.path(), cutOff(log.folder()))) {
+              lackedFiles.add(file);
+              notes.accept(
+                  "NOT CARRIED: %s has no sound copy of the attachment %s. Unless `muster fetch` finds it saved, attach that file again."
+                      .formatted(old.path(), file));
+            }
             return successor.appendCarried(after, copies);
           });
     }

@@ -53,7 +53,9 @@ final class UnchangedRows implements Closeable {
     sorted =
         new SortedRows(
             scratch,
-            Comparator.comparing(TableRow::key).thenComparingInt(TableRow::tag).thenComparingLong(row -> -row.timeMillis()));
+            Comparator.comparing(TableRow::key)
+                .thenComparingInt(TableRow::tag)
+                .thenComparingLong(row -> -row.timeMillis()));
   }
 
   /** Reads the rows of the file's earlier imports, from the outbox or else from the hub. */
@@ -84,7 +86,8 @@ final class UnchangedRows implements Closeable {
           }
         };
     own.visitKept((record, _) -> take.accept(record));
-    for (SkippedRow row : Objects.requireNonNullElse(last.about().skipped(), List.<SkippedRow>of())) {
+    for (SkippedRow row :
+        Objects.requireNonNullElse(last.about().skipped(), List.<SkippedRow>of())) {
       skipped.put(row.key(), row);
       oldestMillis = Math.min(oldestMillis, row.sinceMillis());
     }

@@ -103,8 +103,10 @@ public record UnitStatus(
   }
 
   /** What a folder alone can say. Only the program that has the unit open knows its receipts. */
-  public static UnitStatus stored(UnitFolder folder) throws IOException {
-    OutboxInspector.Sizes sizes = OutboxInspector.peek(folder.disk(), folder.self().id());
+  public static UnitStatus stored(UnitFolder opened) throws IOException {
+    OutboxInspector.Sizes sizes = OutboxInspector.peek(opened.disk(), opened.self().id());
+    // Whoever saved those records may have stored a grant or a revocation on the way.
+    UnitFolder folder = opened.readAgain();
     Entry cutOff = folder.self().cutOff();
     long unsaved = sizes.queued() - sizes.saved();
     int needed = folder.roster().quorum().receipts();

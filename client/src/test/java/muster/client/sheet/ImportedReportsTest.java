@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.StringJoiner;
 import java.util.Random;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -103,7 +103,8 @@ class ImportedReportsTest extends OnAnImportSite {
   @Test
   void aSkippedRowThatItsVersionHasNoRoomToListIsNotTakenForNews() throws IOException {
     StringJoiner rows = new StringJoiner("~");
-    IntStream.rangeClosed(0, SkippedRow.MOST_LISTED).forEach(road -> rows.add("R" + road + ",open"));
+    IntStream.rangeClosed(0, SkippedRow.MOST_LISTED)
+        .forEach(road -> rows.add("R" + road + ",open"));
     TableFile stale = site.sheet(rows + "~S,open");
     for (int road = 0; road <= SkippedRow.MOST_LISTED; road++) {
       u0.report("R" + road, "closed");
@@ -119,8 +120,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.trim();
     u0.report("R12", "open");
     TableFile edited = site.sheet("R12,closed");
-    assertThat(u0.refusal(edited, "set --sheet roads --older skip"))
-        .contains("cannot tell");
+    assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("cannot tell");
     u0.load(edited, "set --sheet roads --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
