@@ -161,3 +161,15 @@ test(`a hub takes what a unit of ${FROM} sealed to a key that is newer than the 
   site.run(OLD, `join ${unit(1)} ${TRUST} --roster=unsent`);
   append(site, OLD, unit(1), casualty('C-2', 'NEWER'));
 });
+
+test(`no flush is done while a hub of ${FROM} cannot say which records a grant denies`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=1 --crashes=0 --liars=0');
+  queue(site, NEW, unit(0), road('closed'));
+  await site.start(OLD, 'hub', hub(0));
+  change(site, OLD, `set c/authority u0 --writes=supply --hub=${hub(0)}`);
+  await eventually(() =>
+    assert.match(site.run(NEW, `flush ${unit(0)} --wait=10s`, { exits: [3] }).text, /no records to send.*No hub has said|No hub has said.*no records to send/s));
+
+  await site.upgrade('hub', hub(0));
+  site.run(NEW, `flush ${unit(0)} --wait=60s`, { exits: [1] });
+});

@@ -21,6 +21,7 @@ import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.UnitInfo;
+import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
 /** What it takes to keep one branch of a forked roster, and to lose as little as can be. */
@@ -195,12 +196,26 @@ public final class ForkResolution {
     Function<UnitInfo, ForkedGrants> ours = grantsSince(fork, carrying);
     Function<UnitInfo, ForkedGrants> theirs = grantsSince(fork, tip);
     Map<Grants, List<Long>> changed = new LinkedHashMap<>();
+    Map<WriteGrant, List<Long>> once = new LinkedHashMap<>();
     for (UnitInfo unit : carrying.units()) {
       Grants both = ours.apply(unit).merged(theirs.apply(unit), () -> logEnds.apply(unit));
-      if (!both.equals(grantsOf(unit, carrying))) {
+      WriteGrant pending = tip.pendingGrant(unit.id());
+      WriteGrant known = carrying.pendingGrant(unit.id());
+      boolean forgets =
+          pending != null
+              && !unit.revoked()
+              && (known == null || !known.includes(pending))
+              && !both.present().includes(pending)
+              && both.ended().stream().noneMatch(ended -> ended.grant().includes(pending));
+      if (forgets) {
+        once.computeIfAbsent(pending, _ -> new ArrayList<>()).add(unit.id());
+      }
+      if (forgets || !both.equals(grantsOf(unit, carrying))) {
         changed.computeIfAbsent(both, _ -> new ArrayList<>()).add(unit.id());
       }
     }
+    // A go must heed what a unit wrote under any grant that it has had, on either branch.
+    once.forEach((grant, units) -> carry(new RosterChange.SetGrants(units, Grants.only(grant))));
     changed.forEach((grants, units) -> carry(new RosterChange.SetGrants(units, grants)));
   }
 

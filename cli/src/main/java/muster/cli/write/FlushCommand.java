@@ -2,6 +2,7 @@ package muster.cli.write;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import muster.cli.Exit;
 import muster.cli.Output;
@@ -41,11 +42,22 @@ public final class FlushCommand implements Callable<Integer> {
                 0,
                 delivery.patience().minusNanos(System.nanoTime() - startNanos));
       }
+      UnitStatus status = settled.status();
+      if (settled.obstacle() == null && status.awaitsRuling()) {
+        // An earlier command has had these saved, and left it to this one to hear of denials.
+        Duration left = delivery.patience().minusNanos(System.nanoTime() - startNanos);
+        status = submitter.await(status.saved() - 1, status.saved(), left).status();
+      }
       int code = sent.print(output);
-      UnitStatusReport.denials(settled.status()).forEach(output::progress);
+      if (code == Exit.DONE && settled.obstacle() == null && status.awaitsRuling()) {
+        output.progress(
+            "NOT DONE: No hub has said whether this unit's grant allows its records. A hub of 0.4.0 cannot. Run `muster flush` again at one that is upgraded.");
+        code = Exit.NOT_YET;
+      }
+      UnitStatusReport.denials(status).forEach(output::progress);
       ReportedDenials reported = new ReportedDenials(folder);
-      if (reported.newIn(settled.status()) > 0 && settled.obstacle() == null) {
-        reported.note(settled.status());
+      if (reported.newIn(status) > 0 && settled.obstacle() == null) {
+        reported.note(status);
         code = Exit.FAILED;
       }
       if (settled.unerased() != null) {

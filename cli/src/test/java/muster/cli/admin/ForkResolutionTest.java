@@ -100,6 +100,33 @@ class ForkResolutionTest {
         .containsExactly(writing.apply("stock:d7/"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"edit", "stock", "note"})
+  void whatAUnitWasOnceGrantedOnEitherBranchStaysPending(String kept) {
+    Roster fork = first();
+    List<Long> unit = List.of(fork.units().getFirst().id());
+    Function<String, RosterChange> writing =
+        list ->
+            new RosterChange.SetGrants(
+                unit,
+                Grants.only(
+                    new GrantWords(list, null, null, null).appliedTo(WriteGrant.UNLIMITED)));
+    Roster keep = kept.equals("edit") ? after(fork, kept) : sign(fork, writing.apply(kept));
+    Roster other =
+        sign(
+            sign(fork, new RosterChange.SetGrants(unit, Grants.UNLIMITED)), writing.apply("stock"));
+
+    Roster resolved = keep;
+    for (RosterChange change : new ForkResolution(keep, List.of(keep, other)).carried()) {
+      resolved = sign(resolved, change);
+    }
+
+    assertThat(resolved.pendingGrant(unit.getFirst()))
+        .isNotNull()
+        .matches(pending -> pending.includes(WriteGrant.UNLIMITED));
+    assertThat(resolved.presentGrant(unit.getFirst()).includes(WriteGrant.UNLIMITED)).isFalse();
+  }
+
   @Test
   void aSuccessorThatIsDroppedDoesNotHoldTheCutOffDown() {
     Roster fork = after(first(), "4");

@@ -71,7 +71,7 @@ public final class Counter {
       found =
           found
               .including(history.enteredAgain(seen, timeMillis, found.includes()))
-              .including(history.takesAmong(found.includes(), seen));
+              .including(history.recordsAmong(found.includes(), seen));
       seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
     }
     return write(found, seen.recordInPlaceOf(request.replaces(), found, timeMillis), seen);

@@ -85,10 +85,11 @@ record SumHistory(CheckedRead read, Series sum) {
   }
 
   /**
-   * The ids of the takes since an earlier proof whose refs are among these texts. A ref never
-   * stands for a take that has yet to come, since the text may be the name of a delivery.
+   * The record ids of the takes since an earlier proof whose refs are among these texts, and of the
+   * named records whose request ids are. A ref never stands for a take that has yet to come, since
+   * the text may be the name of a delivery.
    */
-  List<String> takesAmong(List<String> included, CountBasis before) throws IOException {
+  List<String> recordsAmong(List<String> included, CountBasis before) throws IOException {
     if (included.isEmpty()) {
       return List.of();
     }
@@ -98,7 +99,7 @@ record SumHistory(CheckedRead read, Series sum) {
         since.add(record);
       }
     });
-    List<String> takes = new ArrayList<>();
+    List<String> found = new ArrayList<>();
     for (String text : included) {
       Predicate<String> subtracts = Take.subtractsFor(text);
       List<String> ids =
@@ -115,9 +116,13 @@ record SumHistory(CheckedRead read, Series sum) {
                 .formatted(KeyDoubt.spelt(text)),
             "Nothing was written. Give the record id, from `muster query --history`.");
       }
-      takes.addAll(ids);
+      found.addAll(ids);
+      // The merge knows a record that has a name only by that.
+      since.stream()
+          .filter(one -> !one.details().name().isEmpty() && one.requestId().equals(text))
+          .forEach(one -> found.add(one.id().text()));
     }
-    return takes;
+    return found;
   }
 
   private boolean isSurelyIn(CountBasis earlier, Report record) {

@@ -2,7 +2,6 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -79,26 +78,7 @@ record LastVersion(
     return of(last, versions, own);
   }
 
-  /** An import with no name that was taken back, if a file may be its mended form. */
-  static @Nullable LastVersion takenBack(
-      String kind, Description file, KnownImports known, OwnRecords own) throws IOException {
-    for (KnownImport one : known.all().reversed()) {
-      if (!one.old()
-          && !one.hasGivenName()
-          && one.kind().equals(kind)
-          && one.about().addsWithoutTimes()
-          && (one.about().path().equals(file.path())
-              || !Collections.disjoint(one.about().someRows(), file.someRows()))) {
-        KnownImport latest = known.latestOf(one);
-        if (latest != null && latest.undoes()) {
-          return of(one, List.of(one), own);
-        }
-      }
-    }
-    return null;
-  }
-
-  private static LastVersion of(KnownImport last, List<KnownImport> versions, OwnRecords own)
+  static LastVersion of(KnownImport last, List<KnownImport> versions, OwnRecords own)
       throws IOException {
     return new LastVersion(
         last.kind(),

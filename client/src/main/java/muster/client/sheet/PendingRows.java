@@ -64,8 +64,14 @@ final class PendingRows implements Closeable {
         OlderRows filter = new OlderRows(scratch, rows, unchanged, request.older, this::add)) {
       unchanged.read(request, plan, known, own, hub);
       if ((request.op == Op.SET || request.op == Op.COUNT) && request.older != Treatment.KEEP) {
+        if (unchanged.mayLackReports() && hub == null) {
+          throw new ImportRefusedException(
+              "This unit's outbox lacks some of its records, so it cannot tell whether an unchanged row of %s would hide a later report."
+                  .formatted(rows.path()),
+              "Give --hub, or --older keep if every row is true now.");
+        }
         filter.readReports(
-            own,
+            unchanged.mayLackReports() ? new OwnRecords(own.unit(), own.end(), hub) : own,
             request,
             known.standing().stream()
                 .filter(other -> !other.equals(replaced) && !heads.contains(other))
@@ -75,12 +81,19 @@ final class PendingRows implements Closeable {
       if (rows.description().addsWithoutTimes()) {
         try (RowSorts sorts = new RowSorts(scratch)) {
           LastVersion before = LastVersion.of(request.kind, plan, known, own, hub);
-          LastVersion undone =
-              before != null || request.separate
-                  ? null
-                  : LastVersion.takenBack(request.kind, rows.description(), known, own);
-          if (undone != null) {
-            dateAfterUndo(rows, EarlierRows.read(undone, own, hub, sorts), sorts, named);
+          UndoneRows undone = new UndoneRows(rows);
+          if (before == null && !request.separate) {
+            undone.read(request, known, own, hub);
+          }
+          if (undone.areAny()) {
+            SavingMarks marks = new SavingMarks(sorts);
+            dateAdds(
+                rows,
+                null,
+                sorts,
+                false,
+                row -> named.accept(marks.backdate(row, undone.oldestMillisFor(row))));
+            marks.forEach(rows, named);
           } else {
             dateAdds(
                 rows,
@@ -185,27 +198,6 @@ final class PendingRows implements Closeable {
     } else {
       ledger.nameByRowsAbove(action);
     }
-  }
-
-  /**
-   * A row that may be one that was taken back gets its time, but never its made name. A count since
-   * is then in doubt, unless a name from a column shows that it has taken the row in.
-   */
-  private void dateAfterUndo(
-      CheckedRows rows, EarlierRows undone, RowSorts sorts, Consumer<TableRow> action)
-      throws IOException {
-    GoneRows gone = new GoneRows();
-    undone.forEach(row -> gone.add(row, true));
-    long unreadMillis = undone.hasLastWhole() ? Long.MAX_VALUE : undone.last().oldestMillis();
-    SavingMarks marks = new SavingMarks(sorts);
-    dateAdds(
-        rows,
-        null,
-        sorts,
-        false,
-        row ->
-            action.accept(marks.backdate(row, Math.min(unreadMillis, gone.oldestMillisFor(row)))));
-    marks.forEach(rows, undone, action);
   }
 
   private void add(TableRow row) {

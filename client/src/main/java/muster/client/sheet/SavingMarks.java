@@ -40,6 +40,11 @@ final class SavingMarks {
   /** Gives the newest mark of each key that the file has. */
   void forEach(CheckedRows file, EarlierRows earlier, Consumer<TableRow> action) {
     earlier.forEachMark(mark -> marks.add(mark.tagged(EARLIER)));
+    forEach(file, action);
+  }
+
+  /** The same for a first version. */
+  void forEach(CheckedRows file, Consumer<TableRow> action) {
     file.forEachKey(key -> marks.add(markOf(key, KEY_IN_FILE)));
     String unmarked = null;
     for (TableRow mark : marks) {

@@ -35,6 +35,7 @@ final class UnchangedRows implements Closeable {
   private Iterator<TableRow> unread = Collections.emptyIterator();
   private @Nullable TableRow earlier;
   private long oldestMillis = Long.MAX_VALUE;
+  private boolean mayLackReports;
 
   /** Since when the file may have had a report of which no earlier row can be read. */
   private long unreadableMillis = Long.MAX_VALUE;
@@ -85,7 +86,14 @@ final class UnchangedRows implements Closeable {
             unseen[0] -= isLast ? 1 : 0;
           }
         };
-    own.visitKept((record, _) -> take.accept(record));
+    // Any report since the last version may matter, and any at all if that left rows out.
+    long from = last.about().leftOut() > 0 ? 0 : last.end();
+    long[] unkept = {own.end().size() - from};
+    own.visitKept((record, position) -> {
+      take.accept(record);
+      unkept[0] -= position >= from ? 1 : 0;
+    });
+    mayLackReports = request.op == Op.SET && unkept[0] > 0;
     for (SkippedRow row :
         Objects.requireNonNullElse(last.about().skipped(), List.<SkippedRow>of())) {
       skipped.put(row.key(), row);
@@ -100,6 +108,11 @@ final class UnchangedRows implements Closeable {
       unreadableMillis = leftSomeOut ? Long.MIN_VALUE : last.about().firstMillis();
     }
     unread = sorted.iterator();
+  }
+
+  /** Whether the outbox lacks records that may be later reports on the file's rows. */
+  boolean mayLackReports() {
+    return mayLackReports;
   }
 
   /** No row has been in the file for longer than since this. */
@@ -150,10 +163,12 @@ final class UnchangedRows implements Closeable {
                     || (!one.hasGivenName() && one.about().path().equals(about.path())))
             .sorted(Comparator.comparingLong(KnownImport::timeMillis))
             .toList();
-    // The only reason to save the same cells again is that they are true now.
+    // The only reason to save the same cells again is that they are true now, unless some were
+    // known to be stale.
     boolean confirms =
         about.reportsAsSaved()
             && !versions.isEmpty()
+            && versions.getLast().about().leftOut() == 0
             && rows.areThoseOf(versions.getLast())
             && about.cells() == versions.getLast().about().cells();
     return confirms ? List.of() : versions;

@@ -61,6 +61,11 @@ public record UnitStatus(
     }
   }
 
+  /** Whether it has a grant, and saved records of which no hub has said if that allows them. */
+  public boolean awaitsRuling() {
+    return grant != null && grant.judged() < saved;
+  }
+
   /** Whether a revocation keeps any record of {@code [from, to)} from counting. */
   public boolean isCutOff(long from, long to) {
     return cutOff != null && Math.max(from, cutOff) < to;

@@ -127,6 +127,14 @@ class RefsTest {
   }
 
   @Test
+  void aCountIncludesARecordByItsIdThoughItHasAName() throws IOException {
+    depot.save(ADD.formatted("40,'name':'WB-7','id':'form-7'"));
+
+    countIncluding("TRUCK-17", "form-7");
+    requireSum(400);
+  }
+
+  @Test
   void aTextThatAlsoNamesADeliveryIsRefused() throws IOException {
     depot.save(ADD.formatted("40,'name':'TRUCK-17'"));
 

@@ -71,6 +71,8 @@ class ImportedReportsTest extends OnAnImportSite {
     String options = (random.nextBoolean() ? "set --sheet roads" : "set") + " --older skip";
     String row = "";
     String truth = "";
+    SiteUnit.Backup backup = u0.backup();
+    boolean mishaps = repetition.getCurrentRepetition() > 40;
     for (int version = 0; version < 12; version++) {
       String next = version == 0 || random.nextBoolean() ? states.get(random.nextInt(3)) : row;
       truth = next.equals(row) ? truth : next;
@@ -80,13 +82,39 @@ class ImportedReportsTest extends OnAnImportSite {
         truth = states.get(random.nextInt(3));
         u0.report("R12", truth);
       }
-      u0.load(file, options);
+      if (mishaps && random.nextInt(4) == 0) {
+        u0.restore(backup);
+      }
+      u0.load(file, mishaps ? options + " --hub" : options);
       assertThat(site.sureValues()).isEqualTo("R12=" + truth + " R13=v" + version);
+      backup = random.nextInt(3) == 0 ? u0.backup() : backup;
       if (random.nextInt(3) == 0) {
         truth = states.get(random.nextInt(3));
         u0.report("R12", truth);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --sheet roads"})
+  void aFileWithASkippedRowIsRefusedAgainWithoutThatOption(String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v~R12,open~R13,open"), options);
+    u0.report("R12", "closed");
+    TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,slow");
+    u0.load(edited, options + " --older skip");
+    assertThat(u0.refusal(edited, options)).contains("would hide");
+    assertThat(u0.refusal(site.resaved(edited), options)).contains("would hide");
+  }
+
+  @Test
+  void aReportThatTheOutboxHasDroppedIsLookedForAtTheHub() throws IOException {
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    u0.report("R12", "closed");
+    u0.trim();
+    TableFile edited = site.sheet("R12,open~R13,slow");
+    assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("lacks some");
+    u0.load(edited, "set --sheet roads --older skip --hub");
+    assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
   }
 
   @Test

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -332,6 +337,29 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(site.table("in.csv", "w,k,v~WB-1,rice,100~WB-2,tents,7"), "add" + options);
     assertThat(site.doubts()).contains("rice");
     assertThat(site.doubts().contains("tents")).isEqualTo(options.isEmpty());
+  }
+
+  /** However a counted delivery is undone and mended, it is not added again in silence. */
+  @RepeatedTest(80)
+  void aMendedRowIsInDoubtWhateverElseWasTakenBack(RepetitionInfo repetition) throws IOException {
+    SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
+    if (random.nextBoolean()) {
+      site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
+    }
+    String options = random.nextBoolean() ? "add" : "add --sheet monday";
+    String typo = List.of("watr,100", "water,10", "watr,10").get(random.nextInt(3));
+    TableFile wrong = site.table("in.csv", "by,k,v~WFP," + typo + "~MSF,tents,7");
+    u0.load(wrong, options);
+    u0.count("water", 100);
+    u0.load(wrong, options + " --undo");
+    for (int more = random.nextInt(3); more > 0; more--) {
+      TableFile other = site.table("in.csv", "by,k,v~UN,oil," + more);
+      u0.load(other, "add");
+      u0.load(other, "add --undo");
+    }
+    String name = random.nextBoolean() ? "in.csv" : "mended.csv";
+    u0.load(site.table(name, "by,k,v~WFP,water,100~MSF,tents,7"), "add");
+    assertThat(site.doubts()).containsExactly("water");
   }
 
   @ParameterizedTest

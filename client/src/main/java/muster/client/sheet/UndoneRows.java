@@ -1,0 +1,106 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of all imports that were taken back, and of which a file of adds may be the mended form.
+ * A row that may be one of them gets its time, but never its made name. A count since is then in
+ * doubt, unless a name from a column shows that it has taken the row in.
+ */
+final class UndoneRows {
+  private static final Comparator<TableRow> BY_KEY_AND_AMOUNT =
+      Comparator.comparing(TableRow::key).thenComparing(TableRow::value);
+
+  private final CheckedRows file;
+  private final GoneRows gone = new GoneRows();
+  private long unreadMillis = Long.MAX_VALUE;
+  private boolean any;
+
+  UndoneRows(CheckedRows file) {
+    this.file = file;
+  }
+
+  void read(ImportRequest request, KnownImports known, OwnRecords own, @Nullable SavedRecords hub)
+      throws IOException {
+    Description about = file.description();
+    Set<String> sheets = new HashSet<>();
+    for (KnownImport one : known.all().reversed()) {
+      Description its = one.about();
+      // Whoever gives two sheets two names has said that they differ.
+      if (one.old()
+          || !one.kind().equals(request.kind)
+          || !its.addsWithoutTimes()
+          || (one.hasGivenName() && request.sheet != null)) {
+        continue;
+      }
+      boolean alike =
+          its.path().equals(about.path())
+              || !Collections.disjoint(its.someRows(), about.someRows());
+      // An import of a protected kind has no sample, but its keys and amounts can be read.
+      boolean unsampled = its.someRows().isEmpty() || about.someRows().isEmpty();
+      KnownImport latest = alike || unsampled ? known.latestOf(one) : null;
+      if (latest != null && latest.undoes() && sheets.add(one.sheet())) {
+        try (RowSorts sorts = new RowSorts(own.unit().path())) {
+          LastVersion version = LastVersion.of(one, List.of(one), own);
+          take(EarlierRows.read(version, own, hub, sorts), alike, sorts);
+        }
+      }
+    }
+  }
+
+  boolean areAny() {
+    return any;
+  }
+
+  /** The oldest time of the rows that this may have been, or {@code Long.MAX_VALUE}. */
+  long oldestMillisFor(TableRow row) {
+    return Math.min(unreadMillis, gone.oldestMillisFor(row));
+  }
+
+  private void take(EarlierRows undone, boolean alike, RowSorts sorts) throws IOException {
+    if (!alike && !sharesRow(both(undone, sorts, BY_KEY_AND_AMOUNT))) {
+      return;
+    }
+    any = true;
+    if (!undone.hasLastWhole()) {
+      unreadMillis = Math.min(unreadMillis, undone.last().oldestMillis());
+    }
+    // As between versions, a row whose key the file lacks may have had its amount mended too.
+    boolean byName = undone.last().about().byName() && file.description().byName();
+    Comparator<TableRow> order =
+        byName ? Comparator.comparing(TableRow::name) : Comparator.comparing(TableRow::key);
+    SortedRows rows = both(undone, sorts, order);
+    var groups = new LedgerRowGroup.Reader(rows, order);
+    for (TableRow row : rows) {
+      LedgerRowGroup group = groups.of(row);
+      if (row.tag() != EarlierRows.IN_FILE) {
+        gone.add(row, group.inFile() >= group.inLast());
+      }
+    }
+  }
+
+  private SortedRows both(EarlierRows undone, RowSorts sorts, Comparator<TableRow> order)
+      throws IOException {
+    SortedRows rows = sorts.by(order);
+    undone.forEach(rows::add);
+    file.forEach(row -> rows.add(row.tagged(EarlierRows.IN_FILE)));
+    return rows;
+  }
+
+  private static boolean sharesRow(SortedRows rows) {
+    var groups = new LedgerRowGroup.Reader(rows, BY_KEY_AND_AMOUNT);
+    for (TableRow row : rows) {
+      LedgerRowGroup group = groups.of(row);
+      if (group.inFile() > 0 && group.inLast() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
