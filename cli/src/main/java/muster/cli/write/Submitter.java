@@ -224,8 +224,9 @@ public final class Submitter implements Closeable {
     boolean told = false;
     while (true) {
       try {
-        return requireFit(open());
+        return requireVia(open());
       } catch (UnitBusyException busy) {
+        requireNoOtherRelease();
         if (since(startNanos).compareTo(MAX_BUSY) > 0) {
           throw busy;
         }
@@ -322,7 +323,7 @@ public final class Submitter implements Closeable {
       Files.deleteIfExists(folder.path().resolve(UnitAccess.FILE_NAME));
     } catch (UnitBusyException busy) {
       RemoteUnit running = RemoteUnit.find(folder.path());
-      if (running == null) {
+      if (running == null || !running.access().servesThisRelease()) {
         throw busy;
       }
       handle = running;
@@ -330,19 +331,23 @@ public final class Submitter implements Closeable {
     return handle;
   }
 
-  /** Only before anything is written: any running unit will do to wait for what is queued. */
-  private UnitHandle requireFit(UnitHandle unit) {
-    if (unit instanceof RemoteUnit(UnitAccess running)) {
-      if (running.version() != UnitAccess.VERSION) {
-        throw CommandFailure.failed(
-            "The `muster unit` that is running on " + folder + " is of another release.",
-            "Nothing was written. Restart it with this one.");
-      }
-      if (via != null && !via.equals(running.via())) {
-        throw CommandFailure.badInput(
-            "`muster unit` is running on " + folder + ", and it chooses the hubs.",
-            "Leave out --via, or stop it first.");
-      }
+  private void requireNoOtherRelease() {
+    RemoteUnit running = RemoteUnit.find(folder.path());
+    if (running != null && !running.access().servesThisRelease()) {
+      throw CommandFailure.failed(
+          "The `muster unit` that is running on " + folder + " is of another release.",
+          "Nothing was written. Restart it with this one.");
+    }
+  }
+
+  /** Only before anything is written: any hub will do to wait for what is queued. */
+  private UnitHandle requireVia(UnitHandle unit) {
+    if (unit instanceof RemoteUnit(UnitAccess running)
+        && via != null
+        && !via.equals(running.via())) {
+      throw CommandFailure.badInput(
+          "`muster unit` is running on " + folder + ", and it chooses the hubs.",
+          "Leave out --via, or stop it first.");
     }
     return unit;
   }

@@ -97,7 +97,7 @@ public final class UnitCommand implements Callable<Integer> {
         UnitServer server =
             new UnitServer(
                 new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
-      UnitAccess access = new UnitAccess(server.url(), token, via, UnitAccess.VERSION);
+      UnitAccess access = new UnitAccess(server.url(), token, via);
       onceThereIsRoom(handle, () -> stored(accessFile, access));
       Sudo.onExit(() -> stop(server, handle, accessFile));
       String name = handle.unit().name();

@@ -12,6 +12,10 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import muster.api.ApiJson;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -82,7 +86,7 @@ class UnitServerTest {
         strangers.getLast().getOutputStream().write("GET /v1/status HTTP/1.1\r\n".getBytes(UTF_8));
       }
 
-      UnitAccess access = new UnitAccess(server.url(), TOKEN, null, UnitAccess.VERSION);
+      UnitAccess access = new UnitAccess(server.url(), TOKEN, null);
       assertThat(new RemoteUnit(access).status().unit()).isEqualTo("u0");
     } finally {
       for (Socket stranger : strangers) {
@@ -147,17 +151,26 @@ class UnitServerTest {
     assertThat(unit.entry().size()).isZero();
   }
 
-  @Test
-  void aCommandWritesNothingThroughAUnitOfAnEarlierRelease() throws IOException {
-    // Those wrote no version.
+  /** Releases 0.1 and 0.2 wrote no version, and 0.3 and 0.4.0 no revision. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", \"version\": 1"})
+  void aCommandWritesNothingThroughAUnitOfAnEarlierRelease(String rest) throws IOException {
     Files.writeString(
         folder.resolve(UnitAccess.FILE_NAME),
-        "{\"url\": \"%s\", \"token\": \"%s\"}".formatted(server.url(), TOKEN));
+        "{\"url\": \"%s\", \"token\": \"%s\"%s}".formatted(server.url(), TOKEN, rest));
     Path take = Files.writeString(temp.resolve("take"), TAKE);
 
     assertThat(muster("append", folder, take, "--wait", "0s").exitedWith(1).err())
         .contains("Restart it");
     assertThat(unit.entry().size()).isZero();
+    assertThat(muster("flush", folder, "--wait", "0s").exitedWith(1).err()).contains("Restart it");
+  }
+
+  @Test
+  void commandsOfEarlierReleasesFindTheVersionThatTheyAccept() {
+    JsonNode file = ApiJson.MAPPER.valueToTree(new UnitAccess(server.url(), TOKEN, null));
+
+    assertThat(file.path("version").asInt()).isEqualTo(1);
   }
 
   private String post(String target, String body) throws IOException {
