@@ -20,7 +20,7 @@ that did not, and a search found about twenty. RocksDB makes files that no Java 
 ## What it takes
 
 - The identity belongs to a thread, and is inherited. `Main` sets it before a command starts any. The JVM starts the threads of shutdown hooks, so `Sudo.onExit` sets it again.
-- Root's rights and the owner's identity together are a risk: a link in the folder could win the owner a file in `/etc`. So the folder is searched first, and if a link leads nowhere, or to another user's folder, the command has only the owner's rights.
+- Root's rights and the owner's identity together are a risk: a link in the folder could win the owner a file in `/etc`. So the folder is searched first, and if a link leads nowhere, or to another user's file or folder, the command has only the owner's rights.
   A link that is planted during the command is not seen. Root has always followed such links, so `sudo` on the folder of a hostile user was never safe.
 - A read with `--reader` keeps root's identity. What it opens is not for the node's owner, and it writes nothing in the folder.
 - Outputs such as a backup now belong to the node's owner too, which is what putting one back needs.

@@ -77,6 +77,17 @@ test("a link in a node's folder wins its owner no file in root's", AS_ROOT, asyn
   assert.deepEqual(readdirSync(`${work}/roots`), []);
 });
 
+test("root's backup gives a unit's owner no file of root's that is linked in its folder", AS_ROOT, async () => {
+  await init('keyed');
+  giveAway('keyed');
+  writeFileSync(`${work}/tls.key`, 'a key', { mode: 0o600 });
+  symlinkSync(`${work}/tls.key`, `${work}/keyed/units/u0/tls.key`);
+  execFileSync('chmod', ['755', work]);
+
+  assert.match(muster(1, 'backup keyed/units/u0 -o keyed/copy'), /link ".*tls.key".*(denied|permission)/is);
+  assert.equal(existsSync(`${work}/keyed/copy`), false);
+});
+
 test('accents work in the names of files with no locale, or one that is not installed', async () => {
   await init('accents');
   writeFileSync(`${work}/pont-été.jpg`, 'a photo');

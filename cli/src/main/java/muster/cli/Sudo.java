@@ -46,7 +46,7 @@ public final class Sudo {
         err.println(
             "warning: The link "
                 + CanonicalJson.string(link.toString())
-                + " leads to no folder of the node's owner, so this command has only that user's rights. Remove it if the command needs root's.");
+                + " leads to nothing of the node's owner, so this command has only that user's rights. Remove it if the command needs root's.");
       }
       Identity owner = new Identity(user, group, link == null);
       owner.assume();
@@ -67,7 +67,7 @@ public final class Sudo {
     Runtime.getRuntime().addShutdownHook(new Thread(asOwner, "stop"));
   }
 
-  /** A link that the owner has planted must not win them a file in someone else's folder. */
+  /** A link that the owner has planted must not let them read or write what is not theirs. */
   private static @Nullable Path linkToElsewhere(Path node, UserPrincipal owner) throws IOException {
     var search =
         new SimpleFileVisitor<Path>() {
@@ -76,14 +76,17 @@ public final class Sudo {
           @Override
           public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes target)
               throws IOException {
-            return note(
-                folder, Files.isSymbolicLink(folder) && !Files.getOwner(folder).equals(owner));
+            return visitFile(folder, target);
           }
 
-          // Only a link that leads nowhere is seen as a link.
+          // A target is itself a link only if the link leads nowhere.
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes target) {
-            return note(file, target.isSymbolicLink());
+          public FileVisitResult visitFile(Path file, BasicFileAttributes target)
+              throws IOException {
+            return note(
+                file,
+                target.isSymbolicLink()
+                    || (Files.isSymbolicLink(file) && !Files.getOwner(file).equals(owner)));
           }
 
           // A node that is running deletes files meanwhile.
