@@ -26,6 +26,9 @@ record Patrol(String id, String editOf, Map<String, String> answers) {
   /** The questions that take a file. Each file's content is its name. */
   static final List<String> FILES = List.of("sign", "photo", "slip");
 
+  /** Each of these states is the fixed content of a form of its own, beside a blank answer. */
+  static final List<String> FIXED_STATES = List.of("7", "8");
+
   private static final String BLANK =
       """
       <html xmlns:jr="http://openrosa.org/javarosa"><head><model>
@@ -53,6 +56,20 @@ record Patrol(String id, String editOf, Map<String, String> answers) {
     Files.writeString(Files.createDirectories(folder).resolve("patrol.xml"), BLANK);
     Files.writeString(folder.resolve("patrol.json"), RULES);
     return new CurrentForms(folder, _ -> {});
+  }
+
+  static void addFormsOfFixedStates(Path folder) throws IOException {
+    for (String state : FIXED_STATES) {
+      String id = formFor(state);
+      Files.writeString(folder.resolve(id + ".xml"), BLANK.replace("patrol", id));
+      Files.writeString(
+          folder.resolve(id + ".json"),
+          RULES.replace("{state}", state + "\", \"why\": \"{remark}"));
+    }
+  }
+
+  private static String formFor(String state) {
+    return FIXED_STATES.contains(state) ? "fixed" + state : "patrol";
   }
 
   static Roster roster(boolean protectsItsKinds) {
@@ -98,8 +115,8 @@ record Patrol(String id, String editOf, Map<String, String> answers) {
         answers.keySet().stream()
             .map(question -> "<%1$s>%2$s</%1$s>".formatted(question, get(question)))
             .collect(Collectors.joining());
-    return "<data id='patrol'>%s<meta><instanceID>%s</instanceID><deprecatedID>%s</deprecatedID></meta></data>"
-        .formatted(filled, id, editOf);
+    return "<data id='%s'>%s<meta><instanceID>%s</instanceID><deprecatedID>%s</deprecatedID></meta></data>"
+        .formatted(formFor(get("state")), filled, id, editOf);
   }
 
   private static VerifyingKey keyOf(String name) {

@@ -35,6 +35,11 @@ class PhoneReportsModelTest {
   }
 
   @Test
+  void aReportWithOnlyFixedContentStandsAndReplacesNone() {
+    play(FROM, STORIES / 4, Plot.FIXED_CONTENT, _ -> {});
+  }
+
+  @Test
   void aMendedWaybillCountsOnceAndFreesItsNumber() {
     play(FROM, STORIES / 2, Plot.STOCKTAKING, _ -> {});
   }
@@ -65,6 +70,9 @@ class PhoneReportsModelTest {
   private void play(int seed, Plot plot, IOConsumer<PhoneStory> ending) throws IOException {
     Path folder = temp.resolve("story" + seed);
     var story = new PhoneStory(seed, plot, folder, Patrol.serve(folder.resolve("forms")));
+    if (plot == Plot.FIXED_CONTENT) {
+      Patrol.addFormsOfFixedStates(folder.resolve("forms"));
+    }
     try {
       for (int step = 0; step < 60; step++) {
         story.step();

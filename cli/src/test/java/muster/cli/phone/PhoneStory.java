@@ -70,7 +70,13 @@ final class PhoneStory {
      * Nothing fails or is withdrawn, and one edit is unsent at a time. So no doubt may stand in for
      * a candidate.
      */
-    ORDERLY
+    ORDERLY,
+    /** The same, and half of the reports have only their form's fixed content. */
+    FIXED_CONTENT;
+
+    boolean isOrderly() {
+      return this == ORDERLY || this == FIXED_CONTENT;
+    }
   }
 
   private record Version(Patrol form, long at) {
@@ -158,7 +164,7 @@ final class PhoneStory {
 
   void step() throws IOException {
     now++;
-    if (plot == Plot.ORDERLY) {
+    if (plot.isOrderly()) {
       stepInOrder();
     } else if (plot == Plot.STOCKTAKING && !sendings.isEmpty() && random.nextInt(4) == 0) {
       stepAtDepot();
@@ -335,7 +341,7 @@ final class PhoneStory {
     List<Version> versions = new ArrayList<>();
     int draw = random.nextInt(8);
     for (ModelGateway gateway :
-        draw == 0 && plot != Plot.ORDERLY ? gateways : List.of(gateways.get(draw / 6))) {
+        draw == 0 && !plot.isOrderly() ? gateways : List.of(gateways.get(draw / 6))) {
       sendings.add(new Sending(phone, gateway, versions));
     }
     fill(sendings.getLast(), Patrol.of(""), answers());
@@ -343,7 +349,7 @@ final class PhoneStory {
 
   private void edit(Sending of) throws IOException {
     List<String> changes = answers();
-    changes.removeIf(_ -> plot != Plot.ORDERLY && random.nextInt(4) > 0);
+    changes.removeIf(_ -> !plot.isOrderly() && random.nextInt(4) > 0);
     if (corrected.contains(of.id())) {
       changes.removeIf(change -> change.matches("(depot|waybill|amount)=.*"));
     }
@@ -353,8 +359,9 @@ final class PhoneStory {
   private List<String> answers() {
     List<String> answers = new ArrayList<>();
     answers.add("road=" + any(ROADS));
-    if (plot == Plot.ORDERLY) {
-      answers.add("state=" + any(STATES.subList(1, STATES.size())));
+    if (plot.isOrderly()) {
+      boolean isFixed = plot == Plot.FIXED_CONTENT && random.nextBoolean();
+      answers.add("state=" + any(isFixed ? Patrol.FIXED_STATES : STATES.subList(1, STATES.size())));
       return answers;
     }
     answers.add("state=" + any(STATES));
@@ -375,7 +382,7 @@ final class PhoneStory {
     for (Sending each : of.atAllGateways()) {
       Unsent form = new Unsent(each, of.versions.getLast());
       unsent.add(form);
-      if (of.phone == JUMPING && plot == Plot.ORDERLY) {
+      if (of.phone == JUMPING && plot.isOrderly()) {
         send(unsent.removeLast(), false);
       } else if (of.phone == JUMPING) {
         if (send(form, true) == 409) {
@@ -589,7 +596,7 @@ final class PhoneStory {
                 .toList());
     List<String> heard = new ArrayList<>(shown);
     for (Result.Doubt doubt : doubts("road", road)) {
-      if (plot != Plot.ORDERLY && doubt.subject() instanceof Report report) {
+      if (!plot.isOrderly() && doubt.subject() instanceof Report report) {
         heard.add(answerIn(logged(report.id())));
       }
     }
@@ -597,8 +604,9 @@ final class PhoneStory {
     Comparator<Sending> made = Comparator.comparingLong(one -> one.versions.getFirst().at);
     for (Sending any : onRoad) {
       for (var order : any.phone == JUMPING ? List.of(changed) : List.of(changed, made)) {
+        // A report with only fixed content ends none that has an answer.
         onRoad.stream()
-            .filter(one -> one.phone == any.phone)
+            .filter(one -> one.phone == any.phone && (isFixed(any) || !isFixed(one)))
             .max(order)
             .filter(latest -> !latest.ended.contains(latest.change()))
             .ifPresent(latest ->
@@ -607,6 +615,10 @@ final class PhoneStory {
                     .contains(latest.current().get("state")));
       }
     }
+  }
+
+  private static boolean isFixed(Sending of) {
+    return Patrol.FIXED_STATES.contains(of.current().get("state"));
   }
 
   private boolean gatewaysDiffer() {
