@@ -4,7 +4,7 @@ import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
-import { hasMoved, isByAnotherFact, seriesName } from './records.mjs';
+import { hasMoved, isByAnotherFact, seriesName, unended } from './records.mjs';
 import { MAX_RENAMINGS, sumBy, sumOf } from './sums.mjs';
 import { notPlainlyNew, presumedCounted } from './unseen.mjs';
 
@@ -14,7 +14,6 @@ export const VALUE = Symbol('the value');
 const NO_SUM = { isCovered: () => false, takesIn: () => false, names: [], added: [], rivals: [], parts: [] };
 const MAX_RIVAL_COUNTS = 8;
 const FULL_SAMPLE = 256;
-const MAX_REPORTS_SEARCHED = 16;
 
 const isAdd = ({ op }) => op === 'add';
 const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
@@ -267,11 +266,9 @@ const deniedTake = ({ series, sum }) =>
 function buriedReport({ records, series, set }) {
   const isResolved = (report) =>
     report.supersessions.some(({ by, author }) => by.op === 'set' && looksLike(by, report) && !(by.device && by.id.unit === author));
-  const ends = ({ device: later }, { device }) => later.clock > device.clock && later.clock > (device.edit ?? device).clock;
   return records
     .reportsByDevice(series)
-    .map((reports) => reports.slice(reports.findLastIndex(isResolved) + 1).filter(({ superseded }) => !superseded).slice(-MAX_REPORTS_SEARCHED))
-    .flatMap((open) => open.filter((report, i) => !open.some((later, k) => k > i && ends(later, report))))
+    .flatMap((reports) => unended(reports.slice(reports.findLastIndex(isResolved) + 1).filter(({ superseded }) => !superseded)))
     .filter((report) => !set.candidates.includes(report) && (set.candidates.length === 0 || set.candidates.some((other) => !agree(other, report))));
 }
 

@@ -8,6 +8,14 @@ import { Sheets } from './sheets.mjs';
 
 export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
 
+const MAX_REPORTS_SEARCHED = 16;
+
+/** Takes the reports of one device on one branch, in their order. */
+export function unended(reports) {
+  const ends = ({ device: later }, { device }) => later.clock > device.clock && later.clock > (device.edit ?? device).clock;
+  return reports.slice(-MAX_REPORTS_SEARCHED).filter((report, i, open) => !open.some((later, k) => k > i && ends(later, report)));
+}
+
 export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
 export const hasMoved = (add) => add.op === 'add' && add.status === 'void' && add.superseders.some((by) => isByAnotherFact(add, by));
 export const hasOnlyFiles = ({ requestId }) => requestId.startsWith('phone/') && requestId.endsWith('/files');
@@ -232,7 +240,7 @@ export class Records {
     if (open.length === 0) return [reports[settled] ?? reports.at(-1)];
     const newest = open.reduce((best, next) => (next.device.clock >= best.device.clock ? next : best));
     const lastEdit = open.filter(({ device }) => device.edit).slice(-1);
-    return [open.at(-1), newest, ...lastEdit.filter(({ device }) => device.edit.clock >= newest.device.clock)];
+    return [open.at(-1), newest, ...lastEdit.filter(({ device }) => device.edit.clock >= newest.device.clock), ...(this.version > 1 ? unended(open) : [])];
   }
 
   /** Of a `set` series: the last reports of each branch and its devices, and the candidates among them. */

@@ -70,7 +70,10 @@ final class ContestedReader {
 
   private Result.@Nullable Latest fromIndex(Series series, StoreView view) {
     SetReader set = new SetReader(new OpenSeries(source, view, series));
-    extraCandidates += Math.max(0, set.tips().size() - FEW_CANDIDATES);
+    // The table does not know the sides of a key that phones have set.
+    if (set.series().fold().segmentsWithDevices().isEmpty()) {
+      extraCandidates += Math.max(0, set.tips().size() - FEW_CANDIDATES);
+    }
     return set.tips().isEmpty() ? null : set.row(set.candidates(), query);
   }
 

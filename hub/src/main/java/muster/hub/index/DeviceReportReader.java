@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.Selector.Range;
 import muster.proof.log.Device;
 import muster.proof.merge.Content;
 import muster.proof.merge.DeviceReports;
 import muster.proof.merge.Keys;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Series;
 
 /** Finds the last reports of each phone on a {@code set} value, from their subtotals. */
@@ -124,42 +125,49 @@ final class DeviceReportReader {
     return new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L));
   }
 
-  /** Goes back through each phone's reports, for as long as an earlier one may be unended. */
   private Stream<RecordAddress> unended() {
     Range range = range();
-    Map<AtUnit, Subtotal> resolved = totals(new Resolved(), range);
+    return unended(totals(new Resolved(), range), range);
+  }
+
+  /** Counts each group's reports, and then opens only the stretches that have its last few. */
+  private Stream<RecordAddress> unended(Map<AtUnit, Subtotal> past, Range range) {
+    Map<Group, Long> left = new HashMap<>();
+    walkAfter(past, range, some -> {
+      left.merge(some.group(), some.count(), Long::sum);
+      return false;
+    });
     Map<AtUnit, List<DeviceReports.Sent<RecordAddress>>> searched = new HashMap<>();
-    Map<AtUnit, DeviceReports<RecordAddress>> left = between(resolved, _ -> Long.MAX_VALUE, range);
-    while (!left.isEmpty()) {
-      Map<AtUnit, Long> ends = new HashMap<>();
-      left.forEach((phone, rest) -> {
-        var later = searched.computeIfAbsent(phone, _ -> new ArrayList<>());
-        boolean allEnded =
-            rest.lastEdit() == null
-                && later.stream().anyMatch(one -> one.madeMillis() > rest.newestMillis());
-        if (!allEnded && later.size() < DeviceReports.MAX_SEARCHED) {
-          later.add(
-              DeviceReports.Sent.of(rest.last(), rest.last().position(), deviceAt(rest.last())));
-          ends.put(phone, rest.last().position());
+    walkAfter(past, range, some -> {
+      long later = requireNonNull(left.get(some.group())) - some.count();
+      if (later < DeviceReports.MAX_SEARCHED) {
+        if (some.count() > 1) {
+          return true;
         }
-      });
-      left =
-          ends.isEmpty()
-              ? Map.of()
-              : between(resolved, phone -> ends.getOrDefault(phone, 0L), range);
-    }
+        searched.computeIfAbsent(phoneOf(some), _ -> new ArrayList<>()).add(sent(some));
+      }
+      left.put(some.group(), later);
+      return false;
+    });
     return searched.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream());
   }
 
-  private Device deviceAt(RecordAddress report) {
-    return requireNonNull(source.read(report).details().device());
+  private DeviceReports.Sent<RecordAddress> sent(Subtotal one) {
+    RecordAddress report = new RecordAddress(one.segment(), one.last());
+    Long editedMillis = one.group().has(Trait.EDIT) ? editedMillis(report) : null;
+    return DeviceReports.Sent.of(
+        report, one.last(), new Device(one.group().device(), one.newestMillis(), editedMillis));
   }
 
   private Stream<RecordAddress> lasts() {
     Range range = range();
     Map<AtUnit, Subtotal> settled = totals(HiddenReportReader.Settled.RECORDS, range);
-    Map<AtUnit, DeviceReports<RecordAddress>> open = between(settled, _ -> Long.MAX_VALUE, range);
-    return totals(ByStatus.COUNTED, range).entrySet().stream()
+    Map<AtUnit, DeviceReports<RecordAddress>> open = new HashMap<>();
+    walkAfter(settled, range, some -> {
+      open.merge(phoneOf(some), reportsOf(some), (one, more) -> one.plus(more, RecordAddress::position));
+      return false;
+    });
+    Stream<RecordAddress> found = totals(ByStatus.COUNTED, range).entrySet().stream()
         .flatMap(all -> {
           AtUnit phone = all.getKey();
           DeviceReports<RecordAddress> some = open.get(phone);
@@ -168,34 +176,24 @@ final class DeviceReportReader {
                   addressAt(phone.unit(), settled.getOrDefault(phone, all.getValue()).last()))
               : some.candidates(this::editedMillis).stream();
         });
+    return source.version() == QueryVersion.V1 ? found : Stream.concat(found, unended(settled, range));
   }
 
   private Map<AtUnit, Subtotal> totals(Selection selection, Range range) {
     return selector.totals(selection.with(Trait.OF_DEVICE), range, this::phoneOf);
   }
 
-  private Map<AtUnit, DeviceReports<RecordAddress>> between(
-      Map<AtUnit, Subtotal> settled, ToLongFunction<AtUnit> ends, Range range) {
-    Map<AtUnit, DeviceReports<RecordAddress>> open = new HashMap<>();
+  /** Walks each phone's reports that come after its {@code past} ones and are not superseded. */
+  private void walkAfter(Map<AtUnit, Subtotal> past, Range range, Predicate<Subtotal> visitor) {
     selector.walk(
         ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.OF_DEVICE),
         range,
         some -> {
-          long end = ends.applyAsLong(phoneOf(some));
-          if (some.last() >= end) {
-            return some.first() < end;
-          }
-          Subtotal past = settled.get(phoneOf(some));
-          if (past != null && some.first() < past.last()) {
-            return some.last() > past.last();
-          }
-          open.merge(
-              phoneOf(some),
-              reportsOf(some),
-              (one, more) -> one.plus(more, RecordAddress::position));
-          return false;
+          Subtotal before = past.get(phoneOf(some));
+          return before != null && some.first() < before.last()
+              ? some.last() > before.last()
+              : visitor.test(some);
         });
-    return open;
   }
 
   private static DeviceReports<RecordAddress> reportsOf(Subtotal some) {
@@ -220,6 +218,6 @@ final class DeviceReportReader {
   }
 
   private long editedMillis(RecordAddress edit) {
-    return requireNonNull(deviceAt(edit).editedMillis());
+    return requireNonNull(requireNonNull(source.read(edit).details().device()).editedMillis());
   }
 }

@@ -22,7 +22,7 @@ final class DeviceReportFinder {
 
   private DeviceReportFinder() {}
 
-  /** In no order, and once for each branch. A phone with no candidate gives a superseded record. */
+  /** In no order, and some more than once. A phone with no candidate gives a superseded record. */
   static Stream<PlacedRecord> lastsIn(SeriesRecords set) {
     Map<OnBranch, PlacedRecord> lasts = reduce(set, reports(set), Map.of(), one -> one, LATER);
     if (lasts.isEmpty()) {
@@ -37,13 +37,14 @@ final class DeviceReportFinder {
             settled,
             DeviceReportFinder::alone,
             (some, more) -> some.plus(more, one -> one.id().position()));
-    return lasts.entrySet().stream()
+    Stream<PlacedRecord> found = lasts.entrySet().stream()
         .flatMap(last -> {
           DeviceReports<PlacedRecord> some = open.get(last.getKey());
           return some == null
               ? Stream.of(settled.getOrDefault(last.getKey(), last.getValue()))
               : some.candidates(edit -> requireNonNull(deviceOf(edit).editedMillis())).stream();
         });
+    return set.version() == QueryVersion.V1 ? found : Stream.concat(found, unendedIn(set, settled));
   }
 
   /**
@@ -62,11 +63,22 @@ final class DeviceReportFinder {
                     DeviceReports.resolves(
                         key, by.series(), by.isOfDevice() && by.unit() == id.unit()));
     List<PlacedRecord> candidates = set.candidates();
+    return unendedIn(set, reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER))
+        .filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
+        .filter(one ->
+            candidates.isEmpty()
+                || candidates.stream()
+                    .anyMatch(
+                        other -> !other.report().content().agreesWith(one.report().content())));
+  }
+
+  /** Each phone's reports, after its one in {@code past}, that nothing has ended. */
+  private static Stream<PlacedRecord> unendedIn(SeriesRecords set, Map<OnBranch, PlacedRecord> past) {
     Map<OnBranch, List<DeviceReports.Sent<Long>>> open =
         reduce(
             set,
             reports(set).filter(one -> !set.isSuperseded(one)),
-            reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER),
+            past,
             one ->
                 new ArrayList<>(
                     List.of(
@@ -77,13 +89,7 @@ final class DeviceReportFinder {
             });
     return open.values().stream()
         .flatMap(sent -> DeviceReports.unended(sent).stream())
-        .map(set.frontier()::at)
-        .filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
-        .filter(one ->
-            candidates.isEmpty()
-                || candidates.stream()
-                    .anyMatch(
-                        other -> !other.report().content().agreesWith(one.report().content())));
+        .map(set.frontier()::at);
   }
 
   private static Stream<PlacedRecord> reports(SeriesRecords set) {

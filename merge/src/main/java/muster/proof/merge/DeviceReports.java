@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastEdit the last edit to arrive
  */
 public record DeviceReports<T>(T last, T newest, long newestMillis, @Nullable T lastEdit) {
-  /** Only so many of a phone's last reports are searched for a buried one, which bounds a read. */
+  /** Only so many of a phone's last reports are searched for unended ones, which bounds a read. */
   public static final int MAX_SEARCHED = 16;
 
   /** A report with its place in the log, and when it was made and last changed. */
