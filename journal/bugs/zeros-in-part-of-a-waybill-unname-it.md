@@ -8,4 +8,4 @@
 
 **Fix.** Several zeros are no placeholder if the name has another digit.
 
-**Test.** `UnnamedImportsTest.zerosBesideANumberArePartOfAName`. **Cost.** `depot-3/000` is a name, as it was in 0.4.0, since it has the shape of `WB-3/00`.
+**Test.** `UnnamedImportsTest.zerosBesideANumberArePartOfAName`. **Cost.** `depot-3/000` was a name, until [the rule was narrowed](zeros-beside-a-depot-swallow-delivery.md).

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.Times;
@@ -364,7 +365,7 @@ final class FormRules {
             .map(found -> labelPart(found.group(1), turn))
             .toList();
     boolean blank =
-        parts.stream().anyMatch(part -> part.isEmpty() || Table.isPlaceholder(part, parts));
+        IntStream.range(0, parts.size()).anyMatch(i -> parts.get(i).isEmpty() || Table.isPlaceholder(parts, i));
     return blank ? "" : label(rule.name, turn);
   }
 

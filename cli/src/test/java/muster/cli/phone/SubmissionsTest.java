@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cases that {@link PhoneStory} does not draw. */
 class SubmissionsTest {
@@ -221,6 +223,33 @@ class SubmissionsTest {
     Result sum =
         PhoneStory.merge(sums, gateway.unit.roster(), List.of(gateway.unit.log)).getFirst();
     assertThat(((Result.Sum) sum).total()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Warehouse 2, 000, 2",
+    "Warehouse 2, 00, 2",
+    "2, 00, 2",
+    "100234, 000, 2",
+    "2027-01-06, 000, 2",
+    "000, 2027-01-06, 2",
+    "000, 12, 2",
+    "000, 0000, 2",
+    "000, 004711, 1",
+    "004711, 00, 1"
+  })
+  void zerosAreAWaybillOnlyAsTheBranchOrLineOfASerialNumber(String first, String second, int sum)
+      throws IOException {
+    Path rules = temp.resolve("forms/patrol.json");
+    Files.writeString(rules, Files.readString(rules).replace("{waybill}", "{waybill}/{remark}"));
+    for (String id : List.of("a", "b")) {
+      send(Patrol.of(id, "road=R", "depot=d", "amount=1", "waybill=" + first, "remark=" + second));
+    }
+
+    Query sums = new Query.Values(Keys.all("supply"), Page.FIRST);
+    assertThat(PhoneStory.merge(sums, gateway.unit.roster(), List.of(gateway.unit.log)))
+        .extracting(row -> ((Result.Sum) row).total().intValueExact())
+        .containsExactly(sum);
   }
 
   @Test

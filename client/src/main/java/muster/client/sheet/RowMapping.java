@@ -104,13 +104,13 @@ final class RowMapping {
   String name(Row row) {
     String name = joined(row, request.nameBy, "the name");
     List<String> parts = request.nameBy.stream().map(row::text).toList();
-    for (String column : request.nameBy) {
-      if (Table.isPlaceholder(row.text(column), parts)) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (Table.isPlaceholder(parts, i)) {
         throw new MalformedException(
             "the name is \""
                 + name
                 + "\", which other rows may have too; give the row its own "
-                + column);
+                + request.nameBy.get(i));
       }
     }
     return name;

@@ -22,13 +22,14 @@ public interface Table extends Closeable {
               + SpoiltCells.LOST);
 
   /**
-   * Whether one of a name's parts stands for none. Beside a number, several zeros are a branch or a
-   * line, as in {@code 000/004711}.
+   * Whether one of a name's parts stands for none. Zeros may be the branch or the line of a serial
+   * number, as in {@code 000/004711} and {@code 004711/00}.
    */
-  static boolean isPlaceholder(String part, List<String> parts) {
+  static boolean isPlaceholder(List<String> parts, int index) {
+    String part = parts.get(index);
+    List<String> beside = part.equals("00") ? parts : parts.subList(index, parts.size());
     return NO_NAME.matcher(part).matches()
-        && !(part.matches("00++")
-            && parts.stream().flatMapToInt(String::chars).anyMatch(c -> c >= '1' && c <= '9'));
+        && !(part.matches("00++") && beside.stream().anyMatch(other -> other.length() > part.length() && other.matches("(?!0++$)[0-9]{4,}+")));
   }
 
   /**
