@@ -1,17 +1,23 @@
-# After a carry, any edit repeats a protected report
+# After a carry, any edit repeated a protected report
 
-Status: open
+Status: fixed
 
 **Found by** a tester, as a lead, which a run with a hub and a gateway confirmed.
 
 **How it showed.** A phone reported one road of an erasable kind three times, and the records were carried to a new key. It then mended two remarks.
 The road was contested, with `hidden_report`. A plain kind was not.
 
-**Cause.** A hidden value is compared by a digest under its writer's key. The successor lacks that key, so it must take the first edit of each form for a change.
+**Cause.** A hidden value is compared by a digest under its writer's key. The successor lacked that key, so it took the first edit of each form for a change.
 
-**Fix.** None yet, and none was built. The successor could keep the old key, but whoever took it could then test guesses of all the old records.
-Or it could refuse the edit until the phone has sent the earlier version, and note a digest of that under its own key.
+**Fix.** Each request id has a digest key of its own, which follows from the writer's. `carry` leaves the successor those of the phones' carried records, masked by its own key (`CarriedKeys`).
 
-**Test.** `PhonesTest.anEditThatChangesNothingContestsNothingAfterACarry`, which is expected to fail.
+| Other idea | Why not |
+|---|---|
+| Keep the old key | Whoever took the successor could test guesses of all the old records, and open their files |
+| Refuse the edit until the phone has sent the earlier version | That holds up a closure, and the phone may have deleted the version |
+| Open the record | The unit cannot open a sealed one |
 
-**Cost.** Nothing is lost. `muster resolve` ends the contest.
+**Tests.** `PhonesTest.anEditThatChangesNothingContestsNothingAfterACarry`, and `EncrypterTest` for a second carry.
+
+**Cost.** Whoever has the successor's key and folder can test guesses of those records, as of its own. Each digest takes one more hash.
+A record that 0.4.0 encrypted has too short a digest to compare an edit with, carried or not. A successor that is restored from a backup made before the carry lacks the keys.

@@ -2,7 +2,6 @@ package muster.api.secret;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -216,6 +215,10 @@ public final class Encrypter {
    * guess of the whole secret against it.
    */
   public long tag(Encoder secret) {
+    return wholeTag(secret).w0();
+  }
+
+  private Hash wholeTag(Encoder secret) {
     try {
       if (mac == null) {
         mac = Mac.getInstance(HMAC, "SunJCE");
@@ -224,19 +227,43 @@ public final class Encrypter {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
-    return ByteBuffer.wrap(
-            mac.doFinal(Domain.RETRY.begin().raw(secret.toByteArray()).toByteArray()))
-        .getLong();
+    return Hash.fromBytes(
+            mac.doFinal(Domain.RETRY.begin().raw(secret.toByteArray()).toByteArray()), 0);
   }
 
   /** The retry digest that a plain record states once it is encrypted. */
   public long keyedDigest(FieldRecord record) {
-    return tag(new Encoder().text(record.requestId()).i64(Retries.digest(record)));
+    return keyedDigest(record, Hash.ZERO);
+  }
+
+  /** The one that an earlier writer gave it, by what that one has {@link #handOver handed over}. */
+  public long keyedDigest(FieldRecord record, Hash handed) {
+    Hash key = xor(retryKey(record.requestId()), handed);
+    return Hash.of(Domain.RETRY.begin().hash(key).i64(Retries.digest(record))).w0();
+  }
+
+  /**
+   * Lets a successor work out the retry digests of one request id, and of no other. It is of no use
+   * without the successor's key.
+   *
+   * @param handed what this writer was given for that id, or zero if it wrote the record
+   */
+  public Hash handOver(String requestId, Hash handed, Encrypter successor) {
+    return xor(xor(retryKey(requestId), handed), successor.retryKey(requestId));
+  }
+
+  private Hash retryKey(String requestId) {
+    return wholeTag(new Encoder().text(requestId));
+  }
+
+  private static Hash xor(Hash a, Hash b) {
+    return new Hash(a.w0() ^ b.w0(), a.w1() ^ b.w1(), a.w2() ^ b.w2(), a.w3() ^ b.w3());
   }
 
   /** The one that release 0.4.0 gave it, which has only 16 bits of the content. */
   public long shortDigest(FieldRecord record) {
-    long bits = keyedDigest(record) >>> (Long.SIZE - Short.SIZE);
+    long whole = tag(new Encoder().text(record.requestId()).i64(Retries.digest(record)));
+    long bits = whole >>> (Long.SIZE - Short.SIZE);
     return Hash.of(new Encoder().varint(bits).text(record.kind()).text(record.key())).w0();
   }
 

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -69,6 +70,25 @@ class EncrypterTest {
     assertThatThrownBy(
             () -> OpeningKey.generate().receiving(SealingKey.of(new byte[32]), new byte[0]))
         .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void successorsCanWorkOutTheDigestsOfOnlyTheIdThatIsHandedOver() {
+    Encrypter first = new Encrypter(writer);
+    Encrypter second = new Encrypter(SigningKey.generate(random));
+    Encrypter third = new Encrypter(SigningKey.generate(random));
+    List<FieldRecord> records =
+        Stream.of("a", "b")
+            .map(id -> FieldRecord.of("k", "", Op.SET, 0, id, List.of(), new byte[] {'1'}, new byte[0]))
+            .toList();
+    FieldRecord carried = records.getFirst();
+    FieldRecord other = records.getLast();
+
+    Hash handed = second.handOver("a", first.handOver("a", Hash.ZERO, second), third);
+
+    assertThat(third.keyedDigest(carried, handed)).isEqualTo(first.keyedDigest(carried));
+    assertThat(third.keyedDigest(other, handed)).isNotEqualTo(first.keyedDigest(other));
+    assertThat(second.keyedDigest(carried, handed)).isNotEqualTo(first.keyedDigest(carried));
   }
 
   @Test

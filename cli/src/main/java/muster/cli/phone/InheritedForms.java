@@ -6,14 +6,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import muster.cli.phone.StrayRecords.Stray;
+import muster.client.unit.UnitFolder;
 import muster.proof.log.Op;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Tells a unit's successor which records a phone's edit must replace beside its own. */
 public final class InheritedForms {
   private InheritedForms() {}
 
-  /** Takes the folders of two units. A note that fails is named, and stops no other. */
-  public static void pass(Path old, Path successor, Consumer<String> warnings) throws IOException {
+  /** For use after a carry. A note that fails is named, and stops no other. */
+  public static void pass(UnitFolder old, UnitFolder successor, Consumer<String> warnings) throws IOException {
+    pass(old.path(), successor.path(), note -> new CarriedKeys(successor).inherit(old, note), warnings);
+  }
+
+  static void pass(Path old, Path successor, IOConsumer<SubmissionNote> passKeys, Consumer<String> warnings) throws IOException {
     StrayRecords inherited = StrayRecords.beside(SubmissionNotes.folderOf(successor));
     Path notes = SubmissionNotes.folderOf(old);
     for (Path file : SubmissionNotes.filesIn(notes)) {
@@ -21,6 +27,7 @@ public final class InheritedForms {
         SubmissionNote note = SubmissionNotes.read(file, SubmissionNote.class);
         if (note != null) {
           inherited.add(note.key(), recordsOf(note, StrayRecords.beside(notes)));
+          passKeys.accept(note);
         }
       } catch (IOException e) {
         warnings.accept(

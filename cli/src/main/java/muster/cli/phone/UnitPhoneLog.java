@@ -76,7 +76,7 @@ record UnitPhoneLog(Unit unit) implements PhoneLog {
 
   @Override
   public Likeness likeness(FieldRecord record) throws IOException {
-    return unit.likeness(record);
+    return unit.likeness(record, new CarriedKeys(unit.folder()).of(record.requestId()));
   }
 
   @Override

@@ -221,7 +221,7 @@ final class DispatchRoutes {
     SuccessorCarry carrier =
         new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add);
     Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
-    InheritedForms.pass(old.path(), unit.folder().path(), notes::add);
+    InheritedForms.pass(old, unit.folder().readAgain(), notes::add);
     Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());
     ObjectNode json = json(sent).put("records", span.to() - span.from());
     notes.forEach(json.putArray("notes")::add);

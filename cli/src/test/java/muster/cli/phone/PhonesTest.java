@@ -63,7 +63,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Phones against real hubs, through {@code muster unit} in a process of its own with a small heap.
@@ -515,7 +514,6 @@ class PhonesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/edit-after-carry-repeats-protected-report.md")
   void anEditThatChangesNothingContestsNothingAfterACarry() throws Exception {
     FormFolder.create(temp.resolve("forms"));
     Path rules = temp.resolve("forms/casualty.json");
@@ -526,14 +524,20 @@ class PhonesTest {
     String older = dated(2020, fill(phone, "casualty", "site=w", "tag=1", "triage=minor").xml());
     String newer = dated(2021, fill(phone, "casualty", "site=w", "tag=1", "triage=delayed").xml());
     phone.send(older).is(201, "Saved");
+    String mended = edit(older).replace(">minor<", ">immediate<");
+    phone.send(mended).is(201, "Saved");
     phone.send(newer).is(201, "Saved");
     kill(0);
     moveToNewKey();
     start(0);
 
-    phone(0, "a").send(dated(2022, edit(older))).is(201, "Saved");
-
+    String unchanged = dated(2022, edit(mended));
+    phone(0, "a").send(unchanged).is(201, "Saved");
     assertThat(value("casualty", "w/1").asText()).isEqualTo("delayed");
+
+    phone(0, "a").send(edit(unchanged).replace(">immediate<", ">minor<")).is(201, "Saved");
+    assertThat(query("casualty", "w/1").at("/results/0/candidates").findValuesAsText("value"))
+        .containsExactly("delayed", "minor");
   }
 
   @Test

@@ -298,7 +298,7 @@ class SubmissionsTest {
             new ModelGateway(
                 temp, step, Patrol.roster(false), Patrol.serve(temp.resolve("forms")), () -> NOW);
         gateway.add("a");
-        InheritedForms.pass(old, gateway.folder, Assertions::fail);
+        InheritedForms.pass(old, gateway.folder, _ -> {}, Assertions::fail);
         logs.add(gateway.unit.log);
         for (Patrol earlier : versions) {
           send(earlier);

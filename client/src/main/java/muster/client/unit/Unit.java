@@ -33,6 +33,7 @@ import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
 import muster.io.disk.Attempts;
 import muster.io.disk.FolderLock;
+import muster.proof.crypto.Hash;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -263,15 +264,19 @@ public final class Unit implements Closeable {
     return Files.exists(folder.path().resolve(UnitBackup.MARK));
   }
 
-  /** Compares a plain record with the first that had its request id, even an encrypted one. */
-  public Likeness likeness(FieldRecord record) throws IOException {
+  /**
+   * Compares a plain record with the first that had its request id, even an encrypted one.
+   *
+   * @param handed what an earlier key has {@link Encrypter#handOver handed over} for that id, or zero
+   */
+  public Likeness likeness(FieldRecord record, Hash handed) throws IOException {
     log.learnMissedIds(Deadline.after(ASK_HUBS_WAIT));
     Long first = outbox.digestOf(record.requestId());
     if (first == null) {
       return Likeness.UNKNOWN;
     }
     Encrypter encrypter = new Encrypter(folder.key());
-    if (first == Retries.digest(record) || first == encrypter.keyedDigest(record)) {
+    if (first == Retries.digest(record) || first == encrypter.keyedDigest(record) || first == encrypter.keyedDigest(record, handed)) {
       return Likeness.SAME;
     }
     return first == encrypter.shortDigest(record) ? Likeness.LIKELY_SAME : Likeness.DIFFERENT;
