@@ -27,6 +27,6 @@ has appeared is whole, and still refuses that name, since it replaces nothing. A
 | A failed `stat` passes for an absent file | [It did, in `FolderDisk.list`](bugs/damaged-note-stops-unit-backup.md) |
 | A carried edit that is retried at the successor gets 409 | It gets 201, and [the next edit counted twice](bugs/carried-late-photo-lets-edit-count-twice.md) |
 | A listed key with a no-break space, or in NFD, is written under another key | It still is, and the listed key is then in doubt. `SubmissionsTest.aReportOnAListedKeyThatIsTidiedPutsThatKeyInDoubt`. A submission does not say whether an answer was chosen or typed |
-| A lost note comes back as `NOT_KEPT` | By reading only: `place` now asks a hub, and throws if another copy wrote that position |
-| Seven lists at a frozen hub pass Collect's 60 s | By reading only: they share one wait of 10 s |
+| A lost note comes back as `NOT_KEPT` | It does not. On real processes, a note outlived its unsaved records, and the outbox dropped those that took their places. The phone's retry then counted once |
+| Seven lists at a frozen hub pass Collect's 60 s | They share one wait. On real processes, the manifest and all seven took 10.4 s |
 | `backup` should mark its copy | [It does, for phones](bugs/restored-gateway-admits-revoked-phone.md). A mark [cannot tell of lost records](a-unit-reads-its-own-log.md#records-that-were-only-queued) |

@@ -228,7 +228,7 @@ public final class Encrypter {
       throw new IllegalStateException(e);
     }
     return Hash.fromBytes(
-            mac.doFinal(Domain.RETRY.begin().raw(secret.toByteArray()).toByteArray()), 0);
+        mac.doFinal(Domain.RETRY.begin().raw(secret.toByteArray()).toByteArray()), 0);
   }
 
   /** The retry digest that a plain record states once it is encrypted. */

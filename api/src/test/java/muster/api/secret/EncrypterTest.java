@@ -79,7 +79,8 @@ class EncrypterTest {
     Encrypter third = new Encrypter(SigningKey.generate(random));
     List<FieldRecord> records =
         Stream.of("a", "b")
-            .map(id -> FieldRecord.of("k", "", Op.SET, 0, id, List.of(), new byte[] {'1'}, new byte[0]))
+            .map(id ->
+                FieldRecord.of("k", "", Op.SET, 0, id, List.of(), new byte[] {'1'}, new byte[0]))
             .toList();
     FieldRecord carried = records.getFirst();
     FieldRecord other = records.getLast();

@@ -365,7 +365,8 @@ final class FormRules {
             .map(found -> labelPart(found.group(1), turn))
             .toList();
     boolean blank =
-        IntStream.range(0, parts.size()).anyMatch(i -> parts.get(i).isEmpty() || Table.isPlaceholder(parts, i));
+        IntStream.range(0, parts.size())
+            .anyMatch(i -> parts.get(i).isEmpty() || Table.isPlaceholder(parts, i));
     return blank ? "" : label(rule.name, turn);
   }
 

@@ -15,11 +15,18 @@ public final class InheritedForms {
   private InheritedForms() {}
 
   /** For use after a carry. A note that fails is named, and stops no other. */
-  public static void pass(UnitFolder old, UnitFolder successor, Consumer<String> warnings) throws IOException {
-    pass(old.path(), successor.path(), note -> new CarriedKeys(successor).inherit(old, note), warnings);
+  public static void pass(UnitFolder old, UnitFolder successor, Consumer<String> warnings)
+      throws IOException {
+    pass(
+        old.path(),
+        successor.path(),
+        note -> new CarriedKeys(successor).inherit(old, note),
+        warnings);
   }
 
-  static void pass(Path old, Path successor, IOConsumer<SubmissionNote> passKeys, Consumer<String> warnings) throws IOException {
+  static void pass(
+      Path old, Path successor, IOConsumer<SubmissionNote> passKeys, Consumer<String> warnings)
+      throws IOException {
     StrayRecords inherited = StrayRecords.beside(SubmissionNotes.folderOf(successor));
     Path notes = SubmissionNotes.folderOf(old);
     for (Path file : SubmissionNotes.filesIn(notes)) {

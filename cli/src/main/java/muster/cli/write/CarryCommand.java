@@ -77,7 +77,8 @@ public final class CarryCommand implements Callable<Integer> {
               hubFolder == null ? null : () -> Hubs.use(hubFolder, client -> client),
               output::progress);
       Span span = submitter.appendAtOwnUnit(unit -> carrier.carryTo(unit, patience));
-      InheritedForms.pass(old, UnitFolder.read(newFolder, UnitOptions.defaults()), output::progress);
+      InheritedForms.pass(
+          old, UnitFolder.read(newFolder, UnitOptions.defaults()), output::progress);
       int code =
           submitter
               .awaitWithAttachments(span.from(), span.to(), 0, delivery.patience())

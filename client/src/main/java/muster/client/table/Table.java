@@ -29,7 +29,10 @@ public interface Table extends Closeable {
     String part = parts.get(index);
     List<String> beside = part.equals("00") ? parts : parts.subList(index, parts.size());
     return NO_NAME.matcher(part).matches()
-        && !(part.matches("00++") && beside.stream().anyMatch(other -> other.length() > part.length() && other.matches("(?!0++$)[0-9]{4,}+")));
+        && !(part.matches("00++")
+            && beside.stream()
+                .anyMatch(other ->
+                    other.length() > part.length() && other.matches("(?!0++$)[0-9]{4,}+")));
   }
 
   /**

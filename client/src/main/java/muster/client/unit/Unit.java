@@ -33,8 +33,8 @@ import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
 import muster.io.disk.Attempts;
 import muster.io.disk.FolderLock;
-import muster.proof.crypto.Hash;
 import muster.proof.claim.Copies;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -267,7 +267,8 @@ public final class Unit implements Closeable {
   /**
    * Compares a plain record with the first that had its request id, even an encrypted one.
    *
-   * @param handed what an earlier key has {@link Encrypter#handOver handed over} for that id, or zero
+   * @param handed what an earlier key has {@link Encrypter#handOver handed over} for that id, or
+   *     zero
    */
   public Likeness likeness(FieldRecord record, Hash handed) throws IOException {
     log.learnMissedIds(Deadline.after(ASK_HUBS_WAIT));
@@ -276,7 +277,9 @@ public final class Unit implements Closeable {
       return Likeness.UNKNOWN;
     }
     Encrypter encrypter = new Encrypter(folder.key());
-    if (first == Retries.digest(record) || first == encrypter.keyedDigest(record) || first == encrypter.keyedDigest(record, handed)) {
+    if (first == Retries.digest(record)
+        || first == encrypter.keyedDigest(record)
+        || first == encrypter.keyedDigest(record, handed)) {
       return Likeness.SAME;
     }
     return first == encrypter.shortDigest(record) ? Likeness.LIKELY_SAME : Likeness.DIFFERENT;

@@ -133,22 +133,28 @@ final class DeviceReportReader {
   /** Counts each group's reports, and then opens only the stretches that have its last few. */
   private Stream<RecordAddress> unended(Map<AtUnit, Subtotal> past, Range range) {
     Map<Group, Long> left = new HashMap<>();
-    walkAfter(past, range, some -> {
-      left.merge(some.group(), some.count(), Long::sum);
-      return false;
-    });
+    walkAfter(
+        past,
+        range,
+        some -> {
+          left.merge(some.group(), some.count(), Long::sum);
+          return false;
+        });
     Map<AtUnit, List<DeviceReports.Sent<RecordAddress>>> searched = new HashMap<>();
-    walkAfter(past, range, some -> {
-      long later = requireNonNull(left.get(some.group())) - some.count();
-      if (later < DeviceReports.MAX_SEARCHED) {
-        if (some.count() > 1) {
-          return true;
-        }
-        searched.computeIfAbsent(phoneOf(some), _ -> new ArrayList<>()).add(sent(some));
-      }
-      left.put(some.group(), later);
-      return false;
-    });
+    walkAfter(
+        past,
+        range,
+        some -> {
+          long later = requireNonNull(left.get(some.group())) - some.count();
+          if (later < DeviceReports.MAX_SEARCHED) {
+            if (some.count() > 1) {
+              return true;
+            }
+            searched.computeIfAbsent(phoneOf(some), _ -> new ArrayList<>()).add(sent(some));
+          }
+          left.put(some.group(), later);
+          return false;
+        });
     return searched.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream());
   }
 
@@ -163,20 +169,29 @@ final class DeviceReportReader {
     Range range = range();
     Map<AtUnit, Subtotal> settled = totals(HiddenReportReader.Settled.RECORDS, range);
     Map<AtUnit, DeviceReports<RecordAddress>> open = new HashMap<>();
-    walkAfter(settled, range, some -> {
-      open.merge(phoneOf(some), reportsOf(some), (one, more) -> one.plus(more, RecordAddress::position));
-      return false;
-    });
-    Stream<RecordAddress> found = totals(ByStatus.COUNTED, range).entrySet().stream()
-        .flatMap(all -> {
-          AtUnit phone = all.getKey();
-          DeviceReports<RecordAddress> some = open.get(phone);
-          return some == null
-              ? Stream.of(
-                  addressAt(phone.unit(), settled.getOrDefault(phone, all.getValue()).last()))
-              : some.candidates(this::editedMillis).stream();
+    walkAfter(
+        settled,
+        range,
+        some -> {
+          open.merge(
+              phoneOf(some),
+              reportsOf(some),
+              (one, more) -> one.plus(more, RecordAddress::position));
+          return false;
         });
-    return source.version() == QueryVersion.V1 ? found : Stream.concat(found, unended(settled, range));
+    Stream<RecordAddress> found =
+        totals(ByStatus.COUNTED, range).entrySet().stream()
+            .flatMap(all -> {
+              AtUnit phone = all.getKey();
+              DeviceReports<RecordAddress> some = open.get(phone);
+              return some == null
+                  ? Stream.of(
+                      addressAt(phone.unit(), settled.getOrDefault(phone, all.getValue()).last()))
+                  : some.candidates(this::editedMillis).stream();
+            });
+    return source.version() == QueryVersion.V1
+        ? found
+        : Stream.concat(found, unended(settled, range));
   }
 
   private Map<AtUnit, Subtotal> totals(Selection selection, Range range) {

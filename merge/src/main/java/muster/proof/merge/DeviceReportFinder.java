@@ -37,13 +37,14 @@ final class DeviceReportFinder {
             settled,
             DeviceReportFinder::alone,
             (some, more) -> some.plus(more, one -> one.id().position()));
-    Stream<PlacedRecord> found = lasts.entrySet().stream()
-        .flatMap(last -> {
-          DeviceReports<PlacedRecord> some = open.get(last.getKey());
-          return some == null
-              ? Stream.of(settled.getOrDefault(last.getKey(), last.getValue()))
-              : some.candidates(edit -> requireNonNull(deviceOf(edit).editedMillis())).stream();
-        });
+    Stream<PlacedRecord> found =
+        lasts.entrySet().stream()
+            .flatMap(last -> {
+              DeviceReports<PlacedRecord> some = open.get(last.getKey());
+              return some == null
+                  ? Stream.of(settled.getOrDefault(last.getKey(), last.getValue()))
+                  : some.candidates(edit -> requireNonNull(deviceOf(edit).editedMillis())).stream();
+            });
     return set.version() == QueryVersion.V1 ? found : Stream.concat(found, unendedIn(set, settled));
   }
 
@@ -73,7 +74,8 @@ final class DeviceReportFinder {
   }
 
   /** Each phone's reports, after its one in {@code past}, that nothing has ended. */
-  private static Stream<PlacedRecord> unendedIn(SeriesRecords set, Map<OnBranch, PlacedRecord> past) {
+  private static Stream<PlacedRecord> unendedIn(
+      SeriesRecords set, Map<OnBranch, PlacedRecord> past) {
     Map<OnBranch, List<DeviceReports.Sent<Long>>> open =
         reduce(
             set,
