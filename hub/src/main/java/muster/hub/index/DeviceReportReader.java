@@ -205,7 +205,7 @@ final class DeviceReportReader {
         range,
         some -> {
           Subtotal before = past.get(phoneOf(some));
-          return before != null && some.first() < before.last()
+          return (before != null && some.first() < before.last())
               ? some.last() > before.last()
               : visitor.test(some);
         });

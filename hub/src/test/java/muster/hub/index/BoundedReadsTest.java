@@ -28,6 +28,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Restatement;
+import muster.proof.merge.Result;
 import muster.proof.merge.RowSummary;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -215,6 +216,25 @@ class BoundedReadsTest {
       writer.append(2, 1, _ -> note(writer.id(0, n / 4))).append(1, 1, i -> add(i));
       return writer.workOfEachRead();
     });
+  }
+
+  @Test
+  void ofReportsThatCameInReverseEachPhonesNewestAndItsLastSixteenStand() {
+    Writer writer = new Writer(SHORT).append(0, SHORT, BoundedReadsTest::byPhone);
+    Cut at = RandomLogs.cut(writer.branches, writer.roster);
+    IndexTest.catchUp(writer.index, writer.logs.holdings(at));
+
+    Result value =
+        writer
+            .index
+            .answer(new Query.Values(KEY, PAGE), at.frontier(), at.roster())
+            .results()
+            .getFirst();
+
+    assertThat(((Result.Latest) value).candidates())
+        .extracting(one -> (int) one.id().position())
+        .containsExactlyElementsOf(
+            IntStream.range(0, SHORT).filter(i -> i < 5 || i >= SHORT - 5 * 16).boxed().toList());
   }
 
   @Test
