@@ -12,4 +12,4 @@ To revoke always is simpler, but would cut off every reader after a restore of `
 **Test.** `EraseTest.aFolderThatWasCopiedWhileItRanHasANewOwnToken`.
 
 **Cost.** One small file for each token. Any `--restored` revokes a token that 0.4.0 made, or whose file was given another owner.
-If `data/` has a volume of its own, and the rest is rolled back to a later snapshot, that still looks like a restore of `data/` alone.
+[Two volumes need a third test](two-volumes-revive-revoked-tokens.md).

@@ -97,7 +97,9 @@ public final class Hub implements AutoCloseable {
     store = Store.open(parts.disk(), StoreLimits.DEFAULT);
     lastWrite = own(new LastWrite(folder.path(), store));
     if (options.restored()) {
-      for (String name : new Tokens(folder.path()).revokeRestored(!lastWrite.isPastTheStore())) {
+      // Two volumes may have gone back to different moments.
+      boolean maybeSnapshot = !lastWrite.isPastTheStore() || folder.hasDataOnItsOwnVolume();
+      for (String name : new Tokens(folder.path()).revokeRestored(maybeSnapshot)) {
         LOG.log(
             System.Logger.Level.WARNING,
             "The token "

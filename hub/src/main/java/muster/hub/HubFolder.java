@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import muster.io.folder.BadFolderException;
 import muster.io.folder.NodeFolder;
+import java.nio.file.Files;
 import muster.proof.roster.HubInfo;
 
 /**
@@ -32,6 +33,11 @@ public record HubFolder(NodeFolder node, HubInfo enrolled) {
 
   public Path data() {
     return node.data();
+  }
+
+  /** By the device, which also tells apart the subvolumes of one file system. */
+  boolean hasDataOnItsOwnVolume() throws IOException {
+    return !Files.getAttribute(data(), "unix:dev").equals(Files.getAttribute(path(), "unix:dev"));
   }
 
   /** This hub's columns of stripes, apart from its replica. */

@@ -31,6 +31,11 @@ import muster.proof.log.KeySlot;
 import muster.proof.log.RecordId;
 import muster.testkit.KeyedRecords;
 import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.Test;
 
 /** {@code erase} and {@code erased} on real hubs. */
@@ -377,6 +382,39 @@ class EraseTest extends OnAFreshCluster {
     site.startRestored("h0");
     assertThat(statusOf("/v1/status", leaked)).isEqualTo(401);
     assertThat(statusOf("/v1/status", ApiAccess.read(site.dir("h0")).token())).isEqualTo(200);
+  }
+
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test) throws IOException {
+      Path memory = Path.of("/dev/shm");
+      return Files.isWritable(memory) ? Files.createTempDirectory(memory, "muster") : Files.createTempDirectory("muster");
+    }
+  }
+
+  /** The folder has the very files that the hub stopped with, and {@code data/} is older still. */
+  @Test
+  void soHasAFolderWhoseTwoVolumesWentBackToDifferentMoments(@TempDir(factory = InMemory.class) Path volume) throws Exception {
+    assumeThat(Files.getFileStore(volume)).isNotEqualTo(Files.getFileStore(root));
+    String leaked = ApiAccess.read(site.dir("h0")).token();
+    site.stop("h0");
+    Path oldData = site.copy("h0", "earlier").resolve("data");
+    site.start("h0");
+    site.add("u0", "60s", 1).exitedWith(0);
+    site.total("h0");
+    site.stop("h0");
+    try (Stream<Path> files = Files.walk(oldData)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, volume.resolve("data").resolve(oldData.relativize(file)));
+      }
+    }
+    Files.move(site.dir("h0").resolve("data"), oldData.resolveSibling("newer"));
+    Files.createSymbolicLink(site.dir("h0").resolve("data"), volume.resolve("data"));
+    site.startRestored("h0");
+    int status = statusOf("/v1/status", leaked);
+    site.stop("h0");
+
+    assertThat(status).isEqualTo(401);
   }
 
   /** A snapshot that is rolled back has the very files that the hub once stopped with. */
