@@ -19,4 +19,7 @@
 **Test.** `AwayUnitTest.whatItAdmittedUnderItsQuotaStillCounts`, now with 15 encrypted records, so that sparing the origin alone would fail. Two transcripts and `SecondVersionTwinTest.onlyVersion1ChargesAQuotaForTheOriginsOfAUnitsOwnCopies` hold the three programs together.
 
 **Cost.** A thief who marks records as such copies has up to about 430 bytes of each for 16. A quota never kept those off the disks. A reader of 0.4.0 still sees the backlog's end as denied.
-A record that was carried from another unit and is then encrypted late keeps that origin, and pays for its encryption.
+
+**Carried records.** The first fix missed a record that was carried from another unit and then encrypted late. It keeps that unit's origin, so it paid for its encryption after it had been admitted.
+Hubs cannot tell it from one that `carry` encrypted, so encryption is now free for every copy. The transcript `a copy of another unit's record pays nothing for its encryption` shows it.
+A reader of 0.4.0 charges those copies in full too.
