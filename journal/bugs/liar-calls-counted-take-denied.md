@@ -1,5 +1,7 @@
 # A lying hub has a counted take called denied
 
+Status: open
+
 **Found by** a tester's script, `liar-calls-counted-take-denied`.
 
 **How it showed.** `decide` said DENIED of a take that every hub subtracted.
@@ -15,5 +17,9 @@ the bytes at a record are the log's total less what follows it. A restored unit 
 
 **Cost.** A limited unit reads its records twice more. A restored unit with a quota downloads the records that it skipped, and until it has them each append waits up to 5 s.
 
-These are still one hub's word: a supersession past the grant, a record that the outbox has dropped, the quota of an ended grant if the present one has none, and the count in `status`.
+A third fix checks a supersession of a record that the outbox keeps, or under a grant to supersede everything. It also counts the bytes for an ended grant's quota, when the present one has none.
+
+**What is open.** These are still one hub's word: a supersession of another unit's record, a record that the outbox has dropped, and the count in `status`.
 We weighed having the unit judge everything with the hubs' code, with no question at all. But a supersession is judged by its target's key, which may be another unit's secret, and each change of grants would have the unit download its whole log.
+An id does not give that key, so the unit's disk is the same whether the hub lies or not. Only the same word from `b + 1` hubs could settle it. That was not built, since a unit has one link, and may reach only one hub.
+`WrongDenialsTest.andOfACorrectionOfAnotherUnitsRecord` is expected to fail.

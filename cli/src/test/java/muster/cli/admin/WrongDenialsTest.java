@@ -23,6 +23,9 @@ import muster.protocol.wire.GrantMessage.TellDenials;
 import muster.protocol.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import muster.proof.log.RecordId;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The first hub that a limited unit asks about its denied records fails it. */
@@ -30,15 +33,17 @@ class WrongDenialsTest extends OnAFreshCluster {
   enum Fault {
     IS_SILENT,
     DENIES_ALL,
-    DENIES_NONE
+    DENIES_NONE,
+    DENIES_SUPERSESSIONS
   }
 
+  private static final Set<WriteState> VERDICTS = Set.of(WriteState.SAVED, WriteState.DENIED);
   private static final long FALSE_BYTES = 1L << 40;
 
   private final AtomicReference<String> faulty = new AtomicReference<>();
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"IS_SILENT", "DENIES_ALL", "DENIES_NONE"})
   void theUnitLearnsTheTruthFromAnother(Fault fault) throws Exception {
     start(fault, "--writes=road");
     try (Unit unit = withTwoRecords()) {
@@ -63,6 +68,55 @@ class WrongDenialsTest extends OnAFreshCluster {
 
       RunningCluster.eventually(() -> stateOf(0, unit), WriteState.SAVED::equals);
       RunningCluster.eventually(() -> stateOf(1, unit), WriteState.DENIED::equals);
+    }
+  }
+
+  @Test
+  void alsoOfACorrectionOfItsOwnRecord() throws Exception {
+    start(Fault.DENIES_SUPERSESSIONS, "--writes=road");
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()))) {
+      RecordId wrong = unit.append(record("road"));
+      unit.append(record("road"));
+      unit.append(record("road").listing(List.of(wrong)));
+      unit.useHubs(List.of(0, 1, 2));
+
+      assertThat(firstWordOn(2, unit)).isEqualTo(WriteState.SAVED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/liar-calls-counted-take-denied.md", withExceptions = AssertionError.class)
+  void andOfACorrectionOfAnotherUnitsRecord() throws Exception {
+    start(Fault.DENIES_SUPERSESSIONS, "--supersedes=road");
+    RecordId wrong;
+    try (Unit other = Unit.open(site.dir("u1"))) {
+      wrong = other.append(record("road"));
+      assertThat(other.flush(Duration.ofSeconds(60)).saved()).isEqualTo(1);
+    }
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()))) {
+      unit.append(List.of(record("road"), record("road"), record("road").listing(List.of(wrong))));
+      unit.useHubs(List.of(0, 1, 2));
+
+      assertThat(firstWordOn(2, unit)).isEqualTo(WriteState.SAVED);
+    }
+  }
+
+  @Test
+  void alsoOfRecordsPastTheQuotaOfAGrantThatHasEnded() throws Exception {
+    faulty.set("nobody");
+    start(Fault.DENIES_NONE, "--quota=" + WriteGrant.bytesOf(record("stock")));
+    try (Unit unit = withTwoRecords()) {
+      RunningCluster.eventually(() -> stateOf(1, unit), WriteState.DENIED::equals);
+    }
+    site.sign("set", "u0", "--writes=tent", "--quota=none", "--keep=2", "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    List.of("h0", "h1", "h2").forEach(site::total);
+    faulty.set(null);
+
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      assertThat(unit.settle(Duration.ofSeconds(60))).isNull();
+
+      assertThat(firstWordOn(1, unit)).isEqualTo(WriteState.DENIED);
     }
   }
 
@@ -113,6 +167,10 @@ class WrongDenialsTest extends OnAFreshCluster {
     return unit.awaitOutcome(List.of(position), Duration.ofSeconds(60)).state();
   }
 
+  private static WriteState firstWordOn(long position, Unit unit) throws Exception {
+    return RunningCluster.eventually(() -> stateOf(position, unit), state -> VERDICTS.contains(state));
+  }
+
   private LinkHooks failing(String hub, Fault fault) {
     return new LinkHooks() {
       @Override
@@ -131,7 +189,10 @@ class WrongDenialsTest extends OnAFreshCluster {
             fault == Fault.DENIES_ALL
                 ? new LogPositions(size, List.of(new LogPositions.Range(0, size)))
                 : LogPositions.NONE;
-        Denials lie = new Denials(real.log(), FALSE_BYTES, denied, LogPositions.NONE);
+        Denials lie =
+            fault == Fault.DENIES_SUPERSESSIONS
+                ? new Denials(real.log(), FALSE_BYTES, real.denied(), size < 3 ? LogPositions.NONE : new LogPositions(1, List.of(new LogPositions.Range(2, 3))))
+                : new Denials(real.log(), FALSE_BYTES, denied, LogPositions.NONE);
         return fault == Fault.IS_SILENT ? null : new TellDenials(rosterSize, lie);
       }
     };

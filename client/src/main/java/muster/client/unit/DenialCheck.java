@@ -10,6 +10,8 @@ import muster.proof.roster.Grants;
 import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 import muster.protocol.unit.UnitLog.Stretch;
+import muster.proof.log.RecordId;
+import muster.proof.roster.KeyArea;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a hub's word on denied records against the signed grants and the outbox. */
@@ -27,11 +29,13 @@ final class DenialCheck {
 
   private final List<Cover> covers = new ArrayList<>();
 
-  DenialCheck(UnitFolder folder, Outbox outbox, Grants grants) throws IOException {
+  /** For records from that position on. */
+  DenialCheck(UnitFolder folder, Outbox outbox, Grants grants, long from) throws IOException {
     this.unit = folder.self().id();
     this.outbox = outbox;
     QuotaUse use =
         grants.present().hasQuota()
+                || grants.ended().stream().anyMatch(one -> one.grant().hasQuota() && from < one.cutOff().size())
             ? QuotaUse.noted(folder, grants).upTo(outbox.queued().size(), folder)
             : null;
     this.used = use != null && use.isExact() ? use.exact() : null;
@@ -69,17 +73,49 @@ final class DenialCheck {
   /** The log's bytes, with that record, lie between the two bounds. */
   private boolean isWrongAbout(
       FieldRecord record, long position, long leastBytes, long mostBytes, UnitStatus.Limits told) {
-    List<Cover> allowing =
-        covers.stream()
-            .filter(one -> position < one.size && leastBytes <= one.grant.quotaBytes())
-            .filter(one -> one.grant.allows(unit, record))
-            .toList();
+    List<Cover> possible =
+        covers.stream().filter(one -> position < one.size && leastBytes <= one.grant.quotaBytes()).toList();
+    List<Cover> sure =
+        possible.stream().filter(one -> one.isSure && mostBytes <= one.grant.quotaBytes()).toList();
     if (told.denied().listedIn(position, position + 1) > 0) {
-      return allowing.stream().anyMatch(one -> one.isSure && mostBytes <= one.grant.quotaBytes());
+      return sure.stream().anyMatch(one -> one.grant.allows(unit, record));
     }
-    return (allowing.isEmpty() && position >= told.denied().listedFrom())
-        || (record.supersedes().isEmpty()
-            && told.supersedesDenied().listedIn(position, position + 1) > 0);
+    boolean isSaidToCount = position >= told.denied().listedFrom();
+    if (isSaidToCount && possible.stream().noneMatch(one -> one.grant.allows(unit, record))) {
+      return true;
+    }
+    if (told.supersedesDenied().listedIn(position, position + 1) > 0) {
+      return record.supersedes().stream().allMatch(id -> surelyEnds(id, sure));
+    }
+    return isSaidToCount
+        && position >= told.supersedesDenied().listedFrom()
+        && record.supersedes().stream()
+            .filter(id -> id.position() < position)
+            .map(this::ownRecord)
+            .anyMatch(target -> target != null && !mayEnd(target, possible));
+  }
+
+  /** Only a hub knows the key of another unit's record. */
+  private boolean surelyEnds(RecordId id, List<Cover> sure) {
+    if (sure.stream().anyMatch(one -> one.grant.supersedes().contains(KeyArea.EVERYTHING))) {
+      return true;
+    }
+    FieldRecord target = ownRecord(id);
+    return target != null && mayEnd(target, sure);
+  }
+
+  private static boolean mayEnd(FieldRecord own, List<Cover> covers) {
+    return covers.stream().anyMatch(one -> one.grant.allowsEnding(own.op(), own.kind(), own.key(), true));
+  }
+
+  /** Null unless the outbox keeps the record of just that id. */
+  private @Nullable FieldRecord ownRecord(RecordId id) {
+    long position = id.position();
+    Stretch kept =
+        id.unit() == unit && position < outbox.queued().size() && outbox.keptFrom(position) == position
+            ? outbox.read(position, position + 1, 1)
+            : null;
+    return kept != null && kept.before().appendAll(FieldRecord.leafHashes(kept.records())).root().equals(id.root()) ? kept.records().getFirst() : null;
   }
 
   /** Null unless the whole log is counted, and the rest of it is kept. */

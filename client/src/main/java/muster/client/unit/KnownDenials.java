@@ -140,7 +140,7 @@ final class KnownDenials {
 
   private boolean refutes(UnitStatus.Limits said, long from, long to, Grants grants) {
     try {
-      return from < to && new DenialCheck(folder, outbox, grants).refutes(said, from, to);
+      return from < to && new DenialCheck(folder, outbox, grants, from).refutes(said, from, to);
     } catch (IOException _) {
       return false;
     }
