@@ -1,6 +1,6 @@
 # A queued decision escaped late protection
 
-Status: fixed in part
+Status: open
 
 **Found by** a tester, with the script `dropped-reader-opens-queued-decision`.
 
@@ -16,5 +16,14 @@ and a refusal would stop the whole log. Links and exports both pass this test.
 
 **Cost.** The names of the judged kinds are in the clear. A unit checks the proof of an unsealed decision on a protected kind again when it sends it.
 
-**What is left.** A decision that 0.4.0 sealed has no `sealed_for`, so it follows only the kind of its key. The parts of a proof of over 1 MiB stay plain, with any queued reports that the decision counted.
-A decision that would grow past 1 MiB is sent as it is.
+**Three more cases.**
+
+| Case | State | Test in `AwayUnitTest` |
+|---|---|---|
+| 0.4.0 sealed it, with no `sealed_for` | Fixed for a dropped reader. The unit opens it if it may. If not, it watches each kind that all readers of its key could once read, which may shut out a reader needlessly | `norOneThatAnOldReleaseSealed` |
+| It would grow past 1 MiB, and went out plain | Fixed. Encryption repeats the clear fields, and twelve long takes passed the room that was left. A decision now leaves room for its value twice | `aDecisionLeavesRoomForItsEncryption` |
+| The parts of a large proof stay plain, with its queued reports | No leak. Encrypting the parts was built and taken out again, since no test could put an unsent report there. A read waits until its hub has them | `aProofHasNoQueuedReportThatNoHubHasTaken` |
+
+**What is open.** A decision that 0.4.0 sealed misses the later sealing of a kind that was plain, if its unit may not read it. Nothing that the unit can read says which kinds it judges.
+To seal it to every kind would hide it from most of its rightful readers. `aKindThatIsSealedLaterAlsoCoversSuchADecision` is expected to fail.
+A unit that still runs 0.4.0 sends any such decision as it is, and hubs cannot read it either.

@@ -15,6 +15,10 @@ Status: open
 | A sheet's version, description and made name, which cover all its rows together | Open. Each row states that name. If a hub had some original rows, those would count in place of their copies, and be left out in silence under the old one |
 | Those in the unit's own notes of imports, and of phones' values and photos | Open. They never leave the unit. Edits and retries are compared by them |
 
+**Why the first two stay open.** Whoever has an original and its copy must be able to match them, or a delivery would count twice. Hubs and readers hold no secret of the unit's.
+So anyone can run that match on a guessed original, unless the match ignores the value or the original has something that cannot be guessed.
+Queries of version 1 match by the root, for ever. And a record that is queued already has no salt. To key the sheet's hashes alone gains nothing, since the origins confirm the same guess.
+
 **Tests.** `AwayUnitTest.neitherACopyNorARetryStatesThePlainDigest` and `anImportKeepsNoPlainHashOfARow`, and `UnsentRewriteTest` for the table after a power cut.
 `anOriginConfirmsNoGuess` and `norDoesItsSheetRecordConfirmAGuessOfAllRows` are expected to fail.
 

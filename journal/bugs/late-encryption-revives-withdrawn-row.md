@@ -1,7 +1,5 @@
 # Protecting a kind brought back a withdrawn entry in silence
 
-Status: fixed in part
-
 **Found by** a tester, with the script `late-encryption-revives-withdrawn-row`.
 
 **How it showed.** A person was found, and their entry in a list of the missing was superseded. The kind was protected, and the next version of the list had them missing again, with no doubt.
@@ -15,5 +13,11 @@ so they would have to doubt every entry of the key for good.
 
 **Cost.** Hubs can tell that a protected row equals a plain one that they hold. A protected import of a log reads the outbox once more, and holds 8 bytes for each log row in it.
 
-**What is left.** The names still change if the outbox has dropped the previous version, as it does after 256 MiB of later records or with a new key. So they do if that version was exported or accepted in the clear,
-and the unit has yet to hear that it is saved. No test shows these cases.
+**Two more cases.** The first fix looked only in the outbox, and took each unsaved row for one that would be replaced.
+
+| Case | Fix | Test |
+|---|---|---|
+| The plain version was exported or accepted, and not yet saved | The import goes by `given-out`, which a unit now notes as soon as a hub accepts such rows | `AwayUnitTest.anEntryKeepsThePlainNameThatAnExportHasTaken` |
+| The outbox has dropped it, or the unit has a new key | It reads the names at `--hub`. With none, it refuses a sheet that it knows to have been plain | `ProtectedImportsTest.anEntryKeepsItsPlainNameThoughTheOutboxLacksIt` |
+
+A unit that knows nothing of the plain version, as with a new key and no `--hub`, is like another unit that imports the next version. The manual has that case.

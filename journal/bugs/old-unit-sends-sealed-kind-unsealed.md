@@ -12,9 +12,8 @@ They also took a field that was no longer clear, and a record that a dropped rea
 | Other option | Why not |
 |---|---|
 | Refuse every key that the hub does not know, as a unit does | A hub that has not heard of a rotation would refuse right records. So it takes such a key from a unit whose roster is longer than its own |
-| Refuse a sheet record that has hashes of rows | 0.4.0 writes them in every import of amounts, even when it knows that the kind is protected |
 
-**Test.** The last two of `launch/upgrade/protected.test.mjs`, with real units of 0.4.0.
+**Test.** Three tests of `launch/upgrade/protected.test.mjs`, with real units of 0.4.0.
 
 **Cost.** A unit of 0.4.0 that sends such a record, even one that was on its way during the change, waits for its upgrade.
 A hub that has not heard that a field is now clear refuses that field from such a unit until it hears.

@@ -147,6 +147,25 @@ test(`no hub takes what a unit of ${FROM} queued under a weaker protection, unti
   }
 });
 
+test(`no hub takes the plain hashes of rows that a unit of ${FROM} imports into a sealed kind, until the unit is upgraded`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=2 --crashes=0 --liars=0 --seal=casualty');
+  await site.start(NEW, 'hub', hub(0));
+  site.write('aid.csv', 'tag,name,n,day\nC-1,NAMED,5,2026-01-05\n');
+  for (const [i, options] of ['--sheet=undated', '--sheet=dated --time=day'].entries()) {
+    append(site, OLD, unit(i), road('open'));
+    site.run(OLD, `import ${unit(i)} aid.csv --kind=casualty --op=add --key=tag --value=n ${options} --wait=0s`, { exits: [0, 3] });
+    const flushed = await eventually(() => {
+      const { status, text } = site.run(OLD, `flush ${unit(i)} --wait=3s`, { exits: [0, 3] });
+      if (status !== 0) assert.match(text, /upgrade the unit/);
+      return status === 0;
+    });
+    assert.ok(!flushed, 'the hub took it');
+    site.run(NEW, `flush ${unit(i)} --wait=60s`);
+  }
+
+  assert.equal(Number(site.json(NEW, `query ${hub(0)} --kind=casualty --fresh=60s`).results[0].value), 10);
+});
+
 test(`a hub takes what a unit of ${FROM} sealed to a key that is newer than the hub's roster, or older for the same readers`, async (t) => {
   const site = await Site.create(t, '--hubs=1 --units=2 --crashes=0 --liars=0 --seal=casualty');
   await site.start(NEW, 'hub', hub(0));

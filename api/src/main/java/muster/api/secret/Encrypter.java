@@ -104,17 +104,20 @@ public final class Encrypter {
 
   /** An erasable record that has its key, with its plain value and blob. */
   public static FieldRecord opened(FieldRecord erasable) {
-    Plaintext plain = plaintextOf(erasable);
+    return withPlaintext(erasable, plaintextOf(erasable));
+  }
+
+  static FieldRecord withPlaintext(FieldRecord locked, Plaintext plain) {
     return FieldRecord.of(
-        erasable.kind(),
-        erasable.key(),
-        erasable.op(),
-        erasable.timeMillis(),
-        erasable.requestId(),
-        erasable.listedIds(),
+        locked.kind(),
+        locked.key(),
+        locked.op(),
+        locked.timeMillis(),
+        locked.requestId(),
+        locked.listedIds(),
         plain.value().toArray(),
         Objects.requireNonNull(plain.blob()).toArray(),
-        erasable.details().withProtection(null));
+        locked.details().withProtection(null));
   }
 
   /** A sealed record that has its key, under an {@link OuterSeal} to that key of its kind. */

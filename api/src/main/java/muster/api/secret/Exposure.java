@@ -5,19 +5,42 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordProtection;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
+import muster.api.ApiJson;
+import muster.proof.log.Op;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in which a record that was written by an earlier roster shows what this one hides. */
 public final class Exposure {
+  /** The field of a sheet record's blob that has plain hashes of a few of its rows. */
+  public static final String SOME_ROWS = "some_rows";
+
   private Exposure() {}
 
-  /** A writer that is ahead of this roster may rightly seal to a key that is not on it yet. */
+  /** For a unit of an old release. One that is ahead of this roster may rightly seal to a key that is not on it yet. */
   public static boolean showsTooMuch(Roster roster, FieldRecord record, boolean writerIsAhead) {
     return roster.protectionLackedBy(record) != null
         || lacksSeal(roster, record)
+        || showsHashesOfRows(roster, record)
+        || mayShowHashOfCells(roster, record)
         || showsHiddenField(roster, record)
         || (ruleSinceDrop(roster, record) != null
             && (!writerIsAhead || knowsKeyOf(roster, record)));
+  }
+
+  /** Whether it is a sheet record of a protected kind, with plain hashes of single rows. */
+  public static boolean showsHashesOfRows(Roster roster, FieldRecord record) {
+    return record.op() == Op.SHEET
+        && roster.protection(record.kind()) != null
+        && !ApiJson.valueOf(new String(record.blob(), UTF_8)).path(SOME_ROWS).isEmpty();
+  }
+
+  /** Whether it is an added row of a protected kind with a hash, which 0.4.0 never keys. */
+  public static boolean mayShowHashOfCells(Roster roster, FieldRecord record) {
+    return record.op() == Op.ADD
+        && record.blobLength() > 0
+        && roster.protection(record.kind()) != null
+        && record.details().row() != null;
   }
 
   /** Whether it is only erasable, though its kind is sealed. */

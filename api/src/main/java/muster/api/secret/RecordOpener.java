@@ -15,6 +15,7 @@ import muster.client.read.WantedKey;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.RecordKey;
 import muster.proof.log.RecordProtection;
+import muster.proof.codec.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +106,14 @@ public record RecordOpener(@Nullable KeySource keys, Rings rings) {
 
   private static Opening open(LockedRecord record, RecordKey key, Keyring ring) {
     byte[] header = BodyCipher.header(record.kind(), record.key(), record.timeMillis());
-    byte[] ciphertext = record.protection().ciphertext().toArray();
-    BodyCipher cipher = ring.cipher(record.protection().sealing(), key);
+    return open(header, record.protection(), record.blob(), key, ring);
+  }
+
+  static Opening open(byte[] header, RecordProtection protection, @Nullable Bytes blob, RecordKey key, Keyring ring) {
+    byte[] ciphertext = protection.ciphertext().toArray();
+    BodyCipher cipher = ring.cipher(protection.sealing(), key);
     try {
-      return Plaintext.open(header, ciphertext, record.blob(), cipher);
+      return Plaintext.open(header, ciphertext, blob, cipher);
     } catch (MalformedException sealedAgainOrDamaged) {
       int end = ciphertext.length;
       for (OuterSeal seal; (seal = OuterSeal.endingAt(end, ciphertext, header, cipher)) != null; ) {
@@ -118,7 +123,7 @@ public record RecordOpener(@Nullable KeySource keys, Rings rings) {
         cipher = ring.cipher(seal.sealing(), seal.key());
         end -= OuterSeal.BYTES;
       }
-      return Plaintext.open(header, Arrays.copyOf(ciphertext, end), record.blob(), cipher);
+      return Plaintext.open(header, Arrays.copyOf(ciphertext, end), blob, cipher);
     }
   }
 }

@@ -37,6 +37,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import muster.api.secret.Encrypter;
+import muster.client.decision.Terms;
+import muster.client.decision.Ruling;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.DecisionRecord;
+import muster.client.read.HubClient;
+import muster.proof.roster.Roster;
+import java.util.stream.IntStream;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Units that queue records before they have heard that the kind is protected. */
@@ -266,6 +276,79 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(decisionsReadBy("u1")).contains("AMB-1").doesNotContain(NAME);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"u0", "authority"})
+  void norOneThatAnOldReleaseSealed(String staying) throws IOException {
+    site.sign("kind", "bed", "--seal=u1").exitedWith(0);
+    if (staying.equals("u0")) {
+      site.sign("kind", "bed", "--seal=u0").exitedWith(0);
+      protect("--seal=u0");
+    }
+    protect("--seal=u1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--drop-reader=u1");
+    overrideAsAnOldRelease();
+
+    assertThat(decisionsReadBy(staying)).contains(NAME);
+    assertThat(decisionsReadBy("u1")).contains("AMB-1").doesNotContain(NAME);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/dropped-reader-opens-queued-decision.md", withExceptions = AssertionError.class)
+  void aKindThatIsSealedLaterAlsoCoversSuchADecision() throws IOException {
+    site.sign("kind", "bed", "--seal=u1").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--seal=u0");
+    overrideAsAnOldRelease();
+
+    assertThat(decisionsReadBy("u1")).contains("AMB-1").doesNotContain(NAME);
+  }
+
+  private void overrideAsAnOldRelease() throws IOException {
+    try (Unit unit = away()) {
+      Terms terms = Terms.parse("AMB-1", List.of("bed:B1:state=free", "casualty:C-1:name=" + NAME), List.of(), List.of(), "urgent");
+      Ruling ruling = new Dispatcher(site.dir("u0"), unit).dryRun(terms, () -> { throw new IOException("No answer."); }, Duration.ZERO);
+      Roster known = unit.roster();
+      unit.append(
+          new Encrypter(unit.folder().key())
+              .encrypt(DecisionRecord.of(ruling, known.cluster(), unit.folder().key()).getFirst(), known.protection("bed")));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+  }
+
+  @Test
+  void aProofHasNoQueuedReportThatNoHubHasTaken() throws IOException {
+    try (Unit unit = away()) {
+      unit.append(record(REPORT.replace("'log'", "'set'")));
+      Terms terms = Terms.parse("AMB-1", List.of("casualty:C-1:@age<=1h"), List.of(), List.of(), "urgent");
+      new Dispatcher(site.dir("u0"), unit).decide(terms, () -> HubClient.open(site.dir("h0")), Duration.ofSeconds(2));
+    }
+
+    assertThat(new String(log().getLast().toArray(), UTF_8)).contains("AMB-1").doesNotContain(NAME);
+  }
+
+  @Test
+  void aDecisionLeavesRoomForItsEncryption() throws IOException {
+    List<String> takes = IntStream.range(0, 12).mapToObj(n -> "supply:" + "k".repeat(200) + n + "=1").toList();
+    Terms terms = Terms.parse("AMB-1", List.of("casualty:C-1:name=" + NAME), List.of("road:A"), takes, "urgent");
+    Dispatcher.HubOpener hub = () -> HubClient.open(site.dir("h0"));
+    String road = "{'kind':'road','key':'A','op':'set','value':'%s'}";
+    try (Unit unit = away()) {
+      Dispatcher dispatcher = new Dispatcher(site.dir("u0"), unit);
+      site.append("u1", "60s", road.formatted("a".repeat(900_000))).exitedWith(0);
+      Ruling trial = dispatcher.dryRun(terms, hub, WAIT);
+      int bytes = DecisionRecord.of(trial, unit.roster().cluster(), unit.folder().key()).getFirst().encodedSize();
+      int nearlyFull = 900_000 + FieldRecord.MAX_BYTES - 2_400 - bytes;
+      site.append("u1", "60s", road.formatted("a".repeat(nearlyFull))).exitedWith(0);
+      dispatcher.decide(terms, hub, WAIT);
+    }
+    protect("--seal=u1");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertNoFolderHasTheName();
+  }
+
   private void overrideWhileAway() throws IOException {
     site.stop("h0", "h1", "h2");
     muster(
@@ -370,6 +453,53 @@ class AwayUnitTest extends OnAFreshCluster {
     }
 
     assertThat(query().out()).contains("revived");
+  }
+
+  @Test
+  void anEntryKeepsThePlainNameThatAnExportHasTaken(@TempDir Path outside) throws IOException {
+    site.sign("kind", "casualty", "--erasable").exitedWith(0);
+    site.stop("h0", "h1", "h2");
+    String how = "--op=log --value=name --sheet=list --wait=0s";
+    Files.writeString(outside.resolve("ward.csv"), "case,name\nC-1,Bob\nC-2,Eve");
+    importFrom(outside, how).exitedWith(3);
+    muster("export", site.dir("u0"), "-o", outside.resolve("stick")).exitedWith(0);
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    Files.writeString(outside.resolve("ward.csv"), "case,name\nC-1,Bob\nC-2,Ann");
+    importFrom(outside, how).exitedWith(3);
+
+    assertThat(log().stream().filter(row -> row.key().equals("C-1")).map(row -> row.details().name()))
+        .hasSize(2)
+        .containsOnly(log().getFirst().details().name());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--erasable", "--seal=u0"})
+  void aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot(String how, @TempDir Path outside) throws IOException {
+    importAgainAfterAReport(how, "C-1,found\nC-2,found", outside).exitedWith(0);
+    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'well'}").exitedWith(0);
+    Files.writeString(outside.resolve("ward.csv"), "case,state\nC-1,found\nC-2,well");
+    Files.setLastModifiedTime(outside.resolve("ward.csv"), FileTime.from(Instant.now()));
+    importFrom(outside, "--op=set --value=state --sheet=list --older=skip --wait=60s").exitedWith(0);
+
+    assertThat(query("--reader=" + site.dir("u0")).json().path("results").valueStream().map(row -> row.path("value").asText()))
+        .containsExactly("well", "well");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/protected-sheet-skips-changed-closure.md", withExceptions = AssertionError.class)
+  void alsoAtAUnitThatMayNotReadTheKind(@TempDir Path outside) throws IOException {
+    importAgainAfterAReport("--seal=u1", "C-1,found", outside).exitedWith(0);
+  }
+
+  private Ran importAgainAfterAReport(String protection, String rows, Path folder) throws IOException {
+    protect(protection);
+    String how = "--op=set --value=state --sheet=list --wait=60s";
+    Path file = Files.writeString(folder.resolve("ward.csv"), "case,state\nC-1,missing");
+    importFrom(folder, how).exitedWith(0);
+    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'seen'}").exitedWith(0);
+    Files.writeString(file, "case,state\n" + rows);
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+    return importFrom(folder, how);
   }
 
   @Test

@@ -14,6 +14,9 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
+import java.util.Objects;
+import muster.api.secret.KeptOpener;
+import muster.proof.crypto.SigningKey;
 import org.jspecify.annotations.Nullable;
 
 /** Protects a decision as the kinds that it judges are, when it is made and while it is queued. */
@@ -40,13 +43,14 @@ public final class DecisionProtection {
   }
 
   /** It gets a seal for each kind that lacks one, so that only a reader of them all can open it. */
-  public static FieldRecord protect(FieldRecord record, Roster roster, Encrypter with) {
+  public static FieldRecord protect(FieldRecord record, SigningKey writer, Roster roster, Encrypter with) {
     FieldRecord ready = record;
-    for (ProtectKind rule : rulesLackedBy(record, roster)) {
+    for (ProtectKind rule : rulesLackedBy(record, writer, roster)) {
       if (!ready.isProtected()) {
         ready = encrypt(ready, rule, roster, groundsOf(ready, roster), with);
       } else if (rule.key() != null && isSealed(ready)) {
-        ready = noted(with.sealAgain(ready, rule.key()), List.of(), roster);
+        List<String> kinds = hasNote(ready) ? List.of() : kindsOfUnnoted(ready, writer, roster);
+        ready = noted(with.sealAgain(ready, rule.key()), kinds, roster);
       } else if (rule.key() != null) {
         FieldRecord plain = Encrypter.opened(ready);
         ready =
@@ -65,13 +69,20 @@ public final class DecisionProtection {
   }
 
   /** The rules of the kinds that a decision would give away. Any other record has none. */
-  public static List<ProtectKind> rulesLackedBy(FieldRecord record, Roster roster) {
+  public static List<ProtectKind> rulesLackedBy(FieldRecord record, SigningKey writer, Roster roster) {
     if (!record.kind().equals(Decision.KIND)
         || record.blobLength() == 0
         || !record.details().attachments().isEmpty()
         || roster.protections().isEmpty()
         || (record.isProtected() && record.recordKey() == null)) {
       return List.of();
+    }
+    if (isSealed(record) && !hasNote(record)) {
+      return kindsOfUnnoted(record, writer, roster).stream()
+          .flatMap(kind -> Stream.ofNullable(roster.protection(kind)))
+          .filter(rule -> rule.key() != null && opensToOthersThan(rule, record, roster))
+          .distinct()
+          .toList();
     }
     if (isSealed(record)) {
       return ApiJson.valueOf(record.valueText()).path(SEALED_FOR).properties().stream()
@@ -90,6 +101,45 @@ public final class DecisionProtection {
       // Any app can write a record of this kind.
       return List.of();
     }
+  }
+
+  private static boolean hasNote(FieldRecord sealed) {
+    return ApiJson.valueOf(sealed.valueText()).has(SEALED_FOR);
+  }
+
+  /**
+   * The kinds to watch for a decision that 0.4.0 sealed. If its writer cannot open it, they are
+   * those that it could have judged, since each reader of its key could once read them too.
+   */
+  private static List<String> kindsOfUnnoted(FieldRecord sealed, SigningKey writer, Roster roster) {
+    ProtectKind own = changesFromKeyOf(sealed, roster).findFirst().orElse(null);
+    if (own == null || own.kind().equals(Decision.KIND)) {
+      return List.of();
+    }
+    FieldRecord plain = new KeptOpener(writer, roster).open(sealed);
+    if (plain != null) {
+      return kindsToWatch(plain, roster, groundsOf(plain, roster));
+    }
+    return roster.protectionChanges().stream()
+        .filter(change -> change.key() != null && change.readers().containsAll(own.readers()))
+        .map(ProtectKind::kind)
+        .distinct()
+        .toList();
+  }
+
+  /** Each key of a kind opens those before it. */
+  private static boolean opensToOthersThan(ProtectKind rule, FieldRecord sealed, Roster roster) {
+    return changesFromKeyOf(sealed, roster).anyMatch(change -> !rule.readers().containsAll(change.readers()));
+  }
+
+  /** The change that brought the key of a sealed record, and the later ones of the same kind. */
+  private static Stream<ProtectKind> changesFromKeyOf(FieldRecord sealed, Roster roster) {
+    long keyId = Objects.requireNonNull(Objects.requireNonNull(sealed.details().protection()).sealing()).keyId();
+    List<ProtectKind> changes =
+        roster.protectionChanges().stream()
+            .dropWhile(change -> change.key() == null || change.key().id() != keyId)
+            .toList();
+    return changes.stream().filter(change -> change.kind().equals(changes.getFirst().kind()));
   }
 
   /** Its proof may also hold queued reports of the dispatcher's own. */

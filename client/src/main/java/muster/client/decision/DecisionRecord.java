@@ -55,7 +55,7 @@ public final class DecisionRecord {
       throws IOException {
     Decision decision = ruling.decision();
     byte[] value = ApiJson.MAPPER.writeValueAsBytes(decision);
-    if (value.length > ROOM_BYTES) {
+    if (value.length > ROOM_BYTES / 2) {
       // The words come from a hub, which must not be able to keep an override off the record.
       value = ApiJson.MAPPER.writeValueAsBytes(decision.withoutWords());
     }
@@ -64,7 +64,8 @@ public final class DecisionRecord {
     List<FieldRecord> records = new ArrayList<>();
     Encoder blob = new Encoder().u8(occasion.version());
     key.sign(message(cluster, occasion, value, file)).write(blob);
-    if (value.length + file.length <= ROOM_BYTES) {
+    // Encryption repeats the clear fields of the value, and may come after it is queued.
+    if (file.length == 0 || 2L * value.length + file.length <= ROOM_BYTES) {
       blob.varint(0).raw(file);
     } else {
       records.addAll(ProofParts.split(file, decision.ref(), occasion.timeMillis()));

@@ -6,6 +6,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
+import org.jspecify.annotations.Nullable;
 import muster.proof.tree.Peaks;
 
 /**
@@ -19,16 +20,18 @@ public final class GivenOut {
 
   /** That number of records, which is at least those that are saved. */
   public static long size(Disk disk, Outbox outbox) throws IOException {
+    Entry noted = noted(disk);
+    return noted != null && noted.size() > outbox.saved() && !outbox.place(noted).isLost()
+        ? noted.size()
+        : outbox.saved();
+  }
+
+  /** The last note, which may be of a log that the unit has since given up. */
+  public static @Nullable Entry noted(Disk disk) throws IOException {
     try {
-      Entry noted =
-          disk.list().contains(FILE_NAME)
-              ? Decoder.whole(disk.readAll(FILE_NAME), Entry::read)
-              : null;
-      return noted != null && noted.size() > outbox.saved() && !outbox.place(noted).isLost()
-          ? noted.size()
-          : outbox.saved();
+      return disk.list().contains(FILE_NAME) ? Decoder.whole(disk.readAll(FILE_NAME), Entry::read) : null;
     } catch (MalformedException _) {
-      return outbox.saved();
+      return null;
     }
   }
 

@@ -136,13 +136,13 @@ final class CheckedRows implements Closeable {
     requireNoProblem();
   }
 
-  /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
-  void forEach(String seed, UnitFolder unit, Consumer<TableRow> action) throws IOException {
-    boolean hidesNames = op == Op.LOG && hidesValues() && request.nameBy.isEmpty();
-    forEachNamed(seed, hidesNames ? new NamesBeforeProtection(unit) : null, action);
+  /** Whether its rows get names that differ from those of a plain import. */
+  boolean hidesNames() {
+    return op == Op.LOG && hidesValues() && request.nameBy.isEmpty();
   }
 
-  private void forEachNamed(
+  /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
+  void forEachNamed(
       String seed, @Nullable NamesBeforeProtection earlier, Consumer<TableRow> action) {
     long[] ordinal = {0};
     Map<Long, Long> usedTags = new TreeMap<>();

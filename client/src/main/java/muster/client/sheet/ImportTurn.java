@@ -177,7 +177,7 @@ final class ImportTurn {
     }
     try (PendingRows pending = new PendingRows(own.unit().path(), request.op);
         OldImportWriter old = new OldImportWriter(own, nowMillis)) {
-      pending.select(request, plan, rows, known, own, hub);
+      pending.select(request, plan, rows, known, unit, own, hub);
       String id;
       Span span;
       if (hasSheets) {

@@ -1,11 +1,19 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import muster.api.secret.Encrypter;
+import muster.client.outbox.GivenOut;
 import muster.client.outbox.OutboxInspector;
 import muster.client.unit.RowHashes;
 import muster.client.unit.RowNames;
 import muster.client.unit.UnitFolder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,27 +21,63 @@ import org.jspecify.annotations.Nullable;
  * version must keep them, since only a name tells hubs that an entry has been withdrawn before.
  */
 final class NamesBeforeProtection {
-  private final RowNames saved;
+  private final RowNames atHub;
+  private final RowNames givenOut;
   private final RowNames queued;
   private final Encrypter writer;
 
-  NamesBeforeProtection(UnitFolder unit) throws IOException {
-    long firstQueued = OutboxInspector.peek(unit.disk(), unit.self().id()).saved();
-    saved = new RowNames(unit.disk(), 0, firstQueued);
-    queued = new RowNames(unit.disk(), firstQueued, Long.MAX_VALUE);
-    writer = new Encrypter(unit.key());
+  /** For a new version after these, of which the oldest is first. */
+  NamesBeforeProtection(
+      List<KnownImport> versions, ImportingUnit unit, OwnRecords own, @Nullable SavedRecords hub)
+      throws IOException {
+    UnitFolder folder = own.unit();
+    long firstQueued = OutboxInspector.peek(folder.disk(), folder.self().id()).saved();
+    Entry noted = GivenOut.noted(folder.disk());
+    if (noted != null && noted.size() > firstQueued && !unit.place(noted).isLost()) {
+      firstQueued = noted.size();
+    }
+    givenOut = RowNames.in(folder.disk(), 0, firstQueued);
+    queued = RowNames.in(folder.disk(), firstQueued, Long.MAX_VALUE);
+    writer = new Encrypter(folder.key());
+    atHub =
+        RowNames.of(take -> {
+          List<KnownImport> logs =
+              versions.stream().filter(one -> one.about().op() == Op.LOG).toList();
+          // Only a plain import has hashes of single rows.
+          boolean wasPlain = logs.stream().anyMatch(one -> !one.about().someRows().isEmpty());
+          boolean isKept = logs.isEmpty() || isKeptWhole(logs.getLast(), own);
+          if (hub != null && (wasPlain || !isKept)) {
+            hub.visitHistory(
+                Keys.all(logs.getLast().kind()), report -> take.accept(report.toRecord()));
+          } else if (wasPlain && !isKept) {
+            throw new ImportRefusedException(
+                "This list was imported before its kind was protected, and the unit no longer keeps its last version. So an entry that was superseded could come back.",
+                "Give --hub, so that it reads the entries' names there.");
+          }
+        });
   }
 
   /** What hubs have or will get for an entry with this plain name, or null if it is new. */
   @Nullable String find(String kind, String key, String plain) {
-    if (saved.has(kind, key, plain)) {
+    if (givenOut.has(kind, key, plain) || atHub.has(kind, key, plain)) {
       return plain;
     }
     String keyed = RowHashes.keyedName(plain, writer);
     return queued.has(kind, key, plain)
             || queued.has(kind, key, keyed)
-            || saved.has(kind, key, keyed)
+            || givenOut.has(kind, key, keyed)
+            || atHub.has(kind, key, keyed)
         ? keyed
         : null;
+  }
+
+  private static boolean isKeptWhole(KnownImport version, OwnRecords own) throws IOException {
+    Set<Hash> parts = LastVersion.partsOf(version, own);
+    long[] unseen = {version.about().written()};
+    own.visitKept((record, _) -> {
+      SheetRow row = record.details().row();
+      unseen[0] -= row != null && parts.contains(row.part()) ? 1 : 0;
+    });
+    return unseen[0] <= 0;
   }
 }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.log.RecordId;
+import muster.api.secret.KeptOpener;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +81,7 @@ final class OlderRows implements Closeable {
     RowOwners owners = new RowOwners(standing);
     long firstMillis = Math.min(rows.description().firstMillis(), unchanged.oldestMillis());
     long self = own.end().unit();
+    KeptOpener opener = own.opener();
     own.visitAll((record, unit, position, withdrawn) -> {
       firstSeen = firstSeen < 0 && unit == self ? position : firstSeen;
       for (RecordId id : record.supersedes()) {
@@ -102,7 +105,7 @@ final class OlderRows implements Closeable {
                   record.timeMillis(),
                   unit == self ? "" : " of an earlier holder of this name",
                   position,
-                  CheckedRows.fingerprintOf(TableRow.of(record, 0, 0)),
+                  CheckedRows.fingerprintOf(TableRow.of(Objects.requireNonNullElse(opener.open(record), record), 0, 0)),
                   owner));
         }
       }

@@ -11,6 +11,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
+import muster.api.secret.KeptOpener;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,10 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
             }
           });
     }
+  }
+
+  KeptOpener opener() {
+    return new KeptOpener(unit.key(), unit.roster());
   }
 
   /** Gives those of the outbox, in order. */

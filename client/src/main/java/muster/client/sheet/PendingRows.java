@@ -45,6 +45,7 @@ final class PendingRows implements Closeable {
       Write plan,
       CheckedRows rows,
       KnownImports known,
+      ImportingUnit unit,
       OwnRecords own,
       @Nullable SavedRecords hub)
       throws IOException {
@@ -106,7 +107,12 @@ final class PendingRows implements Closeable {
       } else if (request.op == Op.COUNT) {
         rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.of(row).sinceMillis())));
       } else {
-        rows.forEach(seed, own.unit(), named);
+        List<KnownImport> versions = new ArrayList<>(known.versionsOf(request.kind, plan.sheet()));
+        if (replaced != null && !replaced.old()) {
+          versions.addAll(known.versionsOf(request.kind, replaced.sheet()));
+        }
+        versions.sort(Comparator.comparingLong(KnownImport::timeMillis));
+        rows.forEachNamed(seed, rows.hidesNames() ? new NamesBeforeProtection(versions, unit, own, hub) : null, named);
       }
       if (last != null) {
         kept.compare(last, own, request.seen);

@@ -19,6 +19,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Keys;
+import muster.api.secret.KeptOpener;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,15 @@ final class UnchangedRows implements Closeable {
   /** The tag of a report that is not of the last version, and so may have changed since. */
   private static final int OLDER_REPORT = 1;
 
+  /** The tag of a report that is encrypted, and that the unit cannot open. */
+  private static final int UNREADABLE = 2;
+
   private final CheckedRows rows;
   private final Map<Long, SkippedRow> skipped = new HashMap<>();
+
+  /** The earlier rows, each with a hash of its value as its cells. */
   private final SortedRows sorted;
+
   private Iterator<TableRow> unread = Collections.emptyIterator();
   private @Nullable TableRow earlier;
   private long oldestMillis = Long.MAX_VALUE;
@@ -55,8 +62,8 @@ final class UnchangedRows implements Closeable {
         new SortedRows(
             scratch,
             Comparator.comparing(TableRow::key)
-                .thenComparingInt(TableRow::tag)
-                .thenComparingLong(row -> -row.timeMillis()));
+                .thenComparing(row -> row.has(OLDER_REPORT))
+                .thenComparingLong(row -> -row.timeMillis()).thenComparing(row -> row.has(UNREADABLE)));
   }
 
   /** Reads the rows of the file's earlier imports, from the outbox or else from the hub. */
@@ -75,13 +82,14 @@ final class UnchangedRows implements Closeable {
     KnownImport last = versions.getLast();
     Set<Hash> lastParts = LastVersion.partsOf(last, own);
     long[] unseen = {last.about().written()};
+    KeptOpener opener = own.opener();
     Consumer<FieldRecord> take =
         record -> {
           SheetRow row = record.details().row();
           if (row != null && sheets.contains(row.sheet()) && isLike(request, record)) {
             boolean isLast = lastParts.contains(row.part());
             int tag = request.op == Op.SET && !isLast ? OLDER_REPORT : 0;
-            sorted.add(TableRow.of(record, record.timeMillis(), tag));
+            sorted.add(toCompare(record, tag, opener));
             oldestMillis = Math.min(oldestMillis, record.timeMillis());
             unseen[0] -= isLast ? 1 : 0;
           }
@@ -134,11 +142,11 @@ final class UnchangedRows implements Closeable {
     if (earlier == null || !earlier.key().equals(row.key())) {
       return new Age(unreadableMillis, false);
     }
-    boolean mayBeSame = rows.hidesValues() || earlier.value().equals(row.value());
+    boolean mayBeSame = earlier.has(UNREADABLE) || earlier.cells() == CheckedRows.fingerprintOf(row);
     long sinceMillis = mayBeSame ? earlier.timeMillis() : Long.MAX_VALUE;
-    return earlier.tag() == OLDER_REPORT
+    return earlier.has(OLDER_REPORT)
         ? new Age(Math.min(sinceMillis, unreadableMillis), false)
-        : new Age(sinceMillis, !rows.hidesValues());
+        : new Age(sinceMillis, !earlier.has(UNREADABLE));
   }
 
   @Override
@@ -172,6 +180,12 @@ final class UnchangedRows implements Closeable {
             && rows.areThoseOf(versions.getLast())
             && about.cells() == versions.getLast().about().cells();
     return confirms ? List.of() : versions;
+  }
+
+  private static TableRow toCompare(FieldRecord record, int tag, KeptOpener opener) {
+    FieldRecord plain = record.op() == Op.SET ? opener.open(record) : record;
+    long cells = plain == null ? 0 : CheckedRows.fingerprintOf(TableRow.of(plain, 0, 0));
+    return new TableRow(record.key(), "", record.timeMillis(), "", 0, cells, plain == null ? tag | UNREADABLE : tag);
   }
 
   private static boolean isLike(ImportRequest request, FieldRecord record) {

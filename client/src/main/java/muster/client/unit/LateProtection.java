@@ -17,6 +17,8 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.api.secret.Exposure;
+import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,10 @@ public final class LateProtection {
   private Entry protectedUnder;
   private @Nullable QueuedImports imports;
   private long notedAccepted;
+
+  /** The end of the last plain entry of an imported log that has been put on a link. */
+  private long plainEntriesEnd;
+
   private String trouble = "";
 
   LateProtection(UnitFolder folder, Outbox outbox, Attachments attachments) throws IOException {
@@ -108,6 +114,9 @@ public final class LateProtection {
         linkIsHeld = true;
         return false;
       }
+      if (record.op() == Op.LOG && !record.isProtected() && record.details().row() != null) {
+        plainEntriesEnd = position + 1;
+      }
     }
     signedOnLink = Math.max(signedOnLink, run.end());
     trouble = first < run.end() ? "" : trouble;
@@ -116,12 +125,12 @@ public final class LateProtection {
 
   private boolean isExposed(
       FieldRecord record, long position, Roster roster, List<Roster> otherBranches) {
-    return Protector.isExposed(record, roster, otherBranches)
+    return Protector.isExposed(record, folder.key(), roster, otherBranches)
         || showsHashOfCells(record, position, roster);
   }
 
   private boolean showsHashOfCells(FieldRecord record, long position, Roster roster) {
-    if (!RowHashes.hasHashOfCells(record) || roster.protection(record.kind()) == null) {
+    if (!Exposure.mayShowHashOfCells(roster, record)) {
       return false;
     }
     try {
@@ -141,10 +150,11 @@ public final class LateProtection {
 
   /**
    * Must come before anybody is told that a hub has accepted records. If they were replaced after a
-   * kill, the originals would count, and their plain files would be gone.
+   * kill, the originals would count, and their plain files would be gone. An import must
+   * also know which entries hubs have under their plain names.
    */
   void noteAccepted(long accepted) {
-    if (accepted > notedAccepted && attachments.unsaved(notedAccepted, accepted) > 0) {
+    if (accepted > notedAccepted && (plainEntriesEnd > notedAccepted || attachments.unsaved(notedAccepted, accepted) > 0)) {
       GivenOut.raise(folder.disk(), outbox, folder.self().id(), accepted);
     }
     notedAccepted = Math.max(notedAccepted, accepted);

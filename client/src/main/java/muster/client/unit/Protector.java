@@ -66,21 +66,21 @@ final class Protector {
   }
 
   /** Whether a queued record shows more than some branch of the roster now allows. */
-  static boolean isExposed(FieldRecord record, Roster roster, List<Roster> otherBranches) {
+  static boolean isExposed(FieldRecord record, SigningKey key, Roster roster, List<Roster> otherBranches) {
     return showsMoreThan(roster, record)
         || Exposure.showsHiddenField(roster, record)
         || Exposure.ruleSinceDrop(roster, record) != null
-        || RowHashes.areShownBy(record, roster)
-        || !DecisionProtection.rulesLackedBy(record, roster).isEmpty()
+        || Exposure.showsHashesOfRows(roster, record)
+        || !DecisionProtection.rulesLackedBy(record, key, roster).isEmpty()
         || (!otherBranches.isEmpty()
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
-                        || DecisionProtection.rulesLackedBy(record, branch).stream()
+                        || DecisionProtection.rulesLackedBy(record, key, branch).stream()
                             .anyMatch(rule -> isStricter(branch, roster, rule.kind()))
                         || ((Exposure.showsHiddenField(branch, record)
                                 || Exposure.ruleSinceDrop(branch, record) != null
-                                || RowHashes.areShownBy(record, branch))
+                                || Exposure.showsHashesOfRows(branch, record))
                             && isStricter(branch, roster, record.kind()))));
   }
 
@@ -98,7 +98,7 @@ final class Protector {
 
   /** For the copy that takes the place of a queued record. */
   FieldRecord protectCopy(FieldRecord copy, Roster roster) {
-    if (!isExposed(copy, roster, otherBranches)) {
+    if (!isExposed(copy, key, roster, otherBranches)) {
       return copy;
     }
     encrypter = encrypter == null ? new Encrypter(key) : encrypter;
@@ -121,11 +121,11 @@ final class Protector {
 
   private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
     for (Roster branch : otherBranches) {
-      DecisionProtection.rulesLackedBy(copy, branch)
+      DecisionProtection.rulesLackedBy(copy, key, branch)
           .forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
     }
     try {
-      return DecisionProtection.protect(copy, roster, with);
+      return DecisionProtection.protect(copy, key, roster, with);
     } catch (MalformedException tooLarge) {
       return copy;
     }

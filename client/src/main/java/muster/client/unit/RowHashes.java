@@ -21,6 +21,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.api.secret.Exposure;
 import muster.proof.roster.Roster;
 
 /**
@@ -28,8 +29,6 @@ import muster.proof.roster.Roster;
  * kind was protected. Not thread-safe.
  */
 public final class RowHashes {
-  private static final String SOME_ROWS = "some_rows";
-
   /** In the blob of an added row. */
   private static final Pattern OTHER_CELLS = Pattern.compile("(?<= )[0-9a-f]{8}(?= )");
 
@@ -49,7 +48,7 @@ public final class RowHashes {
     if (!roster.protections().isEmpty()) {
       KeptRecords.visit(outbox, from, Long.MAX_VALUE, (record, _) -> note(record));
     }
-    this.sent = new RowNames(outbox, 0, namedByHash.isEmpty() ? 0 : from);
+    this.sent = RowNames.in(outbox, 0, namedByHash.isEmpty() ? 0 : from);
   }
 
   /** What an import of a protected kind stores for a hash of cells. */
@@ -62,17 +61,6 @@ public final class RowHashes {
     return HexFormat.of().toHexDigits(writer.tag(new Encoder().text("").text(plain)));
   }
 
-  static boolean hasHashOfCells(FieldRecord record) {
-    return record.op() == Op.ADD && record.details().row() != null && record.blobLength() > 0;
-  }
-
-  /** Whether it is the sheet record of such an import. */
-  static boolean areShownBy(FieldRecord record, Roster roster) {
-    return record.op() == Op.SHEET
-        && roster.protection(record.kind()) != null
-        && !descriptionIn(record).path(SOME_ROWS).isEmpty();
-  }
-
   /** Whether it is a row of such an import, which only its sheet record can tell. */
   boolean areIn(FieldRecord record) {
     SheetRow row = record.details().row();
@@ -80,9 +68,9 @@ public final class RowHashes {
   }
 
   public FieldRecord hideIn(FieldRecord copy) {
-    if (areShownBy(copy, roster)) {
+    if (Exposure.showsHashesOfRows(roster, copy)) {
       JsonNode description = descriptionIn(copy);
-      if (description.path(SOME_ROWS) instanceof ArrayNode hashes) {
+      if (description.path(Exposure.SOME_ROWS) instanceof ArrayNode hashes) {
         hashes.removeAll();
       }
       if (description instanceof ObjectNode fields) {
@@ -95,7 +83,7 @@ public final class RowHashes {
     if (isNamedByHash == null || copy.isProtected()) {
       return copy;
     }
-    if (hasHashOfCells(copy)) {
+    if (Exposure.mayShowHashOfCells(roster, copy)) {
       return copy.withBlob(
           OTHER_CELLS
               .matcher(new String(copy.blob(), UTF_8))
@@ -115,7 +103,7 @@ public final class RowHashes {
 
   private void note(FieldRecord record) {
     SheetVersion sheet = record.details().sheet();
-    if (sheet != null && areShownBy(record, roster)) {
+    if (sheet != null && Exposure.showsHashesOfRows(roster, record)) {
       boolean byColumn = descriptionIn(record).path("by_name").asBoolean();
       sheet.parts().forEach(part -> namedByHash.put(part, !byColumn));
     }

@@ -7,25 +7,35 @@ import muster.client.outbox.KeptRecords;
 import muster.io.disk.Disk;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import java.util.function.Consumer;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 
-/** The names of the imported log entries in a stretch of an outbox, in 8 bytes each. */
+/** The names of the imported log entries among some records, in 8 bytes each. */
 public final class RowNames {
   private final long[] marks;
 
-  public RowNames(Disk outbox, long from, long to) throws IOException {
+  /** Gives some records. */
+  public interface Source {
+    void giveTo(Consumer<FieldRecord> take) throws IOException;
+  }
+
+  private RowNames(long[] marks) {
+    this.marks = marks;
+  }
+
+  public static RowNames in(Disk outbox, long from, long to) throws IOException {
+    return of(take -> KeptRecords.visit(outbox, from, to, (record, _) -> take.accept(record)));
+  }
+
+  public static RowNames of(Source records) throws IOException {
     LongStream.Builder found = LongStream.builder();
-    KeptRecords.visit(
-        outbox,
-        from,
-        to,
-        (record, _) -> {
-          if (record.op() == Op.LOG && record.details().row() != null) {
-            found.add(markOf(record.kind(), record.key(), record.details().name()));
-          }
-        });
-    marks = found.build().toArray();
-    Arrays.sort(marks);
+    records.giveTo(record -> {
+      if (record.op() == Op.LOG && record.details().row() != null) {
+        found.add(markOf(record.kind(), record.key(), record.details().name()));
+      }
+    });
+    return new RowNames(found.build().sorted().toArray());
   }
 
   public boolean has(String kind, String key, String name) {

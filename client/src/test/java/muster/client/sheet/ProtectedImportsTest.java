@@ -140,10 +140,24 @@ class ProtectedImportsTest extends OnAnImportSite {
     return hashes;
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntryKeepsItsPlainNameThoughTheOutboxLacksIt(boolean newKey) throws IOException {
+    u0.load("C-1,Bob", "log --sheet list");
+    String plain = u0.log.getFirst().details().name();
+    u0.trim();
+    protect();
+    SiteUnit importing = newKey ? site.carry(u0, u0.log.size()) : u0;
+    TableFile next = site.sheet("C-1,Bob~C-2,Ann");
+    if (!newKey) {
+      assertThat(importing.refusal(next, "log --sheet list")).contains("could come back");
+    }
+    importing.load(next, "log --sheet list --hub");
+
+    assertThat(importing.log.stream().filter(row -> row.key().equals("C-1")).map(row -> row.details().name())).containsOnly(plain);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/protected-sheet-skips-changed-closure.md",
-      withExceptions = ImportRefusedException.class)
   void aChangedRowReplacesALaterReportUnasked() throws IOException {
     protect();
     u0.load("R12,slow", "set --sheet roads");
