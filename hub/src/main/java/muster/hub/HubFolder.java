@@ -1,10 +1,10 @@
 package muster.hub;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import muster.io.folder.BadFolderException;
 import muster.io.folder.NodeFolder;
-import java.nio.file.Files;
 import muster.proof.roster.HubInfo;
 
 /**

@@ -1,13 +1,14 @@
 package muster.api.secret;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Objects;
+import muster.api.ApiJson;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordProtection;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
-import muster.api.ApiJson;
-import muster.proof.log.Op;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in which a record that was written by an earlier roster shows what this one hides. */
@@ -17,7 +18,10 @@ public final class Exposure {
 
   private Exposure() {}
 
-  /** For a unit of an old release. One that is ahead of this roster may rightly seal to a key that is not on it yet. */
+  /**
+   * For a unit of an old release. One that is ahead of this roster may rightly seal to a key that
+   * is not on it yet.
+   */
   public static boolean showsTooMuch(Roster roster, FieldRecord record, boolean writerIsAhead) {
     return roster.protectionLackedBy(record) != null
         || lacksSeal(roster, record)

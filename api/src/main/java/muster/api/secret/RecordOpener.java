@@ -12,10 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.client.read.KeyState;
 import muster.client.read.WantedKey;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.RecordKey;
 import muster.proof.log.RecordProtection;
-import muster.proof.codec.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,12 @@ public record RecordOpener(@Nullable KeySource keys, Rings rings) {
     return open(header, record.protection(), record.blob(), key, ring);
   }
 
-  static Opening open(byte[] header, RecordProtection protection, @Nullable Bytes blob, RecordKey key, Keyring ring) {
+  static Opening open(
+      byte[] header,
+      RecordProtection protection,
+      @Nullable Bytes blob,
+      RecordKey key,
+      Keyring ring) {
     byte[] ciphertext = protection.ciphertext().toArray();
     BodyCipher cipher = ring.cipher(protection.sealing(), key);
     try {

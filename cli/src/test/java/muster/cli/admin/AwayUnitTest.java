@@ -10,15 +10,24 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.api.secret.Encrypter;
 import muster.cli.cluster.ByteSearch;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.decision.DecisionRecord;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.Ruling;
+import muster.client.decision.Terms;
 import muster.client.input.RecordJson;
 import muster.client.outbox.KeptRecords;
+import muster.client.read.HubClient;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -32,21 +41,12 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
+import muster.proof.roster.Roster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import muster.api.secret.Encrypter;
-import muster.client.decision.Terms;
-import muster.client.decision.Ruling;
-import muster.client.decision.Dispatcher;
-import muster.client.decision.DecisionRecord;
-import muster.client.read.HubClient;
-import muster.proof.roster.Roster;
-import java.util.stream.IntStream;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Units that queue records before they have heard that the kind is protected. */
@@ -294,10 +294,13 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/dropped-reader-opens-queued-decision.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/dropped-reader-opens-queued-decision.md",
+      withExceptions = AssertionError.class)
   void aKindThatIsSealedLaterAlsoCoversSuchADecision() throws IOException {
     site.sign("kind", "bed", "--seal=u1").exitedWith(0);
     site.submit("h0").exitedWith(0);
+    Stream.of("h1", "h2").forEach(site::total);
     site.add("u0", "60s", 1).exitedWith(0);
     protect("--seal=u0");
     overrideAsAnOldRelease();
@@ -307,12 +310,27 @@ class AwayUnitTest extends OnAFreshCluster {
 
   private void overrideAsAnOldRelease() throws IOException {
     try (Unit unit = away()) {
-      Terms terms = Terms.parse("AMB-1", List.of("bed:B1:state=free", "casualty:C-1:name=" + NAME), List.of(), List.of(), "urgent");
-      Ruling ruling = new Dispatcher(site.dir("u0"), unit).dryRun(terms, () -> { throw new IOException("No answer."); }, Duration.ZERO);
+      Terms terms =
+          Terms.parse(
+              "AMB-1",
+              List.of("bed:B1:state=free", "casualty:C-1:name=" + NAME),
+              List.of(),
+              List.of(),
+              "urgent");
+      Ruling ruling =
+          new Dispatcher(site.dir("u0"), unit)
+              .dryRun(
+                  terms,
+                  () -> {
+                    throw new IOException("No answer.");
+                  },
+                  Duration.ZERO);
       Roster known = unit.roster();
       unit.append(
           new Encrypter(unit.folder().key())
-              .encrypt(DecisionRecord.of(ruling, known.cluster(), unit.folder().key()).getFirst(), known.protection("bed")));
+              .encrypt(
+                  DecisionRecord.of(ruling, known.cluster(), unit.folder().key()).getFirst(),
+                  known.protection("bed")));
     }
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
   }
@@ -321,8 +339,10 @@ class AwayUnitTest extends OnAFreshCluster {
   void aProofHasNoQueuedReportThatNoHubHasTaken() throws IOException {
     try (Unit unit = away()) {
       unit.append(record(REPORT.replace("'log'", "'set'")));
-      Terms terms = Terms.parse("AMB-1", List.of("casualty:C-1:@age<=1h"), List.of(), List.of(), "urgent");
-      new Dispatcher(site.dir("u0"), unit).decide(terms, () -> HubClient.open(site.dir("h0")), Duration.ofSeconds(2));
+      Terms terms =
+          Terms.parse("AMB-1", List.of("casualty:C-1:@age<=1h"), List.of(), List.of(), "urgent");
+      new Dispatcher(site.dir("u0"), unit)
+          .decide(terms, () -> HubClient.open(site.dir("h0")), Duration.ofSeconds(2));
     }
 
     assertThat(new String(log().getLast().toArray(), UTF_8)).contains("AMB-1").doesNotContain(NAME);
@@ -330,15 +350,21 @@ class AwayUnitTest extends OnAFreshCluster {
 
   @Test
   void aDecisionLeavesRoomForItsEncryption() throws IOException {
-    List<String> takes = IntStream.range(0, 12).mapToObj(n -> "supply:" + "k".repeat(200) + n + "=1").toList();
-    Terms terms = Terms.parse("AMB-1", List.of("casualty:C-1:name=" + NAME), List.of("road:A"), takes, "urgent");
+    List<String> takes =
+        IntStream.range(0, 12).mapToObj(n -> "supply:" + "k".repeat(200) + n + "=1").toList();
+    Terms terms =
+        Terms.parse(
+            "AMB-1", List.of("casualty:C-1:name=" + NAME), List.of("road:A"), takes, "urgent");
     Dispatcher.HubOpener hub = () -> HubClient.open(site.dir("h0"));
     String road = "{'kind':'road','key':'A','op':'set','value':'%s'}";
     try (Unit unit = away()) {
       Dispatcher dispatcher = new Dispatcher(site.dir("u0"), unit);
       site.append("u1", "60s", road.formatted("a".repeat(900_000))).exitedWith(0);
       Ruling trial = dispatcher.dryRun(terms, hub, WAIT);
-      int bytes = DecisionRecord.of(trial, unit.roster().cluster(), unit.folder().key()).getFirst().encodedSize();
+      int bytes =
+          DecisionRecord.of(trial, unit.roster().cluster(), unit.folder().key())
+              .getFirst()
+              .encodedSize();
       int nearlyFull = 900_000 + FieldRecord.MAX_BYTES - 2_400 - bytes;
       site.append("u1", "60s", road.formatted("a".repeat(nearlyFull))).exitedWith(0);
       dispatcher.decide(terms, hub, WAIT);
@@ -467,36 +493,49 @@ class AwayUnitTest extends OnAFreshCluster {
     Files.writeString(outside.resolve("ward.csv"), "case,name\nC-1,Bob\nC-2,Ann");
     importFrom(outside, how).exitedWith(3);
 
-    assertThat(log().stream().filter(row -> row.key().equals("C-1")).map(row -> row.details().name()))
+    assertThat(
+            log().stream().filter(row -> row.key().equals("C-1")).map(row -> row.details().name()))
         .hasSize(2)
         .containsOnly(log().getFirst().details().name());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"--erasable", "--seal=u0"})
-  void aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot(String how, @TempDir Path outside) throws IOException {
+  void aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot(
+      String how, @TempDir Path outside) throws IOException {
     importAgainAfterAReport(how, "C-1,found\nC-2,found", outside).exitedWith(0);
-    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'well'}").exitedWith(0);
+    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'well'}")
+        .exitedWith(0);
     Files.writeString(outside.resolve("ward.csv"), "case,state\nC-1,found\nC-2,well");
     Files.setLastModifiedTime(outside.resolve("ward.csv"), FileTime.from(Instant.now()));
-    importFrom(outside, "--op=set --value=state --sheet=list --older=skip --wait=60s").exitedWith(0);
+    importFrom(outside, "--op=set --value=state --sheet=list --older=skip --wait=60s")
+        .exitedWith(0);
 
-    assertThat(query("--reader=" + site.dir("u0")).json().path("results").valueStream().map(row -> row.path("value").asText()))
+    assertThat(
+            query("--reader=" + site.dir("u0"))
+                .json()
+                .path("results")
+                .valueStream()
+                .map(row -> row.path("value").asText()))
         .containsExactly("well", "well");
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/protected-sheet-skips-changed-closure.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/protected-sheet-skips-changed-closure.md",
+      withExceptions = AssertionError.class)
   void alsoAtAUnitThatMayNotReadTheKind(@TempDir Path outside) throws IOException {
     importAgainAfterAReport("--seal=u1", "C-1,found", outside).exitedWith(0);
   }
 
-  private Ran importAgainAfterAReport(String protection, String rows, Path folder) throws IOException {
+  private Ran importAgainAfterAReport(String protection, String rows, Path folder)
+      throws IOException {
     protect(protection);
     String how = "--op=set --value=state --sheet=list --wait=60s";
     Path file = Files.writeString(folder.resolve("ward.csv"), "case,state\nC-1,missing");
     importFrom(folder, how).exitedWith(0);
-    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'seen'}").exitedWith(0);
+    site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'seen'}")
+        .exitedWith(0);
     Files.writeString(file, "case,state\n" + rows);
     Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
     return importFrom(folder, how);
@@ -578,7 +617,7 @@ class AwayUnitTest extends OnAFreshCluster {
     Files.delete(site.dir("u0").resolve("data/given-out"));
     protectWithoutTheFirstHub(how);
     Path first = outside.resolve("first");
-    muster("export", site.dir("h1"), "-o", first).exitedWith(0);
+    exportWhole(first);
     site.start("h0");
     String hash = Hash.of(NAME.getBytes(UTF_8)).hex();
     eventually(() -> query().json().findPath("sha256").asText(), hash::equals);
@@ -586,9 +625,9 @@ class AwayUnitTest extends OnAFreshCluster {
     Path whole = outside.resolve("whole");
     Path second = outside.resolve("second");
     Path third = outside.resolve("third");
-    muster("export", site.dir("h1"), "-o", whole).exitedWith(0);
-    muster("export", site.dir("h1"), "-o", second, "--since", first).exitedWith(0);
-    muster("export", site.dir("h1"), "-o", third, "--since", second).exitedWith(0);
+    exportWhole(whole);
+    exportWhole(second, "--since", first);
+    exportWhole(third, "--since", second);
     muster("verify", whole, "--trust", site.trust).exitedWith(0);
     muster("verify", first, second, third, "--trust", site.trust).exitedWith(0);
     muster("verify", third, "--since", second, "--trust", site.trust).exitedWith(0);
@@ -601,6 +640,14 @@ class AwayUnitTest extends OnAFreshCluster {
       muster("fetch", source, hash, "-o", outside.resolve(source.getFileName() + ".open"))
           .exitedWith(how.equals("--erasable") ? 0 : 1);
     }
+  }
+
+  /** A hub that is slow to say that it has no share makes an export ask for another try. */
+  private void exportWhole(Object... fileAndOptions) throws Exception {
+    Object[] command =
+        Stream.concat(Stream.of("export", site.dir("h1"), "-o"), Stream.of(fileAndOptions))
+            .toArray();
+    eventually(() -> muster(command), ran -> ran.exitCode() == 0);
   }
 
   private void killOnceAPhotoIsAccepted() throws IOException {

@@ -3,6 +3,7 @@ package muster.cli.admin;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -31,12 +32,11 @@ import muster.proof.log.KeySlot;
 import muster.proof.log.RecordId;
 import muster.testkit.KeyedRecords;
 import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** {@code erase} and {@code erased} on real hubs. */
 class EraseTest extends OnAFreshCluster {
@@ -386,15 +386,19 @@ class EraseTest extends OnAFreshCluster {
 
   static final class InMemory implements TempDirFactory {
     @Override
-    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test) throws IOException {
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test)
+        throws IOException {
       Path memory = Path.of("/dev/shm");
-      return Files.isWritable(memory) ? Files.createTempDirectory(memory, "muster") : Files.createTempDirectory("muster");
+      return Files.isWritable(memory)
+          ? Files.createTempDirectory(memory, "muster")
+          : Files.createTempDirectory("muster");
     }
   }
 
   /** The folder has the very files that the hub stopped with, and {@code data/} is older still. */
   @Test
-  void soHasAFolderWhoseTwoVolumesWentBackToDifferentMoments(@TempDir(factory = InMemory.class) Path volume) throws Exception {
+  void soHasAFolderWhoseTwoVolumesWentBackToDifferentMoments(
+      @TempDir(factory = InMemory.class) Path volume) throws Exception {
     assumeThat(Files.getFileStore(volume)).isNotEqualTo(Files.getFileStore(root));
     String leaked = ApiAccess.read(site.dir("h0")).token();
     site.stop("h0");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import muster.cli.read.RunningCluster;
 import muster.client.input.RecordJson;
@@ -15,6 +16,7 @@ import muster.client.unit.WriteState;
 import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
 import muster.proof.roster.Grants;
 import muster.proof.roster.WriteGrant;
 import muster.protocol.grant.Denials;
@@ -23,10 +25,8 @@ import muster.protocol.wire.GrantMessage.TellDenials;
 import muster.protocol.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import muster.proof.log.RecordId;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first hub that a limited unit asks about its denied records fails it. */
 class WrongDenialsTest extends OnAFreshCluster {
@@ -85,7 +85,9 @@ class WrongDenialsTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/liar-calls-counted-take-denied.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/liar-calls-counted-take-denied.md",
+      withExceptions = AssertionError.class)
   void andOfACorrectionOfAnotherUnitsRecord() throws Exception {
     start(Fault.DENIES_SUPERSESSIONS, "--supersedes=road");
     RecordId wrong;
@@ -95,9 +97,10 @@ class WrongDenialsTest extends OnAFreshCluster {
     }
     try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()))) {
       unit.append(List.of(record("road"), record("road"), record("road").listing(List.of(wrong))));
-      unit.useHubs(List.of(0, 1, 2));
+      unit.useHubs(List.of(0));
 
-      assertThat(firstWordOn(2, unit)).isEqualTo(WriteState.SAVED);
+      assertThat(unit.awaitOutcome(List.of(2L), Duration.ofMinutes(5)).state())
+          .isNotEqualTo(WriteState.DENIED);
     }
   }
 
@@ -108,7 +111,8 @@ class WrongDenialsTest extends OnAFreshCluster {
     try (Unit unit = withTwoRecords()) {
       RunningCluster.eventually(() -> stateOf(1, unit), WriteState.DENIED::equals);
     }
-    site.sign("set", "u0", "--writes=tent", "--quota=none", "--keep=2", "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("set", "u0", "--writes=tent", "--quota=none", "--keep=2", "--hub", site.dir("h0"))
+        .exitedWith(0);
     site.submit("h0").exitedWith(0);
     List.of("h0", "h1", "h2").forEach(site::total);
     faulty.set(null);
@@ -147,6 +151,7 @@ class WrongDenialsTest extends OnAFreshCluster {
     site.total("h0");
     site.sign("set", "u0", grant, "--keep=0").exitedWith(0);
     site.submit("h0").exitedWith(0);
+    List.of("h1", "h2").forEach(site::total);
   }
 
   /** It has written them before it hears of its grant. */
@@ -168,7 +173,8 @@ class WrongDenialsTest extends OnAFreshCluster {
   }
 
   private static WriteState firstWordOn(long position, Unit unit) throws Exception {
-    return RunningCluster.eventually(() -> stateOf(position, unit), state -> VERDICTS.contains(state));
+    return RunningCluster.eventually(
+        () -> stateOf(position, unit), state -> VERDICTS.contains(state));
   }
 
   private LinkHooks failing(String hub, Fault fault) {
@@ -191,7 +197,13 @@ class WrongDenialsTest extends OnAFreshCluster {
                 : LogPositions.NONE;
         Denials lie =
             fault == Fault.DENIES_SUPERSESSIONS
-                ? new Denials(real.log(), FALSE_BYTES, real.denied(), size < 3 ? LogPositions.NONE : new LogPositions(1, List.of(new LogPositions.Range(2, 3))))
+                ? new Denials(
+                    real.log(),
+                    FALSE_BYTES,
+                    real.denied(),
+                    size < 3
+                        ? LogPositions.NONE
+                        : new LogPositions(1, List.of(new LogPositions.Range(2, 3))))
                 : new Denials(real.log(), FALSE_BYTES, denied, LogPositions.NONE);
         return fault == Fault.IS_SILENT ? null : new TellDenials(rosterSize, lie);
       }

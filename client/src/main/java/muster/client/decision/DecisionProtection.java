@@ -6,17 +6,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
+import muster.api.secret.KeptOpener;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
-import java.util.Objects;
-import muster.api.secret.KeptOpener;
-import muster.proof.crypto.SigningKey;
 import org.jspecify.annotations.Nullable;
 
 /** Protects a decision as the kinds that it judges are, when it is made and while it is queued. */
@@ -43,7 +43,8 @@ public final class DecisionProtection {
   }
 
   /** It gets a seal for each kind that lacks one, so that only a reader of them all can open it. */
-  public static FieldRecord protect(FieldRecord record, SigningKey writer, Roster roster, Encrypter with) {
+  public static FieldRecord protect(
+      FieldRecord record, SigningKey writer, Roster roster, Encrypter with) {
     FieldRecord ready = record;
     for (ProtectKind rule : rulesLackedBy(record, writer, roster)) {
       if (!ready.isProtected()) {
@@ -69,7 +70,8 @@ public final class DecisionProtection {
   }
 
   /** The rules of the kinds that a decision would give away. Any other record has none. */
-  public static List<ProtectKind> rulesLackedBy(FieldRecord record, SigningKey writer, Roster roster) {
+  public static List<ProtectKind> rulesLackedBy(
+      FieldRecord record, SigningKey writer, Roster roster) {
     if (!record.kind().equals(Decision.KIND)
         || record.blobLength() == 0
         || !record.details().attachments().isEmpty()
@@ -129,12 +131,15 @@ public final class DecisionProtection {
 
   /** Each key of a kind opens those before it. */
   private static boolean opensToOthersThan(ProtectKind rule, FieldRecord sealed, Roster roster) {
-    return changesFromKeyOf(sealed, roster).anyMatch(change -> !rule.readers().containsAll(change.readers()));
+    return changesFromKeyOf(sealed, roster)
+        .anyMatch(change -> !rule.readers().containsAll(change.readers()));
   }
 
   /** The change that brought the key of a sealed record, and the later ones of the same kind. */
   private static Stream<ProtectKind> changesFromKeyOf(FieldRecord sealed, Roster roster) {
-    long keyId = Objects.requireNonNull(Objects.requireNonNull(sealed.details().protection()).sealing()).keyId();
+    long keyId =
+        Objects.requireNonNull(Objects.requireNonNull(sealed.details().protection()).sealing())
+            .keyId();
     List<ProtectKind> changes =
         roster.protectionChanges().stream()
             .dropWhile(change -> change.key() == null || change.key().id() != keyId)

@@ -6,8 +6,8 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
-import org.jspecify.annotations.Nullable;
 import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of the log a hub has accepted, or an export has taken. Replacing any of that would fork
@@ -29,7 +29,9 @@ public final class GivenOut {
   /** The last note, which may be of a log that the unit has since given up. */
   public static @Nullable Entry noted(Disk disk) throws IOException {
     try {
-      return disk.list().contains(FILE_NAME) ? Decoder.whole(disk.readAll(FILE_NAME), Entry::read) : null;
+      return disk.list().contains(FILE_NAME)
+          ? Decoder.whole(disk.readAll(FILE_NAME), Entry::read)
+          : null;
     } catch (MalformedException _) {
       return null;
     }

@@ -30,7 +30,6 @@ import muster.client.sheet.Totals.Label;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.client.unit.RowHashes;
-import muster.client.unit.UnitFolder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;

@@ -10,11 +10,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import muster.api.secret.KeptOpener;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.log.RecordId;
-import muster.api.secret.KeptOpener;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,8 @@ final class OlderRows implements Closeable {
                   record.timeMillis(),
                   unit == self ? "" : " of an earlier holder of this name",
                   position,
-                  CheckedRows.fingerprintOf(TableRow.of(Objects.requireNonNullElse(opener.open(record), record), 0, 0)),
+                  CheckedRows.fingerprintOf(
+                      TableRow.of(Objects.requireNonNullElse(opener.open(record), record), 0, 0)),
                   owner));
         }
       }

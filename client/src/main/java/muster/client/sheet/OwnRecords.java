@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.api.secret.KeptOpener;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitFolder;
@@ -11,7 +12,6 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
-import muster.api.secret.KeptOpener;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -112,7 +112,10 @@ final class PendingRows implements Closeable {
           versions.addAll(known.versionsOf(request.kind, replaced.sheet()));
         }
         versions.sort(Comparator.comparingLong(KnownImport::timeMillis));
-        rows.forEachNamed(seed, rows.hidesNames() ? new NamesBeforeProtection(versions, unit, own, hub) : null, named);
+        rows.forEachNamed(
+            seed,
+            rows.hidesNames() ? new NamesBeforeProtection(versions, unit, own, hub) : null,
+            named);
       }
       if (last != null) {
         kept.compare(last, own, request.seen);

@@ -13,13 +13,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import muster.api.secret.KeptOpener;
 import muster.client.sheet.ImportPlan.Write;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Keys;
-import muster.api.secret.KeptOpener;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,8 @@ final class UnchangedRows implements Closeable {
             scratch,
             Comparator.comparing(TableRow::key)
                 .thenComparing(row -> row.has(OLDER_REPORT))
-                .thenComparingLong(row -> -row.timeMillis()).thenComparing(row -> row.has(UNREADABLE)));
+                .thenComparingLong(row -> -row.timeMillis())
+                .thenComparing(row -> row.has(UNREADABLE)));
   }
 
   /** Reads the rows of the file's earlier imports, from the outbox or else from the hub. */
@@ -142,7 +143,8 @@ final class UnchangedRows implements Closeable {
     if (earlier == null || !earlier.key().equals(row.key())) {
       return new Age(unreadableMillis, false);
     }
-    boolean mayBeSame = earlier.has(UNREADABLE) || earlier.cells() == CheckedRows.fingerprintOf(row);
+    boolean mayBeSame =
+        earlier.has(UNREADABLE) || earlier.cells() == CheckedRows.fingerprintOf(row);
     long sinceMillis = mayBeSame ? earlier.timeMillis() : Long.MAX_VALUE;
     return earlier.has(OLDER_REPORT)
         ? new Age(Math.min(sinceMillis, unreadableMillis), false)
@@ -185,7 +187,14 @@ final class UnchangedRows implements Closeable {
   private static TableRow toCompare(FieldRecord record, int tag, KeptOpener opener) {
     FieldRecord plain = record.op() == Op.SET ? opener.open(record) : record;
     long cells = plain == null ? 0 : CheckedRows.fingerprintOf(TableRow.of(plain, 0, 0));
-    return new TableRow(record.key(), "", record.timeMillis(), "", 0, cells, plain == null ? tag | UNREADABLE : tag);
+    return new TableRow(
+        record.key(),
+        "",
+        record.timeMillis(),
+        "",
+        0,
+        cells,
+        plain == null ? tag | UNREADABLE : tag);
   }
 
   private static boolean isLike(ImportRequest request, FieldRecord record) {

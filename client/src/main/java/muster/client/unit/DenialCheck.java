@@ -6,12 +6,12 @@ import java.util.List;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
 import muster.proof.roster.Grants;
+import muster.proof.roster.KeyArea;
 import muster.proof.roster.QuotaCharge;
 import muster.proof.roster.WriteGrant;
 import muster.protocol.unit.UnitLog.Stretch;
-import muster.proof.log.RecordId;
-import muster.proof.roster.KeyArea;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a hub's word on denied records against the signed grants and the outbox. */
@@ -35,7 +35,8 @@ final class DenialCheck {
     this.outbox = outbox;
     QuotaUse use =
         grants.present().hasQuota()
-                || grants.ended().stream().anyMatch(one -> one.grant().hasQuota() && from < one.cutOff().size())
+                || grants.ended().stream()
+                    .anyMatch(one -> one.grant().hasQuota() && from < one.cutOff().size())
             ? QuotaUse.noted(folder, grants).upTo(outbox.queued().size(), folder)
             : null;
     this.used = use != null && use.isExact() ? use.exact() : null;
@@ -74,7 +75,9 @@ final class DenialCheck {
   private boolean isWrongAbout(
       FieldRecord record, long position, long leastBytes, long mostBytes, UnitStatus.Limits told) {
     List<Cover> possible =
-        covers.stream().filter(one -> position < one.size && leastBytes <= one.grant.quotaBytes()).toList();
+        covers.stream()
+            .filter(one -> position < one.size && leastBytes <= one.grant.quotaBytes())
+            .toList();
     List<Cover> sure =
         possible.stream().filter(one -> one.isSure && mostBytes <= one.grant.quotaBytes()).toList();
     if (told.denied().listedIn(position, position + 1) > 0) {
@@ -105,17 +108,26 @@ final class DenialCheck {
   }
 
   private static boolean mayEnd(FieldRecord own, List<Cover> covers) {
-    return covers.stream().anyMatch(one -> one.grant.allowsEnding(own.op(), own.kind(), own.key(), true));
+    return covers.stream()
+        .anyMatch(one -> one.grant.allowsEnding(own.op(), own.kind(), own.key(), true));
   }
 
   /** Null unless the outbox keeps the record of just that id. */
   private @Nullable FieldRecord ownRecord(RecordId id) {
     long position = id.position();
     Stretch kept =
-        id.unit() == unit && position < outbox.queued().size() && outbox.keptFrom(position) == position
+        id.unit() == unit
+                && position < outbox.queued().size()
+                && outbox.keptFrom(position) == position
             ? outbox.read(position, position + 1, 1)
             : null;
-    return kept != null && kept.before().appendAll(FieldRecord.leafHashes(kept.records())).root().equals(id.root()) ? kept.records().getFirst() : null;
+    return kept != null
+            && kept.before()
+                .appendAll(FieldRecord.leafHashes(kept.records()))
+                .root()
+                .equals(id.root())
+        ? kept.records().getFirst()
+        : null;
   }
 
   /** Null unless the whole log is counted, and the rest of it is kept. */

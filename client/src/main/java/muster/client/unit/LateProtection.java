@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import muster.api.secret.Exposure;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RefusedException;
@@ -14,11 +15,10 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
-import muster.api.secret.Exposure;
-import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,11 +150,12 @@ public final class LateProtection {
 
   /**
    * Must come before anybody is told that a hub has accepted records. If they were replaced after a
-   * kill, the originals would count, and their plain files would be gone. An import must
-   * also know which entries hubs have under their plain names.
+   * kill, the originals would count, and their plain files would be gone. An import must also know
+   * which entries hubs have under their plain names.
    */
   void noteAccepted(long accepted) {
-    if (accepted > notedAccepted && (plainEntriesEnd > notedAccepted || attachments.unsaved(notedAccepted, accepted) > 0)) {
+    if (accepted > notedAccepted
+        && (plainEntriesEnd > notedAccepted || attachments.unsaved(notedAccepted, accepted) > 0)) {
       GivenOut.raise(folder.disk(), outbox, folder.self().id(), accepted);
     }
     notedAccepted = Math.max(notedAccepted, accepted);

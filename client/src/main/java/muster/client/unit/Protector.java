@@ -66,7 +66,8 @@ final class Protector {
   }
 
   /** Whether a queued record shows more than some branch of the roster now allows. */
-  static boolean isExposed(FieldRecord record, SigningKey key, Roster roster, List<Roster> otherBranches) {
+  static boolean isExposed(
+      FieldRecord record, SigningKey key, Roster roster, List<Roster> otherBranches) {
     return showsMoreThan(roster, record)
         || Exposure.showsHiddenField(roster, record)
         || Exposure.ruleSinceDrop(roster, record) != null

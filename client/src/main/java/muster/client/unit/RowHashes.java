@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
+import muster.api.secret.Exposure;
 import muster.client.outbox.KeptRecords;
 import muster.io.disk.Disk;
 import muster.proof.codec.Encoder;
@@ -21,7 +22,6 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
-import muster.api.secret.Exposure;
 import muster.proof.roster.Roster;
 
 /**

@@ -2,12 +2,12 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import muster.client.outbox.KeptRecords;
 import muster.io.disk.Disk;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
-import java.util.function.Consumer;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtectedImportsTest extends OnAnImportSite {
   private static final String ONE_PERSON = "k,v,name~C-1,100,Asha";
@@ -154,7 +153,11 @@ class ProtectedImportsTest extends OnAnImportSite {
     }
     importing.load(next, "log --sheet list --hub");
 
-    assertThat(importing.log.stream().filter(row -> row.key().equals("C-1")).map(row -> row.details().name())).containsOnly(plain);
+    assertThat(
+            importing.log.stream()
+                .filter(row -> row.key().equals("C-1"))
+                .map(row -> row.details().name()))
+        .containsOnly(plain);
   }
 
   @Test
