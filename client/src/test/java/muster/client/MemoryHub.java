@@ -256,6 +256,7 @@ public final class MemoryHub implements HubReads {
           history
               ? new Query.History(new Keys(kind, text, exact), page)
               : new Query.Values(new Keys(kind, text, exact), page);
+      case Question.Selected some -> some.query(page);
       case Question.WithPending(Question.Subject asked) ->
           new Query.WithPending(queryOf(asked, page, names));
       case Question.OverruledOn(String kind, String key) ->

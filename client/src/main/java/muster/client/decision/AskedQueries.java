@@ -61,6 +61,7 @@ record AskedQueries(HubReads hub, UnitIds unitIds) {
               history
                   ? new Query.History(Keys.one(kind, key), Page.FIRST)
                   : new Query.Values(Keys.one(kind, key), Page.FIRST));
+      case Question.Selected some -> query.equals(some.query(Page.FIRST));
       case Question.WithPending(Question.Subject asked) ->
           query instanceof Query.WithPending(Query signed) && asks(asked, signed);
       case Question.OverruledOn(String kind, String key) ->

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import muster.client.outbox.OutboxInspector;
 import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
+import muster.proof.field.ValueFields;
 import muster.proof.file.Label;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
@@ -31,6 +33,8 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
@@ -49,6 +53,8 @@ public final class Cancellation {
   public static final String KIND = "cancellation";
 
   private static final String NOTICE = "\"cancelled\"";
+  private static final Filter SUBTRACTIONS =
+      Filter.NONE.and(ValueFields.WHOLE, Comparison.Operator.LESS, "0");
 
   /**
    * The records {@code [from, to)} are queued.
@@ -59,23 +65,32 @@ public final class Cancellation {
 
   /** Decisions that took stock, and their subtractions. */
   private record Taken(List<Report> decisions, List<Report> takes) {
-    /** Those that count, or would after a carry or under a wider grant. */
+    /** Those that count, or would after a carry, under a wider grant or in another's place. */
     List<Report> uncancelled() {
       Set<RecordId> identities = new HashSet<>();
       return takes.stream()
           .filter(take ->
               switch (take.status()) {
                 case COUNTED -> true;
-                case DENIED, EXCLUDED -> !take.superseded();
-                case REPEAT, DUPLICATE, VOID -> false;
+                case DENIED, EXCLUDED, DUPLICATE -> !take.superseded();
+                case REPEAT, VOID -> false;
               })
+          .sorted(Comparator.comparing(take -> take.status() == Report.Status.DUPLICATE))
           .filter(take -> identities.add(take.identity()))
+          .toList();
+    }
+
+    /** The stock that comes back when those are cancelled. */
+    List<Take> returned() {
+      return uncancelled().stream()
+          .filter(take -> take.status() != Report.Status.DUPLICATE)
+          .map(Take::of)
           .toList();
     }
 
     /** Whether some of what the decisions took would come back, but not all. */
     boolean isPartial() {
-      List<Item> returned = uncancelled().stream().map(take -> Take.of(take).item()).toList();
+      List<Item> returned = returned().stream().map(Take::item).toList();
       return !returned.isEmpty()
           && !decisions.stream()
               .flatMap(one -> Objects.requireNonNull(parsed(one)).take().stream())
@@ -142,8 +157,7 @@ public final class Cancellation {
     Outbox.Span span = log.append(null, records.toList());
     List<String> others =
         standingAt(byUnit).filter(unit -> !takenBy.isEmpty() && !takenBy.contains(unit)).toList();
-    return new Cancelled(
-        taken.uncancelled().stream().map(Take::of).toList(), others, span.from(), span.to());
+    return new Cancelled(taken.returned(), others, span.from(), span.to());
   }
 
   /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
@@ -191,7 +205,7 @@ public final class Cancellation {
   }
 
   private static String describe(Taken taken) {
-    List<String> takes = taken.uncancelled().stream().map(take -> Take.of(take).text()).toList();
+    List<String> takes = taken.returned().stream().map(Take::text).toList();
     return takes.isEmpty() ? "cancelled already" : String.join(", ", takes);
   }
 
@@ -322,39 +336,41 @@ public final class Cancellation {
   private List<Report> takesOf(Report decision, CheckedRead read) throws IOException {
     Roster roster = read.proof().roster();
     long writer = decision.id().unit();
+    String spelling = decision.series().key();
+    Predicate<String> subtracts = Take.subtractsFor(spelling);
     // A cut-off may fall among its takes, and the rest are then copies in a successor's log.
-    List<String> holders =
+    List<Long> holders =
         roster.units().stream()
             .map(UnitInfo::id)
             .filter(unit -> unit == writer || roster.predecessors(unit).contains(writer))
-            .map(new Names(roster)::unit)
             .toList();
     List<Report> takes = new ArrayList<>();
     for (String text : Objects.requireNonNull(parsed(decision)).take()) {
       Keys keys = Take.parse(text).item().keys();
-      int found = takes.size();
-      for (String unit : holders) {
-        for (String start : Take.everyStartOf(decision.series().key())) {
+      int before = takes.size();
+      for (String unit : holders.stream().map(new Names(roster)::unit).toList()) {
+        for (String start : Take.everyStartOf(spelling)) {
           read.visit(
               Question.of(new Question.RequestedOn(keys.kind(), keys.text(), unit, start)),
               row -> takes.add((Report) row));
         }
       }
-      if (takes.size() == found) {
-        // Only a history lists one that is denied or excluded.
-        read.visit(
-            Question.historyOf(keys.kind(), keys.text()),
-            row -> {
-              if (row instanceof Report take
-                  && take.id().unit() == writer
-                  && Take.subtractsFor(decision.series().key()).test(take.requestId())) {
-                takes.add(take);
-              }
-            });
-      }
+      // Only a history lists one that is denied or excluded, or that a restored unit made under a
+      // spelling whose decision is a repeat.
+      boolean noneStands = takes.size() == before;
+      read.visit(
+          Question.historyOf(keys.kind(), keys.text()).where(SUBTRACTIONS),
+          row -> {
+            if (row instanceof Report take
+                && subtracts.test(take.nameOrRequestId())
+                && (take.status().stands()
+                    ? holders.contains(take.id().unit())
+                    : noneStands && take.id().unit() == writer)) {
+              takes.add(take);
+            }
+          });
     }
-    takes.removeIf(take -> take.status() == Report.Status.DUPLICATE);
-    return takes;
+    return takes.stream().distinct().toList();
   }
 
   /** Throws unless these are records of the ref and of one unit. The outbox vouches for its own. */
@@ -368,7 +384,7 @@ public final class Cancellation {
                 // A take of 0.2 has no request id.
                 && (take.requestId().isEmpty()
                     ? take.timeMillis() == decision.timeMillis()
-                    : Take.subtractsFor(decision.series().key()).test(take.requestId()))
+                    : Take.subtractsFor(decision.series().key()).test(take.nameOrRequestId()))
                 && (take.id().unit() == writer
                     || roster.predecessors(take.id().unit()).contains(writer));
     List<Report> kept =

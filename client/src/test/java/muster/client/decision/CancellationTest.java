@@ -20,6 +20,8 @@ import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CancellationTest {
   private static final Keys WATER = Keys.one("supply", "water");
@@ -165,6 +167,44 @@ class CancellationTest {
 
     assertThat(desk.cancel("T2").returned()).hasSize(2);
     requireSums(400, 493);
+  }
+
+  /** Each pair is tried both ways round, so that either take is the one that counts. */
+  @ParameterizedTest
+  @CsvSource({"Truck-2,truck-2,1", "Truck-2,TRUCK-2,2", "Truck2,truck 2,1"})
+  void soDoesAllThatARestoredUnitTookUnderAnotherSpelling(String one, String other, int counted)
+      throws IOException {
+    int truck = 0;
+    for (List<String> spellings : List.of(List.of(one, other), List.of(other, one))) {
+      for (String cancelled : spellings) {
+        for (int again : List.of(10, 12)) {
+          String number = "/" + truck++;
+          MemoryUnit unit = cluster.enrol("unit" + truck);
+          MemoryUnit restored = unit.backup();
+          unit.takes(spellings.getFirst() + number, WATER, 10);
+          unit.flush();
+          overrideWithNoHub(restored, spellings.getLast() + number, "supply:water=" + again);
+          restored.flush();
+
+          assertThat(depot.cancel(cancelled + number).returned()).hasSize(counted);
+          requireSums(400, 493);
+          assertThatThrownBy(() -> depot.cancel(cancelled + number))
+              .hasMessageContaining("cancelled already");
+        }
+      }
+    }
+  }
+
+  private static void overrideWithNoHub(MemoryUnit unit, String ref, String take)
+      throws IOException {
+    Terms terms = Terms.parse(ref, List.of(), List.of(), List.of(take), "no hub");
+    new Dispatcher(unit.folder().path(), unit)
+        .decide(
+            terms,
+            () -> {
+              throw new IOException("No link.");
+            },
+            Duration.ZERO);
   }
 
   @Test
