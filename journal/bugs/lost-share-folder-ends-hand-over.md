@@ -10,4 +10,4 @@
 
 **Test.** `ShareFilesTest.aLostFolderIsToldFromANewOne` and `ShareHandOverTest.anEmptiedHubsWordDoesNotMakeUpForASilentOne`.
 
-**Cost.** One more file. Shares that vanish while the note stays are noticed only [if the hub is running](running-hub-counts-deleted-shares.md). Otherwise they count against `f` like rot.
+**Cost.** One more file. Shares that vanish while the note stays are noticed in other ways, [while the hub runs](running-hub-counts-deleted-shares.md) and [at its start](stopped-hub-loses-shares-unnoticed.md).

@@ -38,6 +38,7 @@ public final class ShareFiles implements ShareDisk {
       Pattern.compile("[0-9a-f]{64}-[0-9a-f]{16}-[0-7][0-9a-f]{7}-[0-9a-f]{16}");
   private static final int MAX_CACHED_NAMES = 100_000;
   private static final String NOTE = "hand-over";
+  private static final int FOLDERS = 256;
 
   /** A folder that has changed so lately may change again and keep its time. */
   private static final long COARSEST_TIME_MILLIS = 2_000;
@@ -53,6 +54,10 @@ public final class ShareFiles implements ShareDisk {
 
   private interface Job<T> {
     T run() throws IOException;
+  }
+
+  private interface Step {
+    void run() throws IOException;
   }
 
   /** Opens a folder, after making it if it is absent. */
@@ -73,8 +78,13 @@ public final class ShareFiles implements ShareDisk {
   /** Shares whose names may not survive a power cut, and so must not be signed for. */
   private final Set<ShareName> unsynced = new HashSet<>();
 
+  private final ShareCount count;
   private boolean failing;
   private boolean vanished;
+  private boolean counted;
+
+  /** The last that could not be listed. A count begins there, so that it fails early. */
+  private int firstToCount;
 
   public ShareFiles(Path root) {
     this(root, FolderDisk::at);
@@ -85,6 +95,7 @@ public final class ShareFiles implements ShareDisk {
     this.root = root;
     this.drafts = root.resolve("drafts");
     this.usedMark = root.resolveSibling(root.getFileName() + ".used");
+    this.count = new ShareCount(root, folders);
   }
 
   @Override
@@ -109,9 +120,38 @@ public final class ShareFiles implements ShareDisk {
 
   @Override
   public boolean pollVanished() {
+    counted = counted || recount();
     boolean found = vanished;
     vanished = false;
+    // The old count is the only sign of a loss until the caller has noted it.
+    if (!found) {
+      tryTo(count::save);
+    }
     return found;
+  }
+
+  /** False if some folder cannot be listed just now. */
+  private boolean recount() {
+    FileTime ofRoot = timeOf(root);
+    long found = 0;
+    for (int step = 0; step < FOLDERS; step++) {
+      int folder = (firstToCount + step) % FOLDERS;
+      NavigableSet<ShareName> listing = listing(folder, ofRoot);
+      if (listing == null) {
+        firstToCount = folder;
+        return false;
+      }
+      found += listing.stream().filter(share -> !unsynced.contains(share)).count();
+    }
+    if (count.recount(found)) {
+      noteVanished(root);
+    }
+    return true;
+  }
+
+  private void noteVanished(Path folder) {
+    vanished = true;
+    warn("shares have gone from " + folder + ", and other hubs will send them again");
   }
 
   @Override
@@ -147,6 +187,10 @@ public final class ShareFiles implements ShareDisk {
 
   @Override
   public boolean delete(ShareName share) {
+    if (!Files.notExists(pathOf(share))) {
+      // At worst a failure raises a false alarm, which is no reason to keep an erased file.
+      tryTo(count::beforeDeleting);
+    }
     boolean gone =
         attempt(() -> {
           boolean deleted = Files.deleteIfExists(pathOf(share));
@@ -190,6 +234,7 @@ public final class ShareFiles implements ShareDisk {
 
   @Override
   public boolean commit(String draft, ShareName share) {
+    boolean isNew = Files.notExists(pathOf(share));
     boolean synced =
         attempt(() -> {
           try (FileChannel content =
@@ -205,6 +250,9 @@ public final class ShareFiles implements ShareDisk {
         })
             != null;
     failing = !synced;
+    if (synced && isNew) {
+      count.afterAdding();
+    }
     if (!synced) {
       // After a failed sync, what is read back says nothing of what is on the disk.
       boolean _ = delete(draft);
@@ -255,8 +303,8 @@ public final class ShareFiles implements ShareDisk {
             .map(ShareName::parse)
             .collect(Collectors.toCollection(TreeSet::new));
     if (known != null && !names.containsAll(known.names)) {
-      vanished = true;
-      warn("shares have gone from " + pathOf(folder) + ", and other hubs will send them again");
+      noteVanished(pathOf(folder));
+      counted = false;
     }
     listings.put(folder, new Listed(names, absent, settled ? modified : null));
     return names;
@@ -296,6 +344,14 @@ public final class ShareFiles implements ShareDisk {
 
   private Path pathOf(ShareName share) {
     return pathOf(folderOf(share)).resolve(share.text());
+  }
+
+  private void tryTo(Step step) {
+    var _ =
+        attempt(() -> {
+          step.run();
+          return step;
+        });
   }
 
   private <T> @Nullable T attempt(Job<T> job) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.SplittableRandom;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.proof.crypto.Hash;
@@ -63,6 +64,44 @@ class ShareFilesTest {
     assertThat(files.shares(ShareName.LEAST, 9).names()).isEmpty();
     assertThat(files.pollVanished()).isTrue();
     assertThat(files.pollVanished()).isFalse();
+    assertThat(new ShareFiles(root).pollVanished()).isFalse();
+  }
+
+  @Test
+  void aShareThatIsDeletedWhileTheHubIsStoppedIsMissedOnceAllCanBeListed() throws IOException {
+    ShareFiles before = new ShareFiles(root);
+    assertThat(commit(before)).isTrue();
+    assertThat(before.pollVanished()).isFalse();
+    assertThat(new ShareFiles(root).pollVanished()).isFalse();
+    Files.delete(root.resolve("00").resolve(NAME.text()));
+    Files.createFile(root.resolve("7f"));
+
+    ShareFiles files = new ShareFiles(root);
+    assertThat(files.pollVanished()).isFalse();
+    assertThat(commit(files)).isTrue();
+    Files.delete(root.resolve("7f"));
+
+    assertThat(files.pollVanished()).isTrue();
+    assertThat(files.pollVanished()).isFalse();
+    assertThat(new ShareFiles(root).pollVanished()).isFalse();
+  }
+
+  @Test
+  void aKillAfterTheHubsOwnChangesIsNoLoss() {
+    for (long seed = 0; seed < 20; seed++) {
+      Path shares = root.resolve("hub" + seed);
+      SplittableRandom random = new SplittableRandom(seed);
+      ShareFiles files = new ShareFiles(shares);
+      for (int step = 0; step < 20; step++) {
+        ShareName name = new ShareName(Hash.ZERO, random.nextInt(2), 0, 0);
+        switch (random.nextInt(4)) {
+          case 0 -> assertThat(files.append("d", new byte[1]) && files.commit("d", name)).isTrue();
+          case 1 -> files.delete(name);
+          case 2 -> files = new ShareFiles(shares);
+          default -> assertThat(files.pollVanished()).as("seed %d", seed).isFalse();
+        }
+      }
+    }
   }
 
   @Test

@@ -22,7 +22,10 @@ public interface ShareDisk {
   /** The same, as far as the last name of one file. */
   Listing shares(ShareName after, Hash lastFile, int limit);
 
-  /** Whether, since the last call, a share has been found gone that this hub did not delete. */
+  /**
+   * Whether, since the last call, a share has been found gone that this hub did not delete. It may
+   * have gone before the start.
+   */
   boolean pollVanished();
 
   /**
