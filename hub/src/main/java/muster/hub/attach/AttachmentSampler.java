@@ -10,7 +10,6 @@ import muster.client.read.Availability;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.ShareSample;
 import muster.protocol.share.Attached;
-import muster.protocol.stripe.Grid;
 import org.jspecify.annotations.Nullable;
 
 /** Samples some of the attachments of which this hub has a share. */
@@ -50,9 +49,10 @@ public record AttachmentSampler(AttachmentLoop loop) {
     }
     String verdict = Availability.AVAILABLE;
     if (!result.available()) {
-      Grid rebuilt =
-          loop.<Grid>ask((node, answer) -> node.read(result.coding(), result.stripe(), answer));
-      verdict = rebuilt == null ? Availability.UNAVAILABLE : Availability.AT_RISK;
+      Boolean lost =
+          loop.<Boolean>ask(
+              (node, answer) -> node.isLost(result.coding(), result.stripe(), answer));
+      verdict = Boolean.TRUE.equals(lost) ? Availability.UNAVAILABLE : Availability.AT_RISK;
     }
     return new Availability.OfAttachment(
         unit,

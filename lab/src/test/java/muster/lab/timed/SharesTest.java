@@ -206,6 +206,32 @@ class SharesTest {
   }
 
   @Test
+  void aFileIsShownLostOnlyIfItsHoldersAnswer() {
+    Attached photo = cluster.attach(300_000);
+    cluster.saveAll();
+    cluster.run(10);
+    ShareCluster.Member hub = cluster.hubs.getLast();
+    AttachmentNode.Found found = Objects.requireNonNull(cluster.find(hub, photo));
+    List<ShareCluster.Member> others = cluster.hubs.subList(0, cluster.hubs.size() - 1);
+    Supplier<Boolean> isLost =
+        () -> {
+          hub.start();
+          return cluster.<Boolean>await(then -> hub.node().isLost(found.coding(), 0, then));
+        };
+    assertThat(isLost.get()).isFalse();
+
+    others.forEach(other -> other.lie = _ -> null);
+    assertThat(isLost.get()).isFalse();
+    others.forEach(ShareCluster.Member::crash);
+    assertThat(isLost.get()).isFalse();
+
+    others.forEach(other -> other.lie = message -> message);
+    others.forEach(ShareCluster.Member::destroy);
+    cluster.startAll();
+    assertThat(isLost.get()).isTrue();
+  }
+
+  @Test
   void oneUnitsFilesLeaveRoomForAnothersAcrossRestarts() {
     cluster.hubs.forEach(hub -> hub.capacityBytes = (64 << 20) + 1_000_000);
     do {

@@ -200,6 +200,11 @@ public final class AttachmentNode {
     supply.rebuild(coding, stripe, then);
   }
 
+  /** Whether a stripe is shown to be beyond rebuilding. A hub's silence shows nothing. */
+  public void isLost(Coding coding, int stripe, Consumer<? super Boolean> then) {
+    supply.isLost(coding, stripe, then);
+  }
+
   /** The file must not be empty. */
   public void sample(Found found, Consumer<? super ShareSample.Result> then) {
     new ShareSample(context, found.coding(), found.signers(), then).advance();

@@ -51,6 +51,7 @@ final class ShareContext {
   private final Set<PeersRequest> unanswered = new LinkedHashSet<>();
   private final Queue<Runnable> steps = new ArrayDeque<>();
   private final Consumer<AttachmentMessage> toSelf;
+  private long lapses;
 
   ShareContext(AttachmentNode.Setup setup, Roster roster, Consumer<AttachmentMessage> toSelf) {
     this.host = setup.host();
@@ -147,9 +148,15 @@ final class ShareContext {
       OpenRequest request = all.next();
       if (millis >= request.dueMillis || cutOff.test(request.hub)) {
         all.remove();
+        lapses += request.hub == self ? 0 : 1;
         later(() -> request.then.accept(null));
       }
     }
+  }
+
+  /** How many requests to other hubs have ended with no answer. */
+  long lapses() {
+    return lapses;
   }
 
   /** Runs at the first tick after so long. */

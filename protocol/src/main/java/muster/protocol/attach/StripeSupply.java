@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import muster.proof.cache.BoundedCache;
+import muster.proof.roster.Quorum;
 import muster.protocol.share.Coding;
 import muster.protocol.share.ShareName;
 import muster.protocol.stripe.Grid;
@@ -30,6 +31,10 @@ final class StripeSupply {
   private static final long HEDGE_MILLIS = 1_500;
 
   private record Key(ShareName name, int stripe) {}
+
+  private interface Waiter {
+    void accept(@Nullable Grid grid, boolean lost);
+  }
 
   private final ShareContext context;
   private final BoundedCache<Key, Grid> recent =
@@ -88,10 +93,19 @@ final class StripeSupply {
 
   /** Rebuilds a stripe of a certified coding, or gives null. */
   void rebuild(Coding coding, int stripe, Consumer<@Nullable Grid> then) {
+    gather(coding, stripe, (grid, _) -> then.accept(grid));
+  }
+
+  /** Says whether a rebuild fails although enough hubs are in reach, and all of them answer. */
+  void isLost(Coding coding, int stripe, Consumer<? super Boolean> then) {
+    gather(coding, stripe, (_, lost) -> then.accept(lost));
+  }
+
+  private void gather(Coding coding, int stripe, Waiter then) {
     Key key = new Key(coding.name(), stripe);
     Grid known = recent.get(key);
     if (known != null || waiting >= MAX_WAITING) {
-      context.later(() -> then.accept(known));
+      context.later(() -> then.accept(known, false));
     } else {
       waiting++;
       gatherings.computeIfAbsent(key, _ -> new Gathering(key, coding)).waiters.add(then);
@@ -106,9 +120,10 @@ final class StripeSupply {
   private final class Gathering {
     final Key key;
     final Coding coding;
-    final List<Consumer<@Nullable Grid>> waiters = new ArrayList<>();
+    final List<Waiter> waiters = new ArrayList<>();
     final Map<Integer, byte[]> columns = new TreeMap<>();
     final Set<Integer> asked = new HashSet<>();
+    final long lapsesBefore = context.lapses();
     int answers;
     long hedgeAtMillis = Long.MIN_VALUE;
 
@@ -164,7 +179,12 @@ final class StripeSupply {
     void end(@Nullable Grid grid) {
       gatherings.remove(key);
       waiting -= waiters.size();
-      waiters.forEach(waiter -> context.later(() -> waiter.accept(grid)));
+      Quorum quorum = context.roster.quorum();
+      boolean lost =
+          grid == null
+              && context.lapses() == lapsesBefore
+              && asked.stream().filter(quorum::contains).count() >= quorum.witnesses();
+      waiters.forEach(waiter -> context.later(() -> waiter.accept(grid, lost)));
       waiters.clear();
       columns.clear();
       tick();
