@@ -21,6 +21,8 @@ CI runs some 35 JVMs at once, each with real hubs, and one chance failure refuse
 | A meter's few seconds fall inside a stall | `oneHubAmongStandIns…` | | The run lasts 4, 16 and then 64 s, until the meter has seen work. Each must exit with 0 |
 | Something must not finish in time | | `QueryFormatsTest` with `--fresh=0`; a reader that must not leave a slow hub | The hub is cut off; the other hubs are held |
 | The default `--fresh` of 5 s; a count of decisions in a fixed time | | `count`, `decide` and `resolve`; `FloodedHubsTest` | They get 60 s. The flood goes on until five decisions have begun |
+| A hub takes over 30 s late | `GivenUpLogTest` | | [A later inventory replaces one that names damage](bugs/take-over-waits-for-old-inventories.md) |
+| A fetch or an ingest meets a late peer | | `AttachmentsTest` | It runs again only if it says that something was late. Running it again after any failure hid wrong answers |
 | A sample is at risk while a peer is late | | `SampleTest` | It waits for a verdict that is not |
 | A guard against hangs of one to five minutes | | Classes with their own `@Timeout` | All have the suite's 15 minutes |
 | A port that the system may give away between two binds | | `PortTest` | It takes one from below that range |
@@ -37,5 +39,3 @@ CI runs some 35 JVMs at once, each with real hubs, and one chance failure refuse
 Status: open
 
 - A stall of more than about 25 s outlasts the rigs' `max_age` and a reader's timeout. A stall of the disk alone was not tried.
-- With one slow hub, hubs that have given up a rotten log often take over some 30 s later, and not within a second. Their newest inventories have no gaps.
-  The suspect is `Coverage`, which takes each hub's oldest. `GivenUpLogTest` waits it out.

@@ -71,7 +71,7 @@ class GivenUpLogTest extends OnAFreshCluster {
       assertThatThrownBy(() -> log.read(1, 2, 1)).isInstanceOf(DamagedException.class);
     }
     site.sign("set", "--force", "--give-up").exitedWith(0);
-    // Hubs wait max_age for a copy, and may need as long again to take over.
+    // Hubs wait max_age for a copy.
     muster("roster", "submit", site.dir("h0"), site.change, "--wait=10m").exitedWith(0);
     long unit = site.view("h0").roster().unitNamed("u0").id();
     for (String hub : HUBS) {

@@ -48,6 +48,32 @@ class DeclaredLossTest {
     assertThat(stage.total(2)).isEqualTo(1 + 2 + 3 + 4 + 4);
   }
 
+  @Test
+  void hubsTakeOverOnceTheirDamageEndsThoughEarlierInventoriesNameIt() {
+    List<FieldRecord> rotten = stage.add(unit, 7);
+    stage.settle();
+    unit.cutPower();
+    List<SimHub> hubs = stage.world.hubs;
+    hubs.forEach(stage.world::harm);
+    hubs.forEach(SimHub::cutPower);
+    hubs.forEach(SimHub::start);
+    stage.run(100);
+    hubs.forEach(hub -> hub.rot(rotten.getFirst()));
+    hubs.forEach(SimHub::scrub);
+
+    SimAuthority authority = stage.world.authority;
+    authority.changeHubs(new ChangeHubs(List.of(), List.of(), 1, 0, true));
+    authority.submit(authority.roster(), stage.hub(0));
+    stage.run(2_000);
+    assertThat(hubs).allMatch(hub -> hub.view().damaged());
+    Run backup = new StolenUnit(stage.world, unit).run(Peaks.EMPTY, rotten);
+    hubs.forEach(hub -> hub.handle(new Event.Ingest(stage.world.nextNumber(), backup)));
+    stage.until(() -> hubs.stream().noneMatch(hub -> hub.view().damaged()));
+    stage.run(1_500);
+
+    assertThat(hubs).allMatch(hub -> hub.view().standing().settledEpoch() == 1);
+  }
+
   /** Returns the records that were left behind. */
   private List<FieldRecord> writeAfterTheLoss(long keptBytes) {
     unit.cutPower();

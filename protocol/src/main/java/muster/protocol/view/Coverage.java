@@ -178,18 +178,26 @@ public final class Coverage {
     return cutOff != null && held.holds(cutOff);
   }
 
+  /** One that names damage gives way to a later one that names less, and has no other gap. */
   private void takeOldest(WitnessLog log, Predicate<ReceivedInventory> admitted) {
+    ReceivedInventory best = null;
+    BitSet bestGaps = NO_GAPS;
     for (ReceivedInventory received : log.inventories()) {
-      BitSet gaps = admitted.test(received) ? received.gaps(held) : null;
-      if (gaps != null) {
-        if (gaps.isEmpty()) {
-          whole.add(received);
-        } else {
-          partial.add(received);
-          partialGaps.add(gaps);
-        }
+      boolean mayBeBetter =
+          best == null || received.standing().damaged().size() < best.standing().damaged().size();
+      BitSet gaps = mayBeBetter && admitted.test(received) ? received.gaps(held) : null;
+      if (gaps != null && gaps.isEmpty()) {
+        whole.add(received);
         return;
       }
+      if (gaps != null && (best == null || gaps.stream().allMatch(bestGaps::get))) {
+        best = received;
+        bestGaps = gaps;
+      }
+    }
+    if (best != null) {
+      partial.add(best);
+      partialGaps.add(bestGaps);
     }
   }
 }
