@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import muster.cli.read.RunningCluster;
 import muster.client.read.HubClient;
@@ -27,6 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AttachmentsTest extends OnAFreshCluster {
   private static final String REPORT =
       "{'kind':'road','key':'R1','op':'set','value':'closed','attach':[%s]}";
+
+  /** What commands say when a peer or a disk has not answered in time. */
+  private static final Pattern LATE =
+      Pattern.compile(
+          "a hub did not answer|hubs gave their shares|busy with attachments|only just found"
+              + "|too few hubs|hub has no record that names|copy is provisional|NOT SAVED:");
 
   @Test
   void aPhotoIsListedAndFetchedAtAnyHubByTokensOfItsKind() throws Exception {
@@ -46,20 +53,21 @@ class AttachmentsTest extends OnAFreshCluster {
         .isEqualTo(
             "{\"sha256\":\"%s\",\"size\":3000000,\"type\":\"image/jpeg\"}"
                 .formatted(hashOf(photo)));
-    eventually(
-        () -> muster("sample", site.dir("h1")).out(),
-        out -> out.contains("attachment of u0 seq 0: available"));
-    untilDone("fetch", site.dir("h2"), hashOf(photo));
+    // A hub samples only its own shares, and two hubs' save a file.
+    String sampled =
+        eventually(
+            () -> muster("sample", site.dir("h1")).out(),
+            out -> out.contains("of u0 seq 0: ") && !out.contains("of u0 seq 0: at_risk"));
+    assertThat(sampled).contains("attachment of u0 seq 0: available");
+    inTime("fetch", site.dir("h2"), hashOf(photo)).exitedWith(0);
     muster("fetch", site.dir("h2"), Hash.ZERO).exitedWith(3);
 
     site.stop("h0");
+    site.total("h2");
     assertFetched(token("road"), photo);
     Path refused = root.resolve("refused");
-    Path token = token("supply");
-    eventually(
-            () -> muster("fetch", token, hashOf(photo), "-o", refused),
-            ran -> ran.exitCode() == 0 || ran.err().contains("another kind"))
-        .exitedWith(1);
+    assertThat(inTime("fetch", token("supply"), hashOf(photo), "-o", refused).exitedWith(1).err())
+        .contains("another kind");
     assertThat(refused).doesNotExist();
   }
 
@@ -90,7 +98,7 @@ class AttachmentsTest extends OnAFreshCluster {
     enrolSuccessor();
 
     muster("carry", site.dir("copy"), site.dir("new"), "--wait=60s").exitedWith(0);
-    assertFetched(site.dir("h1"), photo);
+    assertFetched("h1", photo);
   }
 
   @Test
@@ -105,7 +113,7 @@ class AttachmentsTest extends OnAFreshCluster {
     assertThat(muster("carry", site.dir("u0"), site.dir("new"), "--wait=60s").exitedWith(1).err())
         .contains("NOT CARRIED", "" + hashOf(rotten));
 
-    assertFetched(site.dir("h1"), sound);
+    assertFetched("h1", sound);
   }
 
   private void enrolSuccessor() throws IOException {
@@ -132,7 +140,7 @@ class AttachmentsTest extends OnAFreshCluster {
 
     Files.move(site.dir("u0").resolve("data"), root.resolve("aside"));
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
-    untilDone("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2"));
+    inTime("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2")).exitedWith(0);
     assertThat(root.resolve("3.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
   }
 
@@ -144,7 +152,7 @@ class AttachmentsTest extends OnAFreshCluster {
     site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
 
     muster("carry", site.dir("clone"), "--wait=60s").exitedWith(0);
-    assertFetched(site.dir("h1"), photo);
+    assertFetched("h1", photo);
   }
 
   @Test
@@ -157,11 +165,11 @@ class AttachmentsTest extends OnAFreshCluster {
     Path alone = Files.copy(root.resolve("stick"), root.resolve("alone"));
     assertThat(muster("ingest", site.dir("h0"), alone).exitedWith(3).err())
         .contains("neither saved nor in");
-    untilDone("ingest", site.dir("h0"), root.resolve("stick"));
-    untilDone("ingest", site.dir("h1"), root.resolve("stick"));
+    inTime("ingest", site.dir("h0"), root.resolve("stick")).exitedWith(0);
+    inTime("ingest", site.dir("h1"), root.resolve("stick")).exitedWith(0);
 
     site.total("h2");
-    untilDone("export", site.dir("h2"), "-o", root.resolve("backup"));
+    inTime("export", site.dir("h2"), "-o", root.resolve("backup")).exitedWith(0);
     assertThat(root.resolve("backup.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
   }
 
@@ -189,7 +197,7 @@ class AttachmentsTest extends OnAFreshCluster {
     eventually(() -> site.submit("h3").json(), now -> now.path("handed_over").asBoolean());
     eventually(() -> HubClient.open(site.dir("h0")).status(), HubStatus::safeToStop);
     site.stop("h0", "h1", "h2", "h3");
-    assertFetched(site.dir("h5"), photo);
+    assertFetched("h5", photo);
   }
 
   @ParameterizedTest
@@ -215,7 +223,7 @@ class AttachmentsTest extends OnAFreshCluster {
     attach("u0", "60s", photo("road.jpg", 500)).exitedWith(0);
     Path early = root.resolve("early");
     site.total("h3");
-    untilDone("export", site.dir("h3"), "-o", early);
+    inTime("export", site.dir("h3"), "-o", early).exitedWith(0);
     attach("u0", "60s", photo).exitedWith(0);
     site.total("h3");
     site.sign("add", site.csv(List.of(keptHubs.split(",")))).exitedWith(0);
@@ -241,11 +249,11 @@ class AttachmentsTest extends OnAFreshCluster {
         .contains("The export lacks records");
 
     Path export = root.resolve("undone");
-    untilDone("export", site.dir("h3"), "-o", export);
+    inTime("export", site.dir("h3"), "-o", export).exitedWith(0);
     site.stop("h3", "h4");
     site.sign("resolve-fork", "--seen", export, "--keep", kept, "--force").exitedWith(0);
-    untilDone("ingest", site.dir("h0"), site.change);
-    untilDone("ingest", site.dir("h0"), export);
+    inTime("ingest", site.dir("h0"), site.change).exitedWith(0);
+    inTime("ingest", site.dir("h0"), export).exitedWith(0);
     assertFetched(site.dir("h0"), photo);
   }
 
@@ -270,7 +278,7 @@ class AttachmentsTest extends OnAFreshCluster {
     freeBytes.set(1L << 40);
     eventually(last::status, HubStatus::safeToStop);
     site.stop("h0");
-    assertFetched(site.dir("h2"), photo);
+    assertFetched("h2", photo);
   }
 
   @Test
@@ -320,7 +328,7 @@ class AttachmentsTest extends OnAFreshCluster {
                 .toArray(String[]::new))
         .exitedWith(0);
 
-    assertFetched(site.dir("h1"), empty);
+    assertFetched("h1", empty);
   }
 
   private RunningCluster.Ran attach(String unit, String wait, Path file) throws IOException {
@@ -339,14 +347,22 @@ class AttachmentsTest extends OnAFreshCluster {
     return root.resolve(kind);
   }
 
-  private void assertFetched(Path hub, Path photo) throws Exception {
-    untilDone("fetch", hub, hashOf(photo), "-o", root.resolve("fetched"));
+  private void assertFetched(String hub, Path photo) throws Exception {
+    // A hub that gives a fresh answer hears a holder of each saved file.
+    site.total(hub);
+    assertFetched(site.dir(hub), photo);
+  }
+
+  private void assertFetched(Path access, Path photo) throws Exception {
+    inTime("fetch", access, hashOf(photo), "-o", root.resolve("fetched")).exitedWith(0);
     assertThat(root.resolve("fetched")).hasSameBinaryContentAs(photo);
   }
 
-  /** A hub that a stalled peer has not answered in time tells its user to try again. */
-  private static void untilDone(Object... command) throws Exception {
-    eventually(() -> muster(command), ran -> ran.exitCode() == 0);
+  /** The first run that does not end in a timeout. Any other failure stands. */
+  private static RunningCluster.Ran inTime(Object... command) throws Exception {
+    return eventually(
+        () -> muster(command),
+        ran -> ran.exitCode() == 0 || !LATE.matcher(ran.out() + ran.err()).find());
   }
 
   private static Hash hashOf(Path file) throws IOException {
