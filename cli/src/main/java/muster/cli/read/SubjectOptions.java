@@ -47,7 +47,7 @@ final class SubjectOptions {
 
   @Option(
       names = "--contested",
-      description = "List contested keys, of one kind or all, each with two reports that disagree.")
+      description = "List contested keys, of one kind or all, each with its latest reports.")
   private boolean contested;
 
   @Mixin private FilterOptions narrowing;

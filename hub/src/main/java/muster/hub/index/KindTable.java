@@ -100,10 +100,10 @@ final class KindTable implements ColumnRows {
   private int alikeCount;
   private int added;
   private volatile byte @Nullable [] onlyKind;
-  private volatile Extent extent = new Extent(0, 0, 0);
+  private volatile Extent extent = new Extent(0, 0, 0, 0);
 
-  /** How many rows, opaque series and series that share a fold may be read. */
-  record Extent(int rows, int opaque, int alike) {}
+  /** How many rows, series, opaque series and series that share a fold may be read. */
+  record Extent(int rows, int series, int opaque, int alike) {}
 
   KindTable(ColumnSpace space, Map<Long, IndexedLog> logs) {
     this.logs = logs;
@@ -285,7 +285,7 @@ final class KindTable implements ColumnRows {
 
   /** Lets readers see all rows, which must be filled. */
   void publish() {
-    extent = new Extent(added, opaqueCount, alikeCount);
+    extent = new Extent(added, numbers.count(), opaqueCount, alikeCount);
   }
 
   Extent extent() {

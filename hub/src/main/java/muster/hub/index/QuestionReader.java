@@ -91,6 +91,9 @@ final class QuestionReader implements RowSource {
       var _ =
           numbers.allMatch(number -> {
             source.pace();
+            if (!scan.settle(number, view)) {
+              return true;
+            }
             Series series = IndexKeys.parse(table.name(number));
             boolean undecided = scan.undecided().get(number);
             IndexedRows.DoubtSearch search =

@@ -106,6 +106,10 @@ final class RowStates {
     return extent.rows();
   }
 
+  int series() {
+    return extent.series();
+  }
+
   /** See {@link KindTable#opaque}. */
   BitSet opaque(boolean history) {
     return history ? table.opaque(extent, true) : opaque;

@@ -177,7 +177,7 @@ final class TableLoader {
         }
       }
     }
-    KindTable.Extent all = new KindTable.Extent(table.added(), 0, 0);
+    KindTable.Extent all = new KindTable.Extent(table.added(), 0, 0, 0);
     flags.forEach((number, slots) -> {
       table.flagSeries(number);
       flag(
@@ -258,7 +258,7 @@ final class TableLoader {
     int number = table.numberOf(series);
     if (relations.hasFlags(series)) {
       table.flagSeries(number);
-      for (int row = table.last(number, new KindTable.Extent(savedRows, 0, 0));
+      for (int row = table.last(number, new KindTable.Extent(savedRows, 0, 0, 0));
           row != KindTable.NO_ROW;
           row = table.previous(row)) {
         flagAgain(row, series, relations);

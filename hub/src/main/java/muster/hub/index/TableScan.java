@@ -12,6 +12,7 @@ import muster.proof.log.Op;
 import muster.proof.merge.DoubtedKey;
 import muster.proof.merge.FileCarriers;
 import muster.proof.merge.Filter;
+import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.RowCounter;
 import muster.proof.merge.RowSource;
@@ -32,6 +33,9 @@ final class TableScan {
   private final byte[] prefix;
   private final boolean wantsAll;
   private final long afterMillis;
+
+  /** Whether each series is judged only when the page comes to it. */
+  private final boolean defers;
 
   private final BitSet matching = new BitSet();
 
@@ -57,6 +61,12 @@ final class TableScan {
     prefix = query.keys().exact() ? Arrays.copyOf(start, start.length + 1) : start;
     wantsAll = table.hasOnly(prefix);
     afterMillis = Objects.requireNonNullElse(query.filter().afterMillis(), Long.MIN_VALUE);
+    // A later page needs no counts. Putting the names in order must cost less than the rows do.
+    long sorts = Math.ceilDiv(states.series(), Math.max(query.page().limit(), Page.FIRST.limit()));
+    defers =
+        query.filter().contested()
+            && query.page().after() != null
+            && 2 * sorts * states.series() <= states.rows();
   }
 
   void run() {
@@ -69,6 +79,10 @@ final class TableScan {
                     ? whole
                     : undecided)
                 .set(series));
+    if (defers) {
+      IntStream.range(0, states.series()).filter(this::isWanted).forEach(matching::set);
+      return;
+    }
     for (int start = 0; start < states.rows(); start += KindTable.ZONE_ROWS) {
       if (table.newestIn(start / KindTable.ZONE_ROWS) >= afterMillis) {
         source.pace();
@@ -84,6 +98,19 @@ final class TableScan {
   /** The series that may have a matching row. */
   BitSet matching() {
     return matching;
+  }
+
+  /** Call it for each of them before it is read. False if it has no match after all. */
+  boolean settle(int series, StoreView view) {
+    if (!defers) {
+      return true;
+    }
+    matching.clear(series);
+    states.rowsOf(series).forEach(row -> scan(row, row + 1));
+    if (whole.get(series)) {
+      judgeWhole(series, view);
+    }
+    return matching.get(series) || undecided.get(series);
   }
 
   /** Those of them that it has not counted. */

@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -327,6 +328,39 @@ class KindTablesTest {
         assertThat(at.merge(query).results()).hasSize(absent ? 0 : rows);
         IndexTest.assertPagesMatch(index, query, at, "");
       }
+    }
+  }
+
+  @Test
+  void aLaterPageOfContestedKeysLooksOnlyAtItsOwn() {
+    int keys = 200;
+    // Every third key has reports that agree.
+    IntFunction<List<FieldRecord>> log =
+        unit ->
+            IntStream.range(0, 10 * keys)
+                .mapToObj(i ->
+                    record(KIND.kind(), "c" + i % keys, Op.SET, i, i % keys % 3 * unit + ""))
+                .toList();
+    RandomLogs.Cut all = logs.of(IntStream.range(0, 4).mapToObj(log).toList());
+    Function<Page, Query> contested =
+        page -> new Query.Select(KIND, false, Filter.NONE.onlyContested(), null, page);
+    try (Index index = new Index(new MemoryHome())) {
+      IndexTest.catchUp(index, logs.holdings(all));
+      IndexTest.assertPagesMatch(index, contested.apply(Page.first(8)), all, "");
+      Query second =
+          contested.apply(new Page(8, false, all.merge(contested.apply(Page.first(8))).next()));
+
+      AtomicInteger steps = new AtomicInteger();
+      Answer answer =
+          index.read(
+              all.frontier(),
+              all.roster(),
+              source ->
+                  new Lookup(second, source.answering(second).pacedBy(steps::incrementAndGet))
+                      .answer());
+
+      assertThat(answer).isEqualTo(all.merge(second));
+      assertThat(steps).hasValueBetween(1, keys / 4);
     }
   }
 

@@ -42,6 +42,10 @@ public final class SeriesNumbers {
     slots = new IntColumn(space);
   }
 
+  public int count() {
+    return count;
+  }
+
   public byte[] name(int number) {
     return pool.get(addresses.get(number));
   }
