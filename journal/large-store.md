@@ -125,8 +125,8 @@ against the smaller size. The load of the machine also differed, so 55 µs again
 
 The first run ended with a timeout in `muster query --contested`. The kind's table had been saved at 28 million records, and had to take in the rest.
 `large-store` now asks once with a long timeout, and reports that wait apart. That changes the method only: a user's first command can still time out.
-With the table made, the command took over eight minutes. Unlike 0.3 it asks for every report of each key. That is the likely
-cause, since the same keys with two reports each take a quarter of a second, but it was not profiled.
+With the table made, the command took over eight minutes. Unlike 0.3 it asks for every report of each key. The hub also
+[went through the whole kind for each page](bugs/contested-list-takes-minutes.md).
 
 The third run, at a load average over 100, was stopped by a time limit near the end of its questions. They took up to twice as long as in the second: 266 ms for the count, and 34 and 48 ms
 for the latest reports and the roads.

@@ -140,7 +140,8 @@ class AttachmentsTest extends OnAFreshCluster {
 
     Files.move(site.dir("u0").resolve("data"), root.resolve("aside"));
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
-    inTime("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2")).exitedWith(0);
+    inTime("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2"))
+        .exitedWith(0);
     assertThat(root.resolve("3.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
   }
 

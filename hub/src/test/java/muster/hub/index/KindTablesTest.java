@@ -25,7 +25,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -338,8 +337,8 @@ class KindTablesTest {
     IntFunction<List<FieldRecord>> log =
         unit ->
             IntStream.range(0, 10 * keys)
-                .mapToObj(i ->
-                    record(KIND.kind(), "c" + i % keys, Op.SET, i, i % keys % 3 * unit + ""))
+                .mapToObj(
+                    i -> record(KIND.kind(), "c" + i % keys, Op.SET, i, i % keys % 3 * unit + ""))
                 .toList();
     RandomLogs.Cut all = logs.of(IntStream.range(0, 4).mapToObj(log).toList());
     Function<Page, Query> contested =
