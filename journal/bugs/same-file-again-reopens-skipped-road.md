@@ -8,6 +8,6 @@ Status: fixed, before any release
 
 **Cause.** A file with the same cells as the last was taken for a statement that all are true now.
 
-**Fix.** That holds only if the last version left nothing out. Asking whether the file had been saved since would have mended the script, but a job that writes the file anew each hour would still have reopened the road.
+**Fix.** That does not hold for the rows that the last version left out. At first it held for none of such a file, which [dropped a closure](road-cannot-close-again-after-skip.md). Asking whether the file had been saved since would have mended the script, but a job that writes the file anew each hour would still have reopened the road.
 
 **Test.** `ImportedReportsTest.aFileWithASkippedRowIsRefusedAgainWithoutThatOption`. **Cost.** To make such a row count again takes `--older keep`.

@@ -44,6 +44,12 @@ final class UnchangedRows implements Closeable {
   private long oldestMillis = Long.MAX_VALUE;
   private boolean mayLackReports;
 
+  /**
+   * The only reason to save the same cells again is that they are true now, but for those that were
+   * left out as stale.
+   */
+  private boolean confirms;
+
   /** Since when the file may have had a report of which no earlier row can be read. */
   private long unreadableMillis = Long.MAX_VALUE;
 
@@ -79,8 +85,15 @@ final class UnchangedRows implements Closeable {
     if (versions.isEmpty()) {
       return;
     }
-    Set<String> sheets = versions.stream().map(KnownImport::sheet).collect(Collectors.toSet());
     KnownImport last = versions.getLast();
+    confirms =
+        rows.description().reportsAsSaved()
+            && rows.areThoseOf(last)
+            && rows.description().cells() == last.about().cells();
+    if (confirms && last.about().leftOut() == 0) {
+      return;
+    }
+    Set<String> sheets = versions.stream().map(KnownImport::sheet).collect(Collectors.toSet());
     Set<Hash> lastParts = LastVersion.partsOf(last, own);
     long[] unseen = {last.about().written()};
     KeptOpener opener = own.opener();
@@ -113,7 +126,7 @@ final class UnchangedRows implements Closeable {
     if (hub != null && (unseen[0] > 0 || leftSomeOut)) {
       hub.visitHistory(Keys.all(request.kind), report -> take.accept(report.toRecord()));
     }
-    if (request.op == Op.SET && (leftSomeOut || (hub == null && unseen[0] > 0))) {
+    if (request.op == Op.SET && (leftSomeOut || (hub == null && unseen[0] > 0 && !confirms))) {
       unreadableMillis = leftSomeOut ? Long.MIN_VALUE : last.about().firstMillis();
     }
     unread = sorted.iterator();
@@ -143,6 +156,9 @@ final class UnchangedRows implements Closeable {
     if (earlier == null || !earlier.key().equals(row.key())) {
       return new Age(unreadableMillis, false);
     }
+    if (confirms && !earlier.has(OLDER_REPORT)) {
+      return Age.NEW;
+    }
     boolean mayBeSame =
         earlier.has(UNREADABLE) || earlier.cells() == CheckedRows.fingerprintOf(row);
     long sinceMillis = mayBeSame ? earlier.timeMillis() : Long.MAX_VALUE;
@@ -163,25 +179,15 @@ final class UnchangedRows implements Closeable {
       return List.of();
     }
     KnownImport replaced = plan.replaced();
-    List<KnownImport> versions =
-        known.all().stream()
-            .filter(one ->
-                !one.old() && one.kind().equals(request.kind) && one.about().op() == about.op())
-            .filter(one ->
-                one.sheet().equals(plan.sheet())
-                    || (replaced != null && one.sheet().equals(replaced.sheet()))
-                    || (!one.hasGivenName() && one.about().path().equals(about.path())))
-            .sorted(Comparator.comparingLong(KnownImport::timeMillis))
-            .toList();
-    // The only reason to save the same cells again is that they are true now, unless some were
-    // known to be stale.
-    boolean confirms =
-        about.reportsAsSaved()
-            && !versions.isEmpty()
-            && versions.getLast().about().leftOut() == 0
-            && rows.areThoseOf(versions.getLast())
-            && about.cells() == versions.getLast().about().cells();
-    return confirms ? List.of() : versions;
+    return known.all().stream()
+        .filter(
+            one -> !one.old() && one.kind().equals(request.kind) && one.about().op() == about.op())
+        .filter(one ->
+            one.sheet().equals(plan.sheet())
+                || (replaced != null && one.sheet().equals(replaced.sheet()))
+                || (!one.hasGivenName() && one.about().path().equals(about.path())))
+        .sorted(Comparator.comparingLong(KnownImport::timeMillis))
+        .toList();
   }
 
   private static TableRow toCompare(FieldRecord record, int tag, KeptOpener opener) {

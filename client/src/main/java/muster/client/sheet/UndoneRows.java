@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * doubt, unless a name from a column shows that it has taken the row in.
  */
 final class UndoneRows {
+  private static final Comparator<TableRow> BY_NAME = Comparator.comparing(TableRow::name);
   private static final Comparator<TableRow> BY_KEY_AND_AMOUNT =
       Comparator.comparing(TableRow::key).thenComparing(TableRow::value);
 
@@ -39,13 +40,13 @@ final class UndoneRows {
           || (one.hasGivenName() && request.sheet != null)) {
         continue;
       }
-      boolean alike =
-          its.path().equals(about.path())
-              || !Collections.disjoint(its.someRows(), about.someRows());
+      boolean samePath = its.path().equals(about.path());
+      boolean sampled = !Collections.disjoint(its.someRows(), about.someRows());
       // An import of a protected kind has no sample, but its keys and amounts can be read.
       boolean unsampled = its.someRows().isEmpty() || about.someRows().isEmpty();
-      KnownImport latest = alike || unsampled ? known.latestOf(one) : null;
+      KnownImport latest = samePath || sampled || unsampled ? known.latestOf(one) : null;
       if (latest != null && latest.undoes() && sheets.add(one.sheet())) {
+        boolean alike = sampled || (samePath && !isFollowed(one, latest, known));
         try (RowSorts sorts = new RowSorts(own.unit().path())) {
           LastVersion version = LastVersion.of(one, List.of(one), own);
           take(EarlierRows.read(version, own, hub, sorts), alike, sorts);
@@ -63,8 +64,19 @@ final class UndoneRows {
     return Math.min(unreadMillis, gone.oldestMillisFor(row));
   }
 
+  /** Whether its path has since had a file that stands, and so says no more about later ones. */
+  private static boolean isFollowed(KnownImport undone, KnownImport undo, KnownImports known) {
+    return known.standing().stream()
+        .anyMatch(next ->
+            next.kind().equals(undone.kind())
+                && next.about().path().equals(undone.about().path())
+                && next.timeMillis() >= undo.timeMillis());
+  }
+
   private void take(EarlierRows undone, boolean alike, RowSorts sorts) throws IOException {
-    if (!alike && !sharesRow(both(undone, sorts, BY_KEY_AND_AMOUNT))) {
+    boolean byName = undone.last().about().byName() && file.description().byName();
+    Comparator<TableRow> sameRow = byName ? BY_NAME : BY_KEY_AND_AMOUNT;
+    if (!alike && !sharesRow(both(undone, sorts, sameRow), sameRow)) {
       return;
     }
     any = true;
@@ -72,9 +84,7 @@ final class UndoneRows {
       unreadMillis = Math.min(unreadMillis, undone.last().oldestMillis());
     }
     // As between versions, a row whose key the file lacks may have had its amount mended too.
-    boolean byName = undone.last().about().byName() && file.description().byName();
-    Comparator<TableRow> order =
-        byName ? Comparator.comparing(TableRow::name) : Comparator.comparing(TableRow::key);
+    Comparator<TableRow> order = byName ? BY_NAME : Comparator.comparing(TableRow::key);
     SortedRows rows = both(undone, sorts, order);
     var groups = new LedgerRowGroup.Reader(rows, order);
     for (TableRow row : rows) {
@@ -93,8 +103,8 @@ final class UndoneRows {
     return rows;
   }
 
-  private static boolean sharesRow(SortedRows rows) {
-    var groups = new LedgerRowGroup.Reader(rows, BY_KEY_AND_AMOUNT);
+  private static boolean sharesRow(SortedRows rows, Comparator<TableRow> sameRow) {
+    var groups = new LedgerRowGroup.Reader(rows, sameRow);
     for (TableRow row : rows) {
       LedgerRowGroup group = groups.of(row);
       if (group.inFile() > 0 && group.inLast() > 0) {

@@ -106,6 +106,18 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(u0.refusal(site.resaved(edited), options)).contains("would hide");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"set --older skip", "set --sheet roads --older skip"})
+  void aRoadClosesASecondTimeThoughAnotherRowIsSkipped(String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v~R12,open~R20,open"), options);
+    u0.report("R20", "closed");
+    TableFile edited = site.table("roads.csv", "k,v~R12,closed~R20,open");
+    u0.load(edited, options);
+    u0.report("R12", "open");
+    u0.load(site.resaved(edited), options);
+    assertThat(site.sureValues()).isEqualTo("R12=closed R20=closed");
+  }
+
   @Test
   void aReportThatTheOutboxHasDroppedIsLookedForAtTheHub() throws IOException {
     u0.load("R12,open~R13,open", "set --sheet roads");

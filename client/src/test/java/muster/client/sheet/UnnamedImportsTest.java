@@ -363,6 +363,27 @@ class UnnamedImportsTest extends OnAnImportSite {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoneFileDoubtsNoneAfterTheNextFromItsPathButItsOwnWaybills(boolean isProtected)
+      throws IOException {
+    if (isProtected) {
+      site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
+    }
+    String daily = "add --name-by w";
+    TableFile wrong = site.table("today.csv", "w,k,v~WB-1,rce,5~WB-2,water,100");
+    u0.load(wrong, daily);
+    u0.count("rice", 5);
+    u0.load(wrong, daily + " --undo");
+    u0.load(site.table("today.csv", "w,k,v~WB-3,water,20"), daily);
+    u0.count("water", 20);
+    u0.load(site.table("today.csv", "w,k,v~WB-4,water,100"), daily);
+    assertThat(site.sureValues()).isEqualTo("rce=0 rice=5 water=120");
+
+    u0.load(site.table("today.csv", "w,k,v~WB-1,rice,5"), daily);
+    assertThat(site.doubts()).containsExactly("rice");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"add", "add --sheet thursday"})
   void aLaterFileWithALikeRowIsNotSwallowedByACountOfOneThatWasTakenBack(String options)
       throws IOException {
