@@ -3,6 +3,7 @@ import { bytes, hex, join, list, sha256 } from '../codec.mjs';
 import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
+import { readTwice } from './forms.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { hasMoved, isByAnotherFact, seriesName, unended } from './records.mjs';
 import { MAX_RENAMINGS, sumBy, sumOf } from './sums.mjs';
@@ -304,7 +305,7 @@ const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(rivalCorrections))],
+  ['entered_twice', either(enteredTwice, speltOtherwise, readTwice, fromVersion2(rivalCorrections))],
   ['rival_versions', rivalVersions],
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],

@@ -2,6 +2,7 @@
 import { idText } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';
+import { formLineOf, linesOf } from './forms.mjs';
 import { allows, canSupersede, chargeFor, includes, together } from './grants.mjs';
 import { byId, groupBy } from './order.mjs';
 import { Sheets } from './sheets.mjs';
@@ -80,6 +81,7 @@ export class Records {
       this.#byId.set(text, {
         ...parsed,
         ...spelledBy(parsed),
+        ...(this.version > 1 && formLineOf(parsed)),
         text,
         identity: idText(parsed.origin ?? parsed.id),
         seriesName: seriesName(parsed.kind, parsed.key, isAmount ? 'add' : parsed.op),
@@ -192,11 +194,13 @@ export class Records {
 
   #judge(series) {
     const voids = (by) => by.op === 'add' && by.series === series && (by.name || by.role === 'cancel');
+    const readAnew = linesOf(series.records.filter(({ stands }) => stands), 'new');
+    const isReadAgain = ({ reading, line }) => reading === 'old' && readAnew.has(line);
     const named = [];
     for (const record of series.records.filter(({ stands }) => stands)) {
       if (record.isSpare) {
         record.status = 'duplicate';
-      } else if (this.sheets.leavesOut(record) || (record.op === 'add' && record.superseders.some(voids))) {
+      } else if (this.sheets.leavesOut(record) || isReadAgain(record) || (record.op === 'add' && record.superseders.some(voids))) {
         record.status = 'void';
       } else if (record.name && (record.op === 'add' || (record.op === 'log' && !record.superseded))) {
         named.push(record);

@@ -1,6 +1,7 @@
 // "Values", "Counts" and "The newest report" in docs/queries.md, for `add` series.
 import { isDeepStrictEqual } from 'node:util';
 import { idText } from '../record.mjs';
+import { linesOf } from './forms.mjs';
 import { byRank, groupBy, highest, total } from './order.mjs';
 import { hasOnlyFiles } from './records.mjs';
 import { Sheets } from './sheets.mjs';
@@ -32,7 +33,9 @@ export function sumBy(records, series, winner) {
   const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
-  const coversARetryOf = (add) => add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use));
+  const oldLines = linesOf(series.standing.filter((add) => add.status === 'void' && isCovered(add)), 'old');
+  const coversARetryOf = (add) =>
+    add.uses.some((use) => use.status === 'repeat' && use.series === series && isCovered(use)) || (add.reading === 'new' && oldLines.has(add.line));
   const wasThereOrACopy = (add) => coversItOrACopy(add) && !sheetsThen.leavesOut(add);
   const mending = laterVersions(records.version > 1 ? adds(series.standing).filter(wasThereOrACopy) : []);
   const isTakenIn = (add) =>

@@ -68,6 +68,8 @@ function history(seed) {
     () => `set ${key()} ${value()} v1 id=${any([`import:${any(OLD)}:${below(3)}`, `restate1:${OLD[0]}:${idText(story.labels.get(label()).id)}`])}`,
     () => any([`log T {} kind=decision id=${TAKE} v1 time=77`, `add ${key()} -5 v1 time=77`, `add ${key()} -7 v1 time=77`]),
     () => `add ${key()} ${any([0, 5, 7])} ${id()} name=WB${below(3)} time=77 ${maybe(2, () => `supersedes=${labels()}`)}`,
+    () => `add ${key()} ${any([0, 5, 5, 7])} name=${any(['NA', 'NA', 'f', 'f/2'])} ${supersedes()} ` +
+      `id=phone/p${below(3)}/${any(['f', 'f', 'g', `e/edit-1-of-${hex(sha256('f')).slice(0, 16)}`])}${any(['', '/rabcdef'])}/${any([1, 1, 2])}`,
   ];
   const favoured = Array.from({ length: 2 + below(6) }, () => any(records));
   const lines = [];

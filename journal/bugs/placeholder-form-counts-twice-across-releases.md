@@ -1,6 +1,6 @@
 # A form with a placeholder waybill counts twice across releases
 
-Status: open
+Status: fixed
 
 **Found by** a tester's script, `placeholder-form-counts-twice-across-releases`, in five runs of five.
 
@@ -11,6 +11,17 @@ It counts twice with no doubt, and a take of the double is a go. It counts once 
 Both adds have names, so `entered_twice` does not compare their request ids.
 By the code, the same holds long after the upgrade, if the phone sends such a form again to a new key, as it is told to before an edit. That was not run.
 
-**Likely fix, not tried.** `entered_twice` should also compare the request ids of a phone's adds when their names differ. That would give a doubt.
+**Fix.** The request ids show that both adds are one line of one form. In version 2 of [the queries](../../docs/queries.md#forms-at-gateways-of-two-releases), the new gateway's add makes the old one's void,
+and a count that saw the old one takes in the new. If the two do not match line for line, as when only the old gateway has an edit, the sum is in doubt as `entered_twice`.
 
-**Test.** It has no test yet.
+| Other option | Why not |
+|---|---|
+| Only compare request ids for `entered_twice` | A doubt after ordinary work. The ids also differ, in the rules' hash and perhaps the phone's name |
+| Have the new gateway write the placeholder, and then mend it | Readers of 0.4.0 would lose deliveries again, and like amounts would be in doubt |
+| Rename an old add whose name is a placeholder | It would put the list of placeholders in the signed rules, and every use of a name would depend on the query's version |
+| Make the new add the void one | Another form's `N.A.` at the old unit would still swallow the delivery |
+
+**Tests.** The transcripts in `forms.txt`, of which five failed before. `SecondVersionTwinTest` and the checker's random histories now have such forms.
+
+**Cost.** The index has two more labels for such an add, and so a new version: a hub rebuilds it when it is upgraded. A reader or dispatcher of 0.4.0 asks in version 1, and still sees the double.
+Two lines of one form on one key, which the old gateway added up, are in doubt.

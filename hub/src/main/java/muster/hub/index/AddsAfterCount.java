@@ -154,6 +154,7 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
         || hasCoveredRetry(add, covers, verdicts);
   }
 
+  /** Whether a repeat of it is covered, or the old reading of its line. */
   static boolean hasCoveredRetry(Posting add, ListedLogs covers, Verdicts verdicts) {
     QuerySource source = verdicts.source();
     String requestId = source.read(add.address()).requestId();
@@ -164,8 +165,9 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
                 && covers.has(other, verdicts)
                 && source.read(other.address()).requestId().equals(requestId);
     return !requestId.isEmpty()
-        && verdicts
+        && (verdicts
             .tracer()
-            .anyWith(add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat);
+            .anyWith(add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat)
+            || FormReader.hasCoveredReading(add, covers, verdicts));
   }
 }

@@ -3,6 +3,7 @@ package muster.hub.index;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
+import muster.proof.merge.FormLine;
 import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
 
@@ -12,6 +13,8 @@ record FactLabel(Bytes bytes) {
   private static final int FOLD = 1;
   private static final int IDENTITY = 2;
   private static final int REF = 3;
+  private static final int FORM = 4;
+  private static final int LINE = 5;
 
   static FactLabel ofName(byte[] series, String name) {
     return of(start(series, NAME).text(name));
@@ -36,6 +39,15 @@ record FactLabel(Bytes bytes) {
 
   static FactLabel ofRef(byte[] series, Subtraction taken) {
     return of(start(series, REF).text(taken.ref()));
+  }
+
+  /** That of the old and new readings of a phone's form. */
+  static FactLabel ofForm(byte[] series, FormLine reading) {
+    return of(start(series, FORM).text(reading.form()));
+  }
+
+  static FactLabel ofLine(byte[] series, FormLine reading) {
+    return of(start(series, LINE).text(reading.line()));
   }
 
   private static Encoder start(byte[] series, int type) {

@@ -18,6 +18,7 @@ import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
+import muster.proof.merge.FormLine;
 import muster.proof.merge.Series;
 import muster.proof.merge.Subtraction;
 import muster.protocol.replica.Branch;
@@ -125,6 +126,18 @@ final class RunIndexer {
       }
     }
     noteTake(item, position, posting);
+    noteReading(item, position, posting);
+  }
+
+  private void noteReading(ReadRun.Item item, long position, byte[] posting) {
+    FormLine line = FormLine.of(item.record());
+    if (line != null && (line.isOldReading() || line.isNewReading())) {
+      byte[] series = item.series();
+      join(FactLabel.ofLine(series, line), false, series, link(position, posting));
+      if (!join(FactLabel.ofForm(series, line), false, series, link(position, posting)).isEmpty()) {
+        notePossible(series, Cause.ENTERED_TWICE);
+      }
+    }
   }
 
   private static boolean mayDiffer(Posting one, Posting other) {

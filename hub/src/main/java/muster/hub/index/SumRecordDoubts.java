@@ -36,7 +36,7 @@ final class SumRecordDoubts {
           record.has(Trait.OLD_TAKE)
               ? isRetaken(record, verdicts)
               : isEnteredAgain(record, verdicts) || isOfACancelledRef(record, verdicts);
-      return twice && onTop.includes(record, verdicts);
+      return (twice || FormReader.isReadTwice(record, verdicts)) && onTop.includes(record, verdicts);
     }
 
     private static boolean mayBeEnteredTwice(Group group, Verdicts verdicts) {

@@ -87,7 +87,7 @@ final class Verdicts {
     if (isSpareCopy(record)) {
       return Status.DUPLICATE;
     }
-    return isLeftOut(record.series(), record.group()) || isRemoved(record)
+    return isLeftOut(record.series(), record.group()) || isRemoved(record) || FormReader.isReadAgain(record, this)
         ? Status.VOID
         : Status.COUNTED;
   }

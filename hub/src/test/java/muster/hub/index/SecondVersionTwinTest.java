@@ -21,6 +21,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Cause;
 import muster.proof.merge.DoubtRules;
+import muster.proof.merge.FormLine;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -163,8 +164,9 @@ class SecondVersionTwinTest {
     }
   }
 
-  @Test
-  void andWhenWaybillsAreMendedAroundCounts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWhenWaybillsAreMendedAroundCounts(boolean atGatewaysOfTwoReleases) {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       RandomLogs logs = new RandomLogs(seed);
       Roster roster = logs.upTo(0).roster();
@@ -176,7 +178,7 @@ class SecondVersionTwinTest {
       Index index = logs.index(new MemoryHome());
       for (int step = 0; step < 24; step++) {
         int writer = step < all.size() ? step : logs.random.nextInt(all.size());
-        all.set(writer, all.get(writer).plus(List.of(mendingOrCount(logs, ids))));
+        all.set(writer, all.get(writer).plus(List.of(mendingOrCount(logs, ids, atGatewaysOfTwoReleases))));
         Entry end = all.get(writer).entry();
         ids.add(new RecordId(end.unit(), end.size() - 1, end.root()));
         if (step >= all.size()) {
@@ -191,7 +193,7 @@ class SecondVersionTwinTest {
     }
   }
 
-  private static FieldRecord mendingOrCount(RandomLogs logs, List<RecordId> ids) {
+  private static FieldRecord mendingOrCount(RandomLogs logs, List<RecordId> ids, boolean ofForms) {
     List<RecordId> some =
         Stream.generate(() -> logs.pick(ids))
             .limit(ids.isEmpty() ? 0 : logs.random.nextInt(3))
@@ -205,8 +207,13 @@ class SecondVersionTwinTest {
         logs.random.nextInt(9) == 0 ? "b" : KEY.text(),
         isCount ? Op.COUNT : Op.ADD,
         logs.pick(List.of(5, 5, 5, 6)),
-        logs.pick(List.of("", "phone/" + ids.size() + "/files")),
-        isCount ? List.of() : some,
+        ofForms
+            ? "phone/%d/%s%s/1".formatted(
+                logs.random.nextInt(9),
+                logs.pick(List.of("WB-0", "WB-1", "e/edit-1-of-" + FormLine.keyOf("WB-0"))),
+                logs.pick(List.of("", "/rabcdef")))
+            : logs.pick(List.of("", "phone/" + ids.size() + "/files")),
+        isCount || (ofForms && logs.random.nextInt(4) > 0) ? List.of() : some,
         new byte[] {(byte) ('0' + logs.random.nextInt(3))},
         new byte[0],
         isCount

@@ -32,6 +32,10 @@ final class CountCoverage {
             records, sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
+    sum.with(Status.VOID)
+        .filter(covers::has)
+        .flatMap(one -> sum.readings().keyOf(one, FormLine::isOldReading))
+        .forEach(listed::add);
     mending = records.newTable();
     int maxSteps = sum.version() == QueryVersion.V1 ? 0 : UnseenAdds.MAX_RENAMINGS;
     for (int steps = 0; steps < maxSteps && noteMending(steps); ) {
@@ -133,18 +137,19 @@ final class CountCoverage {
     }
   }
 
+  /** Whether it covers a repeat of the add, or the old reading of its line. */
   boolean coversARetryOf(PlacedRecord add) {
-    return !listed.isEmpty() && listed.has(LookupKey.of(add.unit(), add.record().requestId()));
+    return !listed.isEmpty()
+        && (listed.has(LookupKey.of(add.unit(), add.record().requestId()))
+            || sum.readings().keyOf(add, FormLine::isNewReading).anyMatch(listed::has));
   }
 
   private boolean isListed(PlacedRecord add) {
-    String requestId = add.record().requestId();
-    return !listed.isEmpty()
+    return coversARetryOf(add) || (!listed.isEmpty()
         && Stream.of(
                 LookupKey.of(add.record().nameOrRequestId()),
                 LookupKey.of(add.id()),
-                LookupKey.of(add.identity()),
-                LookupKey.of(add.unit(), requestId))
-            .anyMatch(listed::has);
+                LookupKey.of(add.identity()))
+            .anyMatch(listed::has));
   }
 }

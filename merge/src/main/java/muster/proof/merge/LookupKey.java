@@ -43,6 +43,10 @@ final class LookupKey {
     return Hash.of(new Encoder().u8(9).text(Spelling.fold(kind)).text(Spelling.fold(key)));
   }
 
+  static Hash ofLine(FormLine line) {
+    return Hash.of(new Encoder().u8(10).text(line.line()));
+  }
+
   /** The same for the records of one fact in a series. */
   static Hash ofFact(PlacedRecord held) {
     return held.details().name().isEmpty() ? of(held.identity()) : of(held.details().name());

@@ -22,6 +22,7 @@ final class SeriesRecords {
   private final CurrentSheets sheets;
   private final Series series;
   private final Predicate<PlacedRecord> superseded;
+  private final FormReadings readings;
 
   /** The address of the record that counts for each name. */
   private final ScratchTable byName;
@@ -43,6 +44,7 @@ final class SeriesRecords {
     this.sheets = sheets;
     this.series = series;
     superseded = records.supersededBy(series, (_, _) -> true);
+    readings = new FormReadings(records, series);
     byName = records.newTable();
     byStatus = records.newLists();
     leftBehind = records.newTable();
@@ -78,6 +80,10 @@ final class SeriesRecords {
     return sheets;
   }
 
+  FormReadings readings() {
+    return readings;
+  }
+
   Stream<PlacedRecord> all() {
     return records.of(series);
   }
@@ -92,6 +98,11 @@ final class SeriesRecords {
 
   Stream<PlacedRecord> counted() {
     return with(Status.COUNTED);
+  }
+
+  /** Those that are counted, or duplicates by name. */
+  Stream<PlacedRecord> live() {
+    return Stream.concat(counted(), with(Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)));
   }
 
   Stream<PlacedRecord> with(Status status) {
@@ -240,7 +251,7 @@ final class SeriesRecords {
     }
     boolean removed =
         record.record().op() == Op.ADD && records.superseding(record).anyMatch(this::removes);
-    return removed || sheets.leaveOut(record) ? Status.VOID : Status.COUNTED;
+    return removed || sheets.leaveOut(record) || readings.isReadAgain(record) ? Status.VOID : Status.COUNTED;
   }
 
   private boolean losesItsName(PlacedRecord record) {

@@ -33,6 +33,7 @@ public final class SumDoubtFinder {
     finder.findStillCounted();
     if (finder.sum.version() != QueryVersion.V1) {
       finder.findRivalCorrections();
+      finder.sum.readings().readTwice(finder.sum.live(), merged::added).forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     }
     finder.findOldRecords();
     finder.findTakesOfCancelledRefs();
@@ -121,9 +122,7 @@ public final class SumDoubtFinder {
 
   private void findStillCounted() {
     CountCoverage coverage = merged.coverage();
-    Stream.concat(
-            sum.counted(),
-            sum.with(Report.Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)))
+    sum.live()
         .filter(one -> one.record().op() == Op.ADD && isWithdrawnInVain(one))
         .filter(one -> one.amount().signum() != 0 && (coverage == null || !coverage.takesIn(one)))
         .forEach(one -> found.accept(Cause.STILL_COUNTED, one));

@@ -160,9 +160,7 @@ public final class UnseenAdds {
 
   /** The adds that are counted, or duplicates by name. */
   private Stream<PlacedRecord> live() {
-    return Stream.concat(
-            sum.counted(), sum.with(Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)))
-        .filter(UnseenAdds::isAdd);
+    return sum.live().filter(UnseenAdds::isAdd);
   }
 
   private ScratchTable factsOf(Stream<PlacedRecord> adds) {
