@@ -18,7 +18,7 @@ So it also finds a needless no-go. It further demands that `resolve` ends every 
 
 **A wrong guess.** `resolve` first went by the notice too. Seed 131 has a look-alike in both worlds, with different records behind it, so there was no notice and the pending one was left. It now asks whenever any unit may have pending records.
 
-**Cost.** In a cluster with a quota or a narrowed unit, a hub works out the key's value twice more for each Overruled. Only two worlds are tried, so a narrowed thief's pending record can supersede another unit's pending closure, on a key where it
-once could. The go is then the one that the counted records give. A pending version of a sheet stays a rival of later versions until the authority rules. A denied delivery no longer stops a take, and a protected pending report is opened and judged like any other.
+**Cost.** In a cluster with a quota or a narrowed unit, a hub works out the key's value twice more for each Overruled. Only two worlds are tried, though in the wider one [no pending record supersedes another unit's](bugs/narrowed-thief-supersedes-pending-closure.md).
+A pending version of a sheet stays a rival of later versions until the authority rules. A denied delivery no longer stops a take, and a protected pending report is opened and judged like any other.
 
 **Changed tests.** `UnheardUnitsTest` and `GrantCommandsTest` matched the words of the old objection. They match the new ones, and demand the same verdicts.

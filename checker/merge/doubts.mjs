@@ -5,9 +5,9 @@ import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
 import { readTwice } from './forms.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
-import { hasMoved, isByAnotherFact, seriesName, unended } from './records.mjs';
+import { isByAnotherFact, seriesName, unended } from './records.mjs';
 import { MAX_RENAMINGS, sumBy, sumOf } from './sums.mjs';
-import { notPlainlyNew, presumedCounted } from './unseen.mjs';
+import { notPlainlyNew, presumedCounted, secondLoads } from './unseen.mjs';
 
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
@@ -48,23 +48,25 @@ function reusedId({ series, sum }) {
     .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded && outlives(repeat.uses)));
 }
 
-function correctionsOf(first) {
-  const correcting = (add) => add.superseders.filter((by) => add.status === 'void' && isAdd(by) && by.amount !== 0n && !isByAnotherFact(add, by));
-  const found = new Set();
-  for (let step = 0; step < MAX_RENAMINGS; step++) [...first, ...found].flatMap(correcting).forEach((by) => found.add(by));
-  return found;
+/** The ends of the chains of such corrections that start at such an add, or are too long to trace. */
+function tracedFrom(series, isStart, isSuch) {
+  const voided = series.standing.filter((add) => isAdd(add) && add.status === 'void');
+  const correcting = (add) => add.superseders.filter((by) => isAdd(by) && !isByAnotherFact(add, by) && isSuch(by));
+  let ends = new Set(voided);
+  for (let step = 0; step < MAX_RENAMINGS; step++) ends = new Set(voided.filter((add) => ends.has(add) || isStart(add)).flatMap(correcting));
+  return ends;
 }
 
 function nameConflict({ records, series, sum }) {
   const compared = (record) => (records.version > 1 && isAdd(record) ? { ...record, protection: undefined } : record);
-  const entryOf = ({ amount, name }) => `${amount} ${name}`;
-  const voided = new Set(series.standing.filter((record) => isAdd(record) && record.name && record.status === 'void').map(entryOf));
-  const corrections = correctionsOf(series.standing.filter(hasMoved));
-  const givesWay = (record) => record.isLeftBehind && !corrections.has(record.namesake) && !voided.has(entryOf(record.namesake));
+  const amounts = new Map(series.counted.filter(isAdd).map(({ name, amount }) => [name, amount]));
+  const hadCountedAmount = tracedFrom(series, ({ name, amount }) => amounts.get(name) === amount, () => true);
+  const correctsMoved = tracedFrom(series, (add) => add.superseders.some((by) => isByAnotherFact(add, by)), ({ amount }) => amount !== 0n);
+  const givesWay = (record) => record.isLeftBehind && !hadCountedAmount.has(record) && !correctsMoved.has(record.namesake);
   return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record) && !givesWay(record));
 }
 
-function enteredTwice({ series, sum }) {
+function enteredTwice({ records, series, sum }) {
   const counted = series.counted.filter(isAdd);
   const entry = (add) => add.requestId && !isOld(add) && `${add.amount}/${foldName(add.requestId)}`;
   const entries = groupBy(counted, entry);
@@ -76,8 +78,9 @@ function enteredTwice({ series, sum }) {
   const isIdAndName = (add) => add.amount !== 0n && (bare.has(namedEntry(add)) || named.has(bareEntry(add)));
   const takes = groupBy(counted, ({ decision, id }) => decision && `${id.unit}/${decision}`);
   const isRetaken = ({ isOldTake, decision, id }) => isOldTake && takes.get(`${id.unit}/${decision}`)?.length > 1;
-  const cancelled = groupBy(series.standing, ({ isTake, status, requestId }) => isTake && status === 'void' && requestId);
-  const isOfCancelledRef = (add) => add.isTake && add.amount !== 0n && cancelled.has(add.requestId);
+  const refsOf = ({ isTake, requestId, name }) => (!isTake || !requestId ? [] : records.version > 1 ? [requestId, name].filter(Boolean).map(foldName) : [requestId]);
+  const cancelled = new Set(series.standing.filter(({ status }) => status === 'void').flatMap(refsOf));
+  const isOfCancelledRef = (add) => add.amount !== 0n && refsOf(add).some((ref) => cancelled.has(ref));
   return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add) || isOfCancelledRef(add));
 }
 
@@ -174,7 +177,8 @@ function crossedCount({ records, series, sum }) {
   const rowIsLost = standing.some(
     (add) => add.amount !== 0n && wasCounted(add) && records.sheets.leavesOut(add) && !names.has(add.name),
   );
-  const corrections = new Set(standing.filter((add) => sum.isLate(add) || sum.takesIn(add)).flatMap(({ superseders }) => superseders));
+  const second = records.version > 1 ? secondLoads({ series, sum }) : new Set();
+  const corrections = new Set(standing.filter((add) => (sum.isLate(add) || sum.takesIn(add)) && !second.has(add)).flatMap(({ superseders }) => superseders));
   const known = new Set(series.standing.flatMap(({ text, identity }) => [text, identity]));
   const crosses = (add) => add.amount !== 0n && (sum.isLate(add) || (add.row && rowIsLost) || corrections.has(add));
   const cancelsAcross = (add) => add.role === 'cancel' && (corrections.has(add) || add.supersedes.some((id) => !known.has(idText(id))));

@@ -33,7 +33,8 @@ export function allows(grant, record) {
 }
 
 /** Whether one record can supersede another, which is the word of the unit `author`. */
-export function canSupersede(by, record, author) {
+export function canSupersede({ by, author, restated }, record) {
+  const grants = record.isPending && by.id.unit !== author && !restated ? by.realGrants : by.grants;
   const needsNoMore = by.id.unit === author || record.op === 'count';
-  return by.grants?.some((grant) => has(grant.supersedes, record.kind, record.key) || (needsNoMore && allowsPlainly(grant, record))) ?? true;
+  return grants?.some((grant) => has(grant.supersedes, record.kind, record.key) || (needsNoMore && allowsPlainly(grant, record))) ?? true;
 }

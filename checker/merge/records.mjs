@@ -18,7 +18,7 @@ export function unended(reports) {
 }
 
 export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
-export const hasMoved = (add) => add.op === 'add' && add.status === 'void' && add.superseders.some((by) => isByAnotherFact(add, by));
+const isRenamed = (add) => add.op === 'add' && add.status === 'void' && add.superseders.some(({ name }) => name !== add.name);
 export const hasOnlyFiles = ({ requestId }) => requestId.startsWith('phone/') && requestId.endsWith('/files');
 
 function markFirstUses(log) {
@@ -142,7 +142,9 @@ export class Records {
         const ended = grants.ended.filter(({ cutOff }) => this.liesIn(record.id, cutOff) && isBelowEnd(cutOff));
         used += chargeFor(record, this.version);
         record.cutOffs = ended.length;
-        record.grants = [grants.present, ...pending, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
+        record.realGrants = [grants.present, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
+        record.grants = [...record.realGrants, ...pending];
+        record.isPending = pending.length > 0 && !record.realGrants.some((grant) => allows(grant, record));
         if (!record.grants.some((grant) => allows(grant, record))) record.status = 'denied';
       }
     }
@@ -189,7 +191,7 @@ export class Records {
     for (let step = record; step?.restates; step = this.#byId.get(step.restates)) {
       found.push(...(this.#listing.get(step.restates) ?? []).map(({ by, id }) => ({ by, author: id.unit, restated: true })));
     }
-    return found.filter((each) => each.by.stands && canSupersede(each.by, record, each.author));
+    return found.filter((each) => each.by.stands && canSupersede(each, record));
   }
 
   #judge(series) {
@@ -206,7 +208,7 @@ export class Records {
         named.push(record);
       }
     }
-    for (const add of this.version > 1 ? series.records.filter(hasMoved) : []) {
+    for (const add of this.version > 1 ? series.records.filter(isRenamed) : []) {
       add.superseders.filter((by) => !isByAnotherFact(add, by) && by.amount === 0n).forEach((by) => (by.isLeftBehind = true));
     }
     for (const all of groupBy(named, ({ name }) => name).values()) {

@@ -13,10 +13,11 @@ export class Sheets {
 
   constructor(records, sees) {
     const isHeeded = (record) => record.op === 'sheet' && record.stands && sees(record);
+    const isReturn = ({ sheet }) => records.version > 1 && sheet.follows.includes(sheet.version);
     const standing = records.all.filter(isHeeded);
     for (const [name, all] of groupBy(standing, ({ kind, key }) => sheetName(kind, key))) {
       const last = records.lastOfEachBranch(all.filter(({ isSpare }) => !isSpare)).filter(({ superseders }) => !superseders.some(isHeeded));
-      const candidates = last.filter((one) => !last.some((other) => byRank(other, one) > 0 && follows(other, one)));
+      const candidates = last.filter((one) => isReturn(one) || !last.some((other) => byRank(other, one) > 0 && follows(other, one)));
       const unfollowed = candidates.filter((one) => !candidates.some((other) => follows(other, one)));
       const version = highest(unfollowed.length > 0 ? unfollowed : candidates)?.sheet.version;
       const [current] = candidates.filter(({ sheet }) => sheet.version === version).sort(byRank);

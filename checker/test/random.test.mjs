@@ -58,7 +58,7 @@ function history(seed) {
       `${maybe(2, () => 'unnamed')} sample=${some([1, 2])} ${maybe(4, () => `replaces=${log()}/${any(OLD)}`)} ${maybe(2, supersedes)}`,
     () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1'])}`)} ` +
       `${maybe(3, () => `records=${labels()}`)} ${maybe(3, () => `checked=${labels()}`)} ${any([row(), supersedes(), id(), ''])}`,
-    () => `add ${key()} ${any([`-5 role=take ${maybe(2, () => `id=${TAKE}:0`)}`, `0 role=cancel supersedes=${label()}`])}`,
+    () => `add ${key()} ${any([`-5 role=take ${any([id(), `id=${TAKE}:0`])} ${name()}`, `0 role=cancel supersedes=${label()}`])}`,
     () => `copy ${label()}`,
     () => `${any(['set', 'log'])} ${key()} ${value()} ${name()} ${id()} ${supersedes()} sealed=${any(['x', 'y'])}${maybe(2, () => `,${below(2)}`)} ${maybe(2, () => 'number')}`,
     () => `add ${key()} ${below(3)} ${name()} ${id()} sealed=${any(['x', 'y'])}`,

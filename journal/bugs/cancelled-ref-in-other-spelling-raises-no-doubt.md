@@ -1,6 +1,6 @@
 # A take raises no doubt beside a cancelled one of another spelling
 
-Status: open
+Status: fixed in part
 
 **Found by** the fixing of [takes across releases](small-ref-takes-twice-across-releases.md), which brought back this fault of 0.4.0.
 
@@ -9,6 +9,9 @@ Below level 0.4, two spellings raise no doubt even with no cancellation.
 
 **Cause.** Spellings are paired by the takes' names. The rule on cancelled takes compares only request ids, and records of version 1 have no names.
 
-**Design, not tried.** That rule should compare the folds of names too, in the merge, the index and the JavaScript checker.
+**Fix.** In version 2 of the queries, that rule compares the folds of request ids and names.
 
-**Test.** `RefsTest.aTakeIsInDoubtBesideACancelledOneOfAnotherSpelling`, which is expected to fail.
+**Tests.** `RefsTest.aTakeIsInDoubtBesideACancelledOneOfAnotherSpelling`, and a transcript in `names.txt`.
+
+**What is left.** Below level 0.4 a take has only a hash of its ref as it was typed, so no rule can pair two spellings. Another id would
+[part it from the takes of older units](small-ref-takes-twice-across-releases.md). `RefsTest.soAreTwoSpellingsBelowLevel04` is expected to fail.

@@ -1,6 +1,6 @@
 # A second load that was mistyped as a counted one stays in doubt
 
-Status: open
+Status: fixed
 
 **Found by** a tester's script, `mended-second-load-doubted-after-count`, in three runs of three.
 
@@ -12,7 +12,9 @@ This came with [mended waybills](../mended-waybills.md). Release bce50d03 gives 
 The count took in the name `WB-1`, though the superseded record was neither covered nor late.
 `PhoneStory` cannot see it, since `checkSum` allows any `crossed_count` on a form that came after the count.
 
-**Likely fix, not tried.** When it follows a renaming, the rule should ask whether the count may have seen the superseded record, and not just its name. That goes for the merge, the index and the JavaScript checker.
-A second entry of the counted load, with its amount, must still be in doubt when it is renamed. `checkSum` should be made stricter first.
+**Fix.** Version 2 of [the queries](../../docs/queries.md#adds-that-a-count-did-not-see) knows a second load: an add that corrects nothing, that no count names, and whose amount is not that of any namesake which the count may have seen.
+Whatever supersedes it does not cross the count for that. The older rule on corrections of what a count takes in needed the same exception.
 
-**Test.** `EditedDeliveriesTest.aLoadThatWasMistypedAsACountedOneAddsToTheCount`, which is expected to fail. It asks the merge, not a hub's index.
+**Tests.** `EditedDeliveriesTest.aLoadThatWasMistypedAsACountedOneAddsToTheCount`, and four transcripts in `mended.txt`. One of them had expected the doubt.
+
+**Cost.** The doubt stays if the two loads have one amount, or if the mistyped one was corrected before its number was mended. It may then be the counted load.

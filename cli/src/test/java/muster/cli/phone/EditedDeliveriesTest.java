@@ -23,7 +23,6 @@ import muster.proof.merge.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone edits a delivery after the office has corrected it, or has counted the shelf. */
 class EditedDeliveriesTest {
@@ -68,9 +67,6 @@ class EditedDeliveriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/mended-second-load-doubted-after-count.md",
-      withExceptions = AssertionError.class)
   void aLoadThatWasMistypedAsACountedOneAddsToTheCount() throws IOException {
     checkMendedSecondLoad("WB-1");
   }

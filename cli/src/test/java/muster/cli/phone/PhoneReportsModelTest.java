@@ -12,7 +12,6 @@ import org.apache.commons.io.function.IOConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plays seeds of {@link PhoneStory}. For others, set {@code phones.from} and {@code
@@ -45,7 +44,6 @@ class PhoneReportsModelTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/freed-waybill-doubts-its-own-earlier-amount.md")
   void aFreedNumberRaisesNoDoubtWhenItsOwnerIsMovedAndMovedBack() {
     play(800_490, 1, Plot.STOCKTAKING, _ -> {});
   }

@@ -130,7 +130,7 @@ final class ImportPlanner {
 
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
   private boolean hasReplacedTheseRows(KnownImport head) {
-    List<Hash> earlier = head.content().follows();
+    List<Hash> earlier = head.content().earlier();
     return earlier.stream().anyMatch(versions::contains)
         || (earlier.stream().anyMatch(rows::hasOutlineOf)
             && (!rows.hasOutlineOf(head.content().version())

@@ -136,7 +136,7 @@ final class KnownImports {
     Set<String> ended = new HashSet<>();
     record.supersedes().forEach(other -> ended.add(other.text()));
     content.replaces().forEach(old -> ended.add(old.name()));
-    Set<String> followed = content.follows().stream().map(Hash::hex).collect(Collectors.toSet());
+    Set<String> followed = content.earlier().stream().map(Hash::hex).collect(Collectors.toSet());
     if (all.stream().noneMatch(known -> known.identity().equals(added.identity()))) {
       all.add(added);
     }
@@ -145,7 +145,8 @@ final class KnownImports {
           known.sheet().equals(added.sheet())
               && known.kind().equals(added.kind())
               && known.timeMillis() < added.timeMillis()
-              && followed.contains(known.version());
+              && followed.contains(known.version())
+              && (known.encoded() == null || !known.content().isReturn());
       if (follows || ended.contains(known.old() ? known.id() : known.identity())) {
         return known.replaced(added.id());
       }

@@ -97,7 +97,7 @@ record LastVersion(
     List<String> own =
         versions.stream().filter(one -> one.end() > 0).map(KnownImport::version).toList();
     return last.encoded() != null
-        && !last.content().follows().stream()
+        && !last.content().earlier().stream()
             .limit(KnownImports.MAX_EARLIER - 1)
             .map(Hash::hex)
             .allMatch(own::contains);

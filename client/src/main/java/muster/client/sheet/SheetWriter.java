@@ -168,14 +168,17 @@ final class SheetWriter {
         Details.NONE.withSheet(content));
   }
 
-  /** The earlier versions of a sheet, newest first. */
-  private List<Hash> follows(String kind, String sheet, Hash except) {
+  /**
+   * The earlier versions of a sheet, newest first. If the new one is among them, it is a return.
+   */
+  private List<Hash> follows(String kind, String sheet, Hash version) {
     Set<Hash> versions = new LinkedHashSet<>();
     for (KnownImport head : known.headsOf(kind, sheet).reversed()) {
-      versions.add(head.content().version());
+      if (!head.content().version().equals(version)) {
+        versions.add(head.content().version());
+      }
       versions.addAll(head.content().follows());
     }
-    versions.remove(except);
     return versions.stream().limit(KnownImports.MAX_EARLIER).toList();
   }
 

@@ -94,6 +94,26 @@ class PendingRecordsModelTest {
     }
   }
 
+  @Test
+  void oneUnitsPendingRecordDoesNotEndAnothersPendingClosure() throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    MemoryUnit desk = cluster.enrol("desk");
+    MemoryUnit team = cluster.enrol("team");
+    MemoryUnit thief = cluster.enrol("thief");
+    desk.save(OPEN);
+    RecordId closure = team.save(OPEN.replace("open", "closed"));
+    thief.save(OPEN.replace("}", ",'supersedes':['%s']}".formatted(closure)));
+    for (MemoryUnit unit : List.of(team, thief)) {
+      cluster.grant(unit, WriteGrant.UNLIMITED);
+      cluster.grant(unit, new WriteGrant(List.of(), List.of(), List.of(), WriteGrant.NO_QUOTA));
+    }
+    List<String> terms = List.of("road:R12:!=closed");
+    assertThat(desk.decide("T", terms, List.of()).unmet()).isNotEmpty();
+
+    desk.resolve(R12, "\"open\"");
+    assertThat(desk.decide("T", terms, List.of()).unmet()).isEmpty();
+  }
+
   private final class Story {
     private final Random random;
     private final MemoryCluster cluster = new MemoryCluster(temp);

@@ -19,6 +19,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
+import muster.proof.roster.ReleaseLevel;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,15 +105,27 @@ class RefsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cancelled-ref-in-other-spelling-raises-no-doubt.md",
-      withExceptions = AssertionError.class)
   void aTakeIsInDoubtBesideACancelledOneOfAnotherSpelling() throws IOException {
     take(desk, "Truck-17");
     depot.cancel("TRUCK-17", "depot");
     depot.flush();
 
     requireDoubtedSum(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cancelled-ref-in-other-spelling-raises-no-doubt.md",
+      withExceptions = AssertionError.class)
+  void soAreTwoSpellingsBelowLevel04(@TempDir Path temp) throws IOException {
+    cluster = new MemoryCluster(temp, ReleaseLevel.V0_3);
+    desk = cluster.enrol("desk");
+    depot = cluster.enrol("depot");
+    desk.save(ADD.formatted(500));
+    take(depot, "TRUCK-17");
+    take(desk, "Truck-17");
+
+    requireDoubtedSum(300);
   }
 
   @Test

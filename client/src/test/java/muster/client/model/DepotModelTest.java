@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeded days at a depot, through the real outbox, importer, counter, dispatcher, carry and merge,
@@ -47,9 +46,6 @@ class DepotModelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stale-ledger-outlasts-later-import.md",
-      withExceptions = AssertionError.class)
   void norOnADayWhenAStaleLedgerIsFollowedByTheRightOne() throws IOException {
     anyDay(new Depot(folder, 218_768, reached));
   }

@@ -186,6 +186,24 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(site.doubts()).containsExactly("water");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReturnToAVersionIsARivalOfAnImportThatDidNotKnowOfIt(boolean knewTheUndo)
+      throws IOException {
+    u0.load("water,85", LEDGER);
+    u1.load("water,85", LEDGER + " --hub");
+    u0.undo("--sheet ledger");
+    if (knewTheUndo) {
+      u1.undo("--sheet ledger --hub");
+    }
+    u0.load("water,85", LEDGER);
+    u1.load("water,47", LEDGER);
+    assertThat(site.doubts()).containsExactly("water");
+
+    u1.load("water,90", LEDGER + " --hub");
+    assertThat(site.sureValues()).isEqualTo("water=90");
+  }
+
   @Test
   void anUndoNeedsNoFileNoNotesAndNoOutbox() throws IOException {
     u0.load("water,100", LEDGER);

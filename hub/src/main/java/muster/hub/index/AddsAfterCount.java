@@ -166,8 +166,9 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
                 && source.read(other.address()).requestId().equals(requestId);
     return !requestId.isEmpty()
         && (verdicts
-            .tracer()
-            .anyWith(add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat)
+                .tracer()
+                .anyWith(
+                    add.series(), FactLabel.ofFold(add.series(), requestId), false, coveredRepeat)
             || FormReader.hasCoveredReading(add, covers, verdicts));
   }
 }

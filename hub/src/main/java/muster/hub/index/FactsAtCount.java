@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.math.BigInteger;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -9,6 +10,7 @@ import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.UnseenAdds;
 import muster.proof.merge.Withdrawals;
+import org.jspecify.annotations.Nullable;
 
 /** Judges single adds by the rules of {@link UnseenAdds}. Each fact is searched once in a read. */
 record FactsAtCount(RecordAddress count, long countedMillis) {
@@ -82,6 +84,41 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
     return false;
   }
 
+  /** Whether an add is plainly another load than those of its name that the count may have seen. */
+  boolean isSecondLoad(Posting add, Verdicts verdicts) {
+    return verdicts.source().version() != QueryVersion.V1
+        && add.has(Trait.NAMED)
+        && verdicts.source().read(add.address()).supersedes().isEmpty()
+        && hasSeenNamesake(add, null, verdicts)
+        && !hasSeenNamesake(add, add.amount(), verdicts)
+        && !isNamedByAnyCount(add, verdicts);
+  }
+
+  /** With that amount, if one is given. */
+  private boolean hasSeenNamesake(Posting add, @Nullable BigInteger amount, Verdicts verdicts) {
+    record Seen(RecordAddress count, FactLabel fact, @Nullable BigInteger amount) {}
+    return verdicts
+        .tracer()
+        .remembering(
+            new Seen(count, factOf(add, verdicts), amount),
+            own ->
+                Optional.of(count)
+                    .filter(_ ->
+                        anyOfItsFact(
+                            add,
+                            own,
+                            one ->
+                                (amount == null || amount.equals(one.amount()))
+                                    && mayHaveSeen(one, own))))
+        .isPresent();
+  }
+
+  private boolean mayHaveSeen(Posting add, Verdicts verdicts) {
+    return isLate(add, verdicts)
+        || covers().hasItOrACopy(add, verdicts)
+        || AddsAfterCount.hasCoveredRetry(add, covers(), verdicts);
+  }
+
   private boolean isCrossed(Posting add, int renamings, Verdicts verdicts) {
     FactLabel fact = factOf(add, verdicts);
     return remembering(
@@ -103,6 +140,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
                                 own,
                                 earlier ->
                                     !factOf(earlier, own).equals(fact)
+                                        && !isSecondLoad(earlier, own)
                                         && isCrossed(earlier, renamings - 1, own)))));
   }
 
@@ -119,9 +157,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
                     add,
                     own,
                     one ->
-                        isLate(one, own)
-                            || covers().hasItOrACopy(one, own)
-                            || AddsAfterCount.hasCoveredRetry(one, covers(), own)
+                        mayHaveSeen(one, own)
                             || covers()
                                 .inclusions(own)
                                 .has(source.idAt(one.address()), source.read(one.address())))

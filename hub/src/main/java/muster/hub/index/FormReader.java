@@ -30,7 +30,8 @@ final class FormReader {
             add,
             new Asked(Search.NEW_READING, FactLabel.ofLine(add.series(), line), ""),
             verdicts,
-            (other, own) -> flaggedLineOf(other, own) instanceof FormLine its && its.isNewReading());
+            (other, own) ->
+                flaggedLineOf(other, own) instanceof FormLine its && its.isNewReading());
   }
 
   /** Whether it is a new reading, and an old one of its line is covered. */

@@ -3,6 +3,7 @@ package muster.hub.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -24,7 +25,7 @@ final class LinkResolver {
   record Finding(Optional<RecordAddress> found, Dependencies.Frozen dependencies) {}
 
   /** What grants ask of a record that may be superseded. */
-  record Target(Bytes series, Op op, long writer) {}
+  record Target(Bytes series, Op op, long writer, boolean pending) {}
 
   private record RosterIs(Entry roster) implements Dependencies.Condition {
     @Override
@@ -115,17 +116,22 @@ final class LinkResolver {
 
   Target targetOf(Posting record) {
     Op op = record.has(Trait.COUNT) ? Op.COUNT : IndexKeys.opOf(record.series());
-    return new Target(Bytes.of(record.series()), op, scope.unitOf(record.segment()));
+    return new Target(
+        Bytes.of(record.series()),
+        op,
+        scope.unitOf(record.segment()),
+        scope.countsPending() && scope.withoutPending().denies(record));
   }
 
   /** A segment's records from this position on cannot supersede the target. */
   long endOfRightOver(Target target, int segment) {
-    GrantScope grants = scope.grantsOn(segment);
-    if (grants == null) {
+    if (scope.grantsOn(segment) == null) {
       return scope.standingEnd(segment);
     }
     Series series = IndexKeys.parse(target.series.toArray());
     boolean own = scope.unitOf(segment) == target.writer;
+    Scope rights = target.pending && !own ? scope.withoutPending() : scope;
+    GrantScope grants = Objects.requireNonNull(rights.grantsOn(segment));
     return Math.min(
         scope.standingEnd(segment),
         grants.end(

@@ -96,52 +96,36 @@ final class RecordDoubts {
           && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
           && !onTop.takesIn(record, verdicts)
           && (!verdicts.isLeftBehind(record)
-              || hasVoidTwin(source.postingAt(holder), verdicts)
-              || correctsMoved(source.postingAt(holder), verdicts));
+              || mayBeOneDelivery(record, source.postingAt(holder), verdicts));
     }
 
-    /** Whether it corrects an amount that has moved away, also by way of other corrections. */
-    private static boolean correctsMoved(Posting holder, Verdicts verdicts) {
-      Collection<Posting> later = List.of(holder);
+    private static boolean mayBeOneDelivery(Posting leftBehind, Posting holder, Verdicts verdicts) {
+      return tracesTo(leftBehind, add -> add.amount().equals(holder.amount()), _ -> true, verdicts)
+          || tracesTo(holder, verdicts::hasMoved, by -> !by.has(Trait.ZERO), verdicts);
+    }
+
+    /** Whether a chain of such corrections starts at such an add, or is too long to trace. */
+    private static boolean tracesTo(
+        Posting end, Predicate<Posting> start, Predicate<Posting> such, Verdicts verdicts) {
+      Collection<Posting> later = List.of(end);
       for (int step = 0; step < UnseenAdds.MAX_RENAMINGS; step++) {
         Map<RecordAddress, Posting> earlier = new HashMap<>();
         for (Posting by : later) {
-          Predicate<Posting> moved =
+          Predicate<Posting> found =
               add -> {
                 if (!verdicts.isCorrectedBy(add, by)) {
                   return false;
                 }
                 earlier.put(add.address(), add);
-                return verdicts.hasMoved(add);
+                return start.test(add);
               };
-          if (!by.has(Trait.ZERO) && FactsAtCount.supersedesAny(by, verdicts, moved)) {
+          if (such.test(by) && FactsAtCount.supersedesAny(by, verdicts, found)) {
             return true;
           }
         }
         later = earlier.values();
       }
-      return false;
-    }
-
-    private static boolean hasVoidTwin(Posting add, Verdicts verdicts) {
-      record VoidTwin(RecordAddress of) {}
-      FactLabel name = FactLabel.ofName(add.series(), verdicts.nameOf(add));
-      return verdicts
-          .tracer()
-          .remembering(
-              new VoidTwin(add.address()),
-              own ->
-                  own
-                      .tracer()
-                      .firstOnEachSegment(
-                          add.series(),
-                          name,
-                          one ->
-                              one.amount().equals(add.amount())
-                                  && own.statusByItself(one) == Status.VOID)
-                      .stream()
-                      .findAny())
-          .isPresent();
+      return !later.isEmpty();
     }
   }
 

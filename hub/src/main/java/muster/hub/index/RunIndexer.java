@@ -216,7 +216,7 @@ final class RunIndexer {
     FactLabel fold = FactLabel.ofFold(series, name);
     if (!fold.equals(joined)
         && !join(fold, includes, series, own).isEmpty()
-        && namesakes.isEmpty()) {
+        && (namesakes.isEmpty() || Posting.of(series, own).has(Trait.TAKE))) {
       notePossible(series, Cause.ENTERED_TWICE);
     }
     return namesakes;

@@ -38,7 +38,7 @@ final class Scope {
   private final AtomicLong epochGuess = new AtomicLong(Long.MAX_VALUE);
 
   private final Roster roster;
-  private boolean countsPending;
+  private @Nullable Scope withoutPending;
   private @Nullable Scope withPending;
   private @Nullable Scope inFirstVersion;
 
@@ -142,7 +142,12 @@ final class Scope {
 
   /** Whether it was made by {@link #withPending}, and gives some unit a further grant. */
   boolean countsPending() {
-    return countsPending;
+    return withoutPending != null;
+  }
+
+  /** The scope that has only the units' real grants. */
+  Scope withoutPending() {
+    return withoutPending == null ? this : withoutPending;
   }
 
   /** A full scope, with each unit's {@link Roster#pendingGrant}. */
@@ -168,7 +173,7 @@ final class Scope {
 
   private Scope copy(boolean pending, BiFunction<Long, GrantScope, GrantScope> otherGrants) {
     Scope copy = new Scope(roster, 0);
-    copy.countsPending = pending;
+    copy.withoutPending = pending ? this : null;
     copy.withSeveralSegments.putAll(withSeveralSegments);
     copy.lackingCutOff.addAll(lackingCutOff);
     copy.units = units;

@@ -144,7 +144,8 @@ final class SheetReader {
                                 && isKnown(source, by.address(), within)))
             .map(last ->
                 Report.of(source.idAt(last), source.read(last), false, Status.COUNTED, false))
-            .toList());
+            .toList(),
+        source.version());
   }
 
   private static boolean isKnown(

@@ -8,6 +8,7 @@ import muster.hub.index.ListedLogs.Extent;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Inclusions;
 import muster.proof.merge.OldTakes;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
@@ -36,7 +37,8 @@ final class SumRecordDoubts {
           record.has(Trait.OLD_TAKE)
               ? isRetaken(record, verdicts)
               : isEnteredAgain(record, verdicts) || isOfACancelledRef(record, verdicts);
-      return (twice || FormReader.isReadTwice(record, verdicts)) && onTop.includes(record, verdicts);
+      return (twice || FormReader.isReadTwice(record, verdicts))
+          && onTop.includes(record, verdicts);
     }
 
     private static boolean mayBeEnteredTwice(Group group, Verdicts verdicts) {
@@ -88,14 +90,17 @@ final class SumRecordDoubts {
         return false;
       }
       QuerySource source = verdicts.source();
-      String requestId = source.read(record.address()).requestId();
+      FieldRecord take = source.read(record.address());
       Predicate<Posting> cancelled =
           other ->
               other.has(Trait.TAKE)
+                  && other.has(Trait.HAS_ID)
                   && verdicts.statusOf(other) == Status.VOID
-                  && source.read(other.address()).requestId().equals(requestId);
-      FactLabel id = FactLabel.ofFold(record.series(), requestId);
-      return verdicts.tracer().anyWith(record.series(), id, false, cancelled);
+                  && (source.version() != QueryVersion.V1
+                      || source.read(other.address()).requestId().equals(take.requestId()));
+      return Inclusions.textsOf(take)
+          .map(text -> FactLabel.ofFold(record.series(), text))
+          .anyMatch(fold -> verdicts.tracer().anyWith(record.series(), fold, false, cancelled));
     }
 
     private static boolean isRetaken(Posting take, Verdicts verdicts) {
@@ -202,7 +207,9 @@ final class SumRecordDoubts {
       return FactsAtCount.supersedesAny(
               record,
               verdicts,
-              add -> facts.isLate(add, verdicts) || facts.onTop().takesIn(add, verdicts))
+              add ->
+                  (facts.isLate(add, verdicts) || facts.onTop().takesIn(add, verdicts))
+                      && !facts.isSecondLoad(add, verdicts))
           || (record.has(Trait.CANCEL)
               && !verdicts.source().read(record.address()).supersedes().stream()
                   .allMatch(id -> namesStanding(record.series(), id, verdicts)));

@@ -87,7 +87,9 @@ final class Verdicts {
     if (isSpareCopy(record)) {
       return Status.DUPLICATE;
     }
-    return isLeftOut(record.series(), record.group()) || isRemoved(record) || FormReader.isReadAgain(record, this)
+    return isLeftOut(record.series(), record.group())
+            || isRemoved(record)
+            || FormReader.isReadAgain(record, this)
         ? Status.VOID
         : Status.COUNTED;
   }
@@ -140,12 +142,20 @@ final class Verdicts {
         .min(source.idOrder());
   }
 
-  /** Whether it is an add of 0 that stays where an amount has moved to another name or key. */
+  /** Whether it is an add of 0 that stays where an amount has moved to another name. */
   boolean isLeftBehind(Posting record) {
     return source.version() != QueryVersion.V1
         && record.has(Trait.ZERO)
         && FactsAtCount.supersedesAny(
-            record, this, add -> isCorrectedBy(add, record) && hasMoved(add));
+            record,
+            this,
+            add ->
+                isCorrectedBy(add, record)
+                    && anySuperseding(
+                        add,
+                        by ->
+                            Withdrawals.isRenamedBy(
+                                source.read(add.address()), source.read(by.address()))));
   }
 
   /** Whether an add is void, and has the name and series of a record that supersedes it. */
@@ -210,7 +220,7 @@ final class Verdicts {
       long writer = id.unit();
       if (tracer.anySuperseding(
           id,
-          new LinkResolver.Target(series, Op.SET, writer),
+          new LinkResolver.Target(series, Op.SET, writer, false),
           by -> heed.heeds(by, writer, this))) {
         return true;
       }

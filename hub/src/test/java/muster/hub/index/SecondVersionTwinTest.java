@@ -178,7 +178,9 @@ class SecondVersionTwinTest {
       Index index = logs.index(new MemoryHome());
       for (int step = 0; step < 24; step++) {
         int writer = step < all.size() ? step : logs.random.nextInt(all.size());
-        all.set(writer, all.get(writer).plus(List.of(mendingOrCount(logs, ids, atGatewaysOfTwoReleases))));
+        all.set(
+            writer,
+            all.get(writer).plus(List.of(mendingOrCount(logs, ids, atGatewaysOfTwoReleases))));
         Entry end = all.get(writer).entry();
         ids.add(new RecordId(end.unit(), end.size() - 1, end.root()));
         if (step >= all.size()) {
@@ -208,10 +210,11 @@ class SecondVersionTwinTest {
         isCount ? Op.COUNT : Op.ADD,
         logs.pick(List.of(5, 5, 5, 6)),
         ofForms
-            ? "phone/%d/%s%s/1".formatted(
-                logs.random.nextInt(9),
-                logs.pick(List.of("WB-0", "WB-1", "e/edit-1-of-" + FormLine.keyOf("WB-0"))),
-                logs.pick(List.of("", "/rabcdef")))
+            ? "phone/%d/%s%s/1"
+                .formatted(
+                    logs.random.nextInt(9),
+                    logs.pick(List.of("WB-0", "WB-1", "e/edit-1-of-" + FormLine.keyOf("WB-0"))),
+                    logs.pick(List.of("", "/rabcdef")))
             : logs.pick(List.of("", "phone/" + ids.size() + "/files")),
         isCount || (ofForms && logs.random.nextInt(4) > 0) ? List.of() : some,
         new byte[] {(byte) ('0' + logs.random.nextInt(3))},

@@ -145,11 +145,12 @@ final class CountCoverage {
   }
 
   private boolean isListed(PlacedRecord add) {
-    return coversARetryOf(add) || (!listed.isEmpty()
-        && Stream.of(
-                LookupKey.of(add.record().nameOrRequestId()),
-                LookupKey.of(add.id()),
-                LookupKey.of(add.identity()))
-            .anyMatch(listed::has));
+    return coversARetryOf(add)
+        || (!listed.isEmpty()
+            && Stream.of(
+                    LookupKey.of(add.record().nameOrRequestId()),
+                    LookupKey.of(add.id()),
+                    LookupKey.of(add.identity()))
+                .anyMatch(listed::has));
   }
 }

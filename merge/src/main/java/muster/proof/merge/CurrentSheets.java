@@ -69,6 +69,7 @@ final class CurrentSheets {
                     .filter(by -> by.record().op() == Op.SHEET)
                     .noneMatch(known))
             .map(PlacedRecord::report)
-            .toList());
+            .toList(),
+        records.version());
   }
 }

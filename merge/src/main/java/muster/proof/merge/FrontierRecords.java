@@ -18,6 +18,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
+import muster.proof.roster.WriteGrant;
 import muster.proof.scratch.ScratchLists;
 import muster.proof.scratch.ScratchTable;
 import org.jspecify.annotations.Nullable;
@@ -215,10 +216,7 @@ public final class FrontierRecords {
     allCopiesOf(record)
         .filter(copy -> version() != QueryVersion.V1 || stands(copy))
         .forEach(copy -> ids.add(copy.id()));
-    return ids.stream()
-        .distinct()
-        .flatMap(this::superseding)
-        .filter(by -> mayEnd(by, record.series(), record.record().op(), record.unit()));
+    return ids.stream().distinct().flatMap(this::superseding).filter(by -> mayEnd(by, record));
   }
 
   /**
@@ -232,7 +230,9 @@ public final class FrontierRecords {
           PlacedRecord original = find(id);
           return new Originals.Link(
               superseding(id)
-                  .anyMatch(by -> mayEnd(by, series, Op.SET, id.unit()) && such.test(by, id)),
+                  .anyMatch(by ->
+                      unit(by.unit()).isGranted(by, ending(series, Op.SET, by.unit() == id.unit()))
+                          && such.test(by, id)),
               original == null ? null : Restatement.originalOf(original.record()));
         });
     return record -> {
@@ -272,10 +272,17 @@ public final class FrontierRecords {
     return listed(held.superseding(id)).filter(this::stands);
   }
 
-  private boolean mayEnd(PlacedRecord by, Series series, Op op, long writer) {
-    return unit(by.unit())
-        .isGranted(
-            by, grant -> grant.allowsEnding(op, series.kind(), series.key(), by.unit() == writer));
+  /** The authority may admit one unit's pending records, and refuse another's. */
+  private boolean mayEnd(PlacedRecord by, PlacedRecord record) {
+    boolean own = by.unit() == record.unit();
+    Predicate<WriteGrant> right = ending(record.series(), record.record().op(), own);
+    return !own && unit(record.unit()).isPending(record)
+        ? unit(by.unit()).isReallyGranted(by, right)
+        : unit(by.unit()).isGranted(by, right);
+  }
+
+  private static Predicate<WriteGrant> ending(Series series, Op op, boolean own) {
+    return grant -> grant.allowsEnding(op, series.kind(), series.key(), own);
   }
 
   private Stream<PlacedRecord> listed(Stream<PlacedRecord> records) {

@@ -43,6 +43,11 @@ final class LookupKey {
     return Hash.of(new Encoder().u8(9).text(Spelling.fold(kind)).text(Spelling.fold(key)));
   }
 
+  /** The same for adds with one name and amount. */
+  static Hash ofLoad(PlacedRecord add) {
+    return Hash.of(new Encoder().u8(11).text(add.details().name()).text(add.amount().toString()));
+  }
+
   static Hash ofLine(FormLine line) {
     return Hash.of(new Encoder().u8(10).text(line.line()));
   }

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
@@ -27,14 +26,14 @@ final class SeriesRecords {
   /** The address of the record that counts for each name. */
   private final ScratchTable byName;
 
-  /** The adds of 0 that stay behind where an amount has moved to another name or key. */
+  /** The adds of 0 that stay behind where an amount has moved to another name. */
   private final ScratchTable leftBehind;
 
-  /** The adds that correct an amount which has moved away, each with its number of steps. */
-  private final ScratchTable correctsMoved;
+  /** The adds that may come of one with the amount that now counts for their name. */
+  private final ScratchTable hadCountedAmount;
 
-  /** The name and amount of each void add. */
-  private final ScratchTable voidAmounts;
+  /** The adds that may correct an amount which has moved away. */
+  private final ScratchTable correctsMoved;
 
   /** The records' addresses, so that the many passes over them judge each only once. */
   private final ScratchLists byStatus;
@@ -48,20 +47,23 @@ final class SeriesRecords {
     byName = records.newTable();
     byStatus = records.newLists();
     leftBehind = records.newTable();
-    correctsMoved = records.newTable();
-    voidAmounts = records.newTable();
     all().forEach(this::sort);
     if (version() != QueryVersion.V1) {
-      with(Status.VOID).filter(one -> one.record().op() == Op.ADD).forEach(this::noteVoid);
+      voidAdds()
+          .filter(this::isRenamed)
+          .flatMap(this::correctionsOf)
+          .filter(by -> by.amount().signum() == 0)
+          .forEach(by -> leftBehind.add(LookupKey.of(by.id())));
     }
     listed(NAMED).filter(one -> !isLeftBehind(one)).forEach(one -> records.keepFirst(byName, one));
     if (!leftBehind.isEmpty()) {
-      noteLaterCorrections();
       listed(NAMED)
           .filter(one -> !byName.has(LookupKey.ofFact(one)) || isLeftBehind(countedFor(one)))
           .forEach(one -> records.keepFirst(byName, one));
     }
     listed(NAMED).forEach(one -> file(losesItsName(one) ? Status.DUPLICATE : Status.COUNTED, one));
+    hadCountedAmount = tracedFrom(this::hasCountedAmount, _ -> true);
+    correctsMoved = tracedFrom(this::hasMoved, by -> by.amount().signum() != 0);
   }
 
   Series series() {
@@ -102,7 +104,8 @@ final class SeriesRecords {
 
   /** Those that are counted, or duplicates by name. */
   Stream<PlacedRecord> live() {
-    return Stream.concat(counted(), with(Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)));
+    return Stream.concat(
+        counted(), with(Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)));
   }
 
   Stream<PlacedRecord> with(Status status) {
@@ -125,7 +128,7 @@ final class SeriesRecords {
         && !Content.isSame(countedFor(record).record(), record.record(), version())
         && (!isLeftBehind(record)
             || correctsMoved.has(LookupKey.of(countedFor(record).id()))
-            || voidAmounts.has(amountOf(countedFor(record))));
+            || hadCountedAmount.has(LookupKey.of(record.id())));
   }
 
   /** The record that counts for the name of this one, which must have one. */
@@ -196,41 +199,52 @@ final class SeriesRecords {
     byStatus.add(LookupKey.of(NAMED), record.address());
   }
 
-  private void noteVoid(PlacedRecord add) {
-    voidAmounts.add(amountOf(add));
-    Predicate<PlacedRecord> moves = by -> Withdrawals.isByAnotherFact(add.record(), by.record());
-    if (records.superseding(add).anyMatch(moves)) {
-      records
-          .superseding(add)
-          .filter(by -> !moves.test(by) && by.amount().signum() == 0)
-          .forEach(by -> leftBehind.add(LookupKey.of(by.id())));
-      noteCorrectionsOf(add, 1);
-    }
+  private Stream<PlacedRecord> voidAdds() {
+    return with(Status.VOID).filter(one -> one.record().op() == Op.ADD);
   }
 
-  private void noteLaterCorrections() {
-    for (int step = 1; step < UnseenAdds.MAX_RENAMINGS && !correctsMoved.isEmpty(); step++) {
-      int steps = step;
-      with(Status.VOID)
-          .filter(one -> correctsMoved.get(LookupKey.of(one.id())) == steps)
-          .forEach(one -> noteCorrectionsOf(one, steps + 1));
-    }
-  }
-
-  private void noteCorrectionsOf(PlacedRecord add, int steps) {
-    records
+  /** The adds of its series and name that supersede it. */
+  private Stream<PlacedRecord> correctionsOf(PlacedRecord add) {
+    return records
         .superseding(add)
-        .filter(by -> removes(by) && !Withdrawals.isByAnotherFact(add.record(), by.record()))
-        .filter(by -> by.amount().signum() != 0 && !correctsMoved.has(LookupKey.of(by.id())))
-        .forEach(by -> correctsMoved.put(LookupKey.of(by.id()), steps));
+        .filter(by -> removes(by) && !Withdrawals.isByAnotherFact(add.record(), by.record()));
+  }
+
+  private boolean isRenamed(PlacedRecord add) {
+    return records
+        .superseding(add)
+        .anyMatch(by -> Withdrawals.isRenamedBy(add.record(), by.record()));
+  }
+
+  private boolean hasMoved(PlacedRecord add) {
+    return records
+        .superseding(add)
+        .anyMatch(by -> Withdrawals.isByAnotherFact(add.record(), by.record()));
+  }
+
+  private boolean hasCountedAmount(PlacedRecord add) {
+    return byName.has(LookupKey.ofFact(add)) && countedFor(add).amount().equals(add.amount());
+  }
+
+  /** The ends of chains of such corrections that start at such an add, or are too long to trace. */
+  private ScratchTable tracedFrom(Predicate<PlacedRecord> start, Predicate<PlacedRecord> such) {
+    Predicate<PlacedRecord> reached = _ -> true;
+    ScratchTable ends = records.newTable();
+    for (int step = 0; step < UnseenAdds.MAX_RENAMINGS && !leftBehind.isEmpty(); step++) {
+      ScratchTable next = records.newTable();
+      voidAdds()
+          .filter(reached.or(start))
+          .flatMap(this::correctionsOf)
+          .filter(such)
+          .forEach(by -> next.add(LookupKey.of(by.id())));
+      reached = one -> next.has(LookupKey.of(one.id()));
+      ends = next;
+    }
+    return ends;
   }
 
   private boolean isLeftBehind(PlacedRecord record) {
     return !leftBehind.isEmpty() && leftBehind.has(LookupKey.of(record.id()));
-  }
-
-  private static Hash amountOf(PlacedRecord add) {
-    return LookupKey.of(add.amount() + " " + add.details().name());
   }
 
   private void file(Status status, PlacedRecord record) {
@@ -251,7 +265,9 @@ final class SeriesRecords {
     }
     boolean removed =
         record.record().op() == Op.ADD && records.superseding(record).anyMatch(this::removes);
-    return removed || sheets.leaveOut(record) || readings.isReadAgain(record) ? Status.VOID : Status.COUNTED;
+    return removed || sheets.leaveOut(record) || readings.isReadAgain(record)
+        ? Status.VOID
+        : Status.COUNTED;
   }
 
   private boolean losesItsName(PlacedRecord record) {

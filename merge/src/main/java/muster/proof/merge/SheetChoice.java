@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record SheetChoice(List<Report> candidates, @Nullable Report current, Set<Hash> parts) {
   /** From each branch's last sheet record, leaving out those that a sheet record supersedes. */
-  public static SheetChoice among(List<Report> lasts) {
+  public static SheetChoice among(List<Report> lasts, QueryVersion version) {
+    // Whoever follows the version of a return may know only its first import.
     List<Report> candidates =
         lasts.stream()
             .filter(one ->
-                lasts.stream()
-                    .noneMatch(other -> follows(other, one) && Report.RANK.compare(other, one) > 0))
+                (version != QueryVersion.V1 && sheetOf(one).isReturn())
+                    || lasts.stream()
+                        .noneMatch(
+                            other -> follows(other, one) && Report.RANK.compare(other, one) > 0))
             .toList();
     if (candidates.isEmpty()) {
       return new SheetChoice(candidates, null, Set.of());

@@ -33,23 +33,30 @@ public final class SumDoubtFinder {
     finder.findStillCounted();
     if (finder.sum.version() != QueryVersion.V1) {
       finder.findRivalCorrections();
-      finder.sum.readings().readTwice(finder.sum.live(), merged::added).forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+      finder
+          .sum
+          .readings()
+          .readTwice(finder.sum.live(), merged::added)
+          .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     }
     finder.findOldRecords();
     finder.findTakesOfCancelledRefs();
     ImportDoubts.find(merged, found);
     CountCoverage coverage = merged.coverage();
-    if (coverage != null) {
-      finder.findRivalCounts();
-      finder.findCrossings(coverage);
-      finder.findLackedRecords(coverage);
+    if (coverage == null) {
+      return;
     }
-    if (coverage != null && finder.sum.version() != QueryVersion.V1) {
-      finder.findLostMoves(coverage);
-      UnseenAdds unseen = new UnseenAdds(finder.sum, coverage);
-      unseen.crossing().forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
-      unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one));
+    finder.findRivalCounts();
+    finder.findLackedRecords(coverage);
+    if (finder.sum.version() == QueryVersion.V1) {
+      finder.findCrossings(coverage, _ -> false);
+      return;
     }
+    UnseenAdds unseen = new UnseenAdds(finder.sum, coverage);
+    finder.findCrossings(coverage, unseen::isSecondLoad);
+    finder.findLostMoves(coverage);
+    unseen.crossing().forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
+    unseen.presumed().forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one));
   }
 
   static boolean isTake(PlacedRecord record) {
@@ -211,16 +218,21 @@ public final class SumDoubtFinder {
   private void findTakesOfCancelledRefs() {
     Predicate<PlacedRecord> hasRef = one -> isTake(one) && !one.record().requestId().isEmpty();
     ScratchTable cancelled = records.newTable();
-    sum.with(Report.Status.VOID)
-        .filter(hasRef)
-        .forEach(one -> cancelled.add(LookupKey.of(one.record().requestId())));
+    sum.with(Report.Status.VOID).filter(hasRef).forEach(one -> refsOf(one).forEach(cancelled::add));
     if (!cancelled.isEmpty()) {
       merged
           .added()
           .filter(one -> hasRef.test(one) && isOrdinaryAdd(one))
-          .filter(one -> cancelled.has(LookupKey.of(one.record().requestId())))
+          .filter(one -> refsOf(one).anyMatch(cancelled::has))
           .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     }
+  }
+
+  /** A take whose ref has small letters is named by the id that it would have in capitals. */
+  private Stream<Hash> refsOf(PlacedRecord take) {
+    return sum.version() == QueryVersion.V1
+        ? Stream.of(LookupKey.of(take.record().requestId()))
+        : Inclusions.textsOf(take.record()).map(LookupKey::ofFold);
   }
 
   private void findRivalCounts() {
@@ -230,13 +242,13 @@ public final class SumDoubtFinder {
         .forEach(one -> found.accept(Cause.RIVAL_COUNTS, one));
   }
 
-  private void findCrossings(CountCoverage coverage) {
-
+  private void findCrossings(CountCoverage coverage, Predicate<PlacedRecord> isSecondLoad) {
     boolean lostRow = hasLostRow(coverage);
     ScratchTable correcting = records.newTable();
     sum.standing()
         .filter(
             one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || coverage.isLate(one)))
+        .filter(isSecondLoad.negate())
         .flatMap(records::superseding)
         .forEach(one -> correcting.add(LookupKey.of(one.id())));
     Predicate<PlacedRecord> corrects =

@@ -91,9 +91,20 @@ public final class UnitBranches {
     return !isGranted(record, grant -> grant.allows(record.unit(), record.record()));
   }
 
+  /** Whether pending records count here, and none of the unit's real grants allows this one. */
+  boolean isPending(PlacedRecord record) {
+    return pending != null
+        && !isReallyGranted(record, grant -> grant.allows(record.unit(), record.record()));
+  }
+
   /** Whether a grant that covers the record, and has room for it, passes a test. */
   boolean isGranted(PlacedRecord record, Predicate<WriteGrant> test) {
-    if (grants == null || (pending != null && test.test(pending))) {
+    return (pending != null && test.test(pending)) || isReallyGranted(record, test);
+  }
+
+  /** The same, without the grant of pending records. */
+  boolean isReallyGranted(PlacedRecord record, Predicate<WriteGrant> test) {
+    if (grants == null) {
       return true;
     }
     long position = record.id().position();

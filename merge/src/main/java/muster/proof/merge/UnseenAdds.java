@@ -27,6 +27,12 @@ public final class UnseenAdds {
   /** The facts with an add that is late or covered, or that the count itself includes. */
   private final ScratchTable known;
 
+  /** The names and records that any live count includes. */
+  private final ScratchTable included;
+
+  /** The names of the adds that the count may have seen, alone and with their amounts. */
+  private final ScratchTable seenLoads;
+
   UnseenAdds(SeriesRecords sum, CountCoverage coverage) {
     this.sum = sum;
     this.records = sum.frontier();
@@ -41,23 +47,33 @@ public final class UnseenAdds {
         factsOf(
             Stream.concat(
                 cutOff,
-                standing()
-                    .filter(one ->
-                        coverage.isLate(one)
-                            || coverage.coversItOrACopy(one)
-                            || coverage.coversARetryOf(one)
-                            || own.has(one.id(), one.record()))));
-  }
-
-  /** The added records that are not plainly new. */
-  Stream<PlacedRecord> crossing() {
-    ScratchTable included = records.newTable();
+                standing().filter(one -> mayHaveSeen(one) || own.has(one.id(), one.record()))));
+    seenLoads = records.newTable();
+    standing()
+        .filter(one -> !one.details().name().isEmpty() && mayHaveSeen(one))
+        .forEach(one -> {
+          seenLoads.add(LookupKey.ofFact(one));
+          seenLoads.add(LookupKey.ofLoad(one));
+        });
+    included = records.newTable();
     MergedSum.liveCounts(sum)
         .map(CountCoverage::countOf)
         .forEach(count -> {
           count.names().forEach(name -> included.add(LookupKey.ofFold(name)));
           count.records().forEach(id -> included.add(LookupKey.of(id)));
         });
+  }
+
+  /** Whether an add is plainly another load than those of its name that the count may have seen. */
+  boolean isSecondLoad(PlacedRecord add) {
+    return add.record().supersedes().isEmpty()
+        && seenLoads.has(LookupKey.ofFact(add))
+        && !seenLoads.has(LookupKey.ofLoad(add))
+        && handlesOf(add).noneMatch(included::has);
+  }
+
+  /** The added records that are not plainly new. */
+  Stream<PlacedRecord> crossing() {
     ScratchTable crossed =
         factsOf(
             standing()
@@ -114,12 +130,16 @@ public final class UnseenAdds {
         .filter(one -> !sameAgain.test(one) || mayMeanAnother(one, fitting));
   }
 
+  private boolean mayHaveSeen(PlacedRecord add) {
+    return coverage.isLate(add) || coverage.coversItOrACopy(add) || coverage.coversARetryOf(add);
+  }
+
   /** Returns whether the facts of that round are superseded by any that no round has found. */
   private boolean spread(ScratchTable crossed, int round) {
     boolean found = false;
     for (Iterator<PlacedRecord> all =
             standing()
-                .filter(one -> crossed.get(LookupKey.ofFact(one)) == round)
+                .filter(one -> crossed.get(LookupKey.ofFact(one)) == round && !isSecondLoad(one))
                 .flatMap(records::superseding)
                 .iterator();
         all.hasNext(); ) {

@@ -52,15 +52,16 @@ public final class Withdrawals {
 
   /** Whether it is superseded under another name or key, and not just corrected. */
   public static boolean isByAnotherFact(FieldRecord record, FieldRecord by) {
-    return !Series.of(by).equals(Series.of(record))
-        || !by.details().name().equals(record.details().name());
+    return !Series.of(by).equals(Series.of(record)) || isRenamedBy(record, by);
+  }
+
+  public static boolean isRenamedBy(FieldRecord record, FieldRecord by) {
+    return !by.details().name().equals(record.details().name());
   }
 
   /** Whether a named log entry is meant to be gone. Its own unit may move it, and move it back. */
   public static boolean endsEntry(FieldRecord entry, FieldRecord by, boolean byItsUnit) {
-    return byItsUnit
-        ? !by.details().name().equals(entry.details().name())
-        : isByAnotherFact(entry, by);
+    return byItsUnit ? isRenamedBy(entry, by) : isByAnotherFact(entry, by);
   }
 
   /** Whether a log entry may be a withdrawn namesake over again, or an edit of that. */

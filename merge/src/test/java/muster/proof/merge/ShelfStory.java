@@ -208,11 +208,16 @@ final class ShelfStory {
     }
     String parts = last != null && grown ? last.parts + "," + part : part;
     String version = rows.stream().map(row -> "" + row.amount).collect(Collectors.joining("+"));
-    String follows = knowsVersions ? list(" follows=", versions.stream()) : "";
+    String follows = knowsVersions ? followedBy(version) : "";
     versions.add(version);
     String sheet = "sheet ledger %s parts=%s time=%d%s".formatted(version, parts, now, follows);
     imports.add(new Imported(rows, names, parts));
     unit.imports.put(write(unit, sheet), imports.getLast());
+  }
+
+  /** To list its own would make it a return, which must name each record that it ends. */
+  private String followedBy(String version) {
+    return list(" follows=", versions.stream().filter(other -> !other.equals(version)));
   }
 
   /** As the importer names them, which the client's LedgerModelTest runs itself. */
@@ -240,7 +245,7 @@ final class ShelfStory {
 
   private void undo(Branch unit) {
     if (!versions.isEmpty()) {
-      String sheet = "sheet ledger none" + timeAt(unit) + list(" follows=", versions.stream());
+      String sheet = "sheet ledger none" + timeAt(unit) + followedBy("none");
       unit.imports.put(write(unit, sheet), new Imported(List.of(), List.of(), "nothing"));
       versions.add("none");
     }

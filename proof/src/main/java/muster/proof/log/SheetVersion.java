@@ -13,7 +13,8 @@ import muster.proof.crypto.Hash;
  * @param version the same for the same rows, at any unit
  * @param parts the {@linkplain SheetRow#part parts} that have those rows, all earlier in the
  *     writer's log. An undo has none.
- * @param follows earlier versions, which are no rivals of this one wherever they were imported
+ * @param follows earlier versions, which are no rivals of this one wherever they were imported. A
+ *     return lists its own.
  * @param replaces old imports of this kind, which count no more
  * @param unnamed whether nobody has said how it relates to other imports
  * @param sample fingerprints of some rows. Sheets that share one may be versions of each other.
@@ -33,6 +34,16 @@ public record SheetVersion(
     follows = limited(follows, "earlier versions");
     replaces = limited(replaces, "old imports");
     sample = limited(sample, "marks");
+  }
+
+  /** Whether its rows come back after another version, or an undo, had replaced them. */
+  public boolean isReturn() {
+    return follows.contains(version);
+  }
+
+  /** The versions that it follows, but for its own. */
+  public List<Hash> earlier() {
+    return follows.stream().filter(other -> !other.equals(version)).toList();
   }
 
   static SheetVersion read(Decoder in) {
