@@ -1,12 +1,13 @@
 // "Doubts" in docs/queries.md, with one function for each cause.
 import { bytes, hex, join, list, sha256 } from '../codec.mjs';
 import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
+import { deliveriesOf, disputedDeliveries } from './deliveries.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
 import { readTwice } from './forms.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { isByAnotherFact, seriesName, unended } from './records.mjs';
-import { MAX_RENAMINGS, sumBy, sumOf } from './sums.mjs';
+import { sumBy, sumOf } from './sums.mjs';
 import { notPlainlyNew, presumedCounted, secondLoads } from './unseen.mjs';
 
 /** In place of a record: the row is the series' value. */
@@ -48,21 +49,10 @@ function reusedId({ series, sum }) {
     .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded && outlives(repeat.uses)));
 }
 
-/** The ends of the chains of such corrections that start at such an add, or are too long to trace. */
-function tracedFrom(series, isStart, isSuch) {
-  const voided = series.standing.filter((add) => isAdd(add) && add.status === 'void');
-  const correcting = (add) => add.superseders.filter((by) => isAdd(by) && !isByAnotherFact(add, by) && isSuch(by));
-  let ends = new Set(voided);
-  for (let step = 0; step < MAX_RENAMINGS; step++) ends = new Set(voided.filter((add) => ends.has(add) || isStart(add)).flatMap(correcting));
-  return ends;
-}
-
 function nameConflict({ records, series, sum }) {
   const compared = (record) => (records.version > 1 && isAdd(record) ? { ...record, protection: undefined } : record);
-  const amounts = new Map(series.counted.filter(isAdd).map(({ name, amount }) => [name, amount]));
-  const hadCountedAmount = tracedFrom(series, ({ name, amount }) => amounts.get(name) === amount, () => true);
-  const correctsMoved = tracedFrom(series, (add) => add.superseders.some((by) => isByAnotherFact(add, by)), ({ amount }) => amount !== 0n);
-  const givesWay = (record) => record.isLeftBehind && !hadCountedAmount.has(record) && !correctsMoved.has(record.namesake);
+  const deliveryOf = deliveriesOf(series);
+  const givesWay = (record) => record.isLeftBehind && deliveryOf(record) !== deliveryOf(record.namesake);
   return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record) && !givesWay(record));
 }
 
@@ -82,15 +72,6 @@ function enteredTwice({ records, series, sum }) {
   const cancelled = new Set(series.standing.filter(({ status }) => status === 'void').flatMap(refsOf));
   const isOfCancelledRef = (add) => add.amount !== 0n && refsOf(add).some((ref) => cancelled.has(ref));
   return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add) || isOfCancelledRef(add));
-}
-
-function rivalCorrections({ series, sum }) {
-  const counts = (by) => isAdd(by) && by.series === series && by.name && by.amount !== 0n && by.status === 'counted';
-  return series.standing
-    .filter((add) => isAdd(add) && add.status === 'void')
-    .map(({ superseders }) => superseders.filter(counts))
-    .filter((corrections) => corrections.some(({ id }) => id.unit !== corrections[0].id.unit))
-    .flatMap((corrections) => corrections.filter((one) => !sum.takesIn(one)));
 }
 
 function speltOtherwise(at) {
@@ -292,6 +273,15 @@ function revived(at) {
   return shown.filter((one) => isRowAgain(one) || isEntryAgain(one) || isCarriedPast(one));
 }
 
+function revivedAmount({ records, series, sum }) {
+  const markOf = ({ amount, name, time }) => `${amount} ${name ? `name ${name}` : time}`;
+  const isEnded = (row) =>
+    row.superseders.some((by) => !row.name || isByAnotherFact(row, by)) && !row.superseders.some((by) => isAdd(by) && by.series === series && by.amount === -row.amount);
+  const isLost = (one) => isAdd(one) && one.row && one.amount !== 0n && one.status === 'void' && records.sheets.leavesOut(one) && isEnded(one);
+  const marks = new Set(series.standing.filter(isLost).map(markOf));
+  return sum.added.filter((add) => add.row && !add.superseded && marks.has(markOf(add)));
+}
+
 function partlyDenied({ records, series, sum }) {
   const isDenied = ({ status, branches }) => status === 'denied' && branches.size > 0;
   const displaced = new Set(series.standing.filter((one) => one.row && records.sheets.leavesOut(one)).map(({ row }) => row.sheet));
@@ -309,7 +299,7 @@ const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', either(enteredTwice, speltOtherwise, readTwice, fromVersion2(rivalCorrections))],
+  ['entered_twice', either(enteredTwice, speltOtherwise, readTwice, fromVersion2(disputedDeliveries))],
   ['rival_versions', rivalVersions],
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],
@@ -325,7 +315,7 @@ export const CAUSES = [
   ['excluded_row', excludedRow],
   ['denied_take', fromVersion2(deniedTake)],
   ['presumed_counted', fromVersion2(presumedCounted)],
-  ['revived', fromVersion2(revived)],
+  ['revived', fromVersion2(either(revived, revivedAmount))],
   ['partly_denied', fromVersion2(partlyDenied)],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];

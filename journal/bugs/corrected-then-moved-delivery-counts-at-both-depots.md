@@ -14,6 +14,6 @@ To doubt every corrected add was simpler, but would doubt the true owner as soon
 
 **Tests.** `EditedDeliveriesTest.aCorrectionIsInDoubtOnceItsDeliveryHasMoved`, and two cases in the transcript `mended.txt`.
 
-**Cost.** Nine corrections in a row, all to new amounts, still hide the move.
+**Cost.** Nine corrections in a row still hid the move, until the rule on [deliveries](../deliveries.md) replaced this one.
 
 [A second case](another-item-frees-a-disputed-waybill.md) is still open.

@@ -8,9 +8,6 @@ Status: fixed
 
 **Cause.** The 0 that the first form left behind conflicts if any void add of that name has the counted amount. The second form's own earlier version is such an add.
 
-**Fix.** The rule now looks only at the adds that led to that 0. It traces eight steps, so that a read stays bounded, and takes a longer chain for a conflict.
-The rule on corrections of a moved amount uses the same walk, so a ninth correction no longer hides the move.
+**Fix.** The 0 now conflicts only with an add of its own [delivery](../deliveries.md).
 
 **Tests.** `PhoneReportsModelTest.aFreedNumberRaisesNoDoubtWhenItsOwnerIsMovedAndMovedBack`, and transcripts in `mended.txt`.
-
-**Cost.** A freed number is in doubt if either of its deliveries has eight versions or more. A count ends the doubt.

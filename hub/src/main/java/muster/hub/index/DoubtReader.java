@@ -172,7 +172,7 @@ final class DoubtReader {
           new SumRecordDoubts.StillCounted(onTop, source.relations().hasOrigins(series.key())));
     }
     if (source.version() != QueryVersion.V1 && (maybeSuperseded || series.hasFlags())) {
-      findRivalCorrections(onTop);
+      findDisputedDeliveries(onTop);
     }
     if (!doubtful) {
       return;
@@ -191,19 +191,24 @@ final class DoubtReader {
     if (series.hasBatches()) {
       new BatchDoubts(series, onTop, this::note).findImports();
     }
+    if (series.hasBatches() && mayRevive()) {
+      findFirst(Cause.REVIVED, RevivalReader.Rows.of(series, onTop));
+    }
     if (!sum.counts().isEmpty()) {
       sum.countsInDoubt().forEach(count -> note(Cause.RIVAL_COUNTS, count));
       findAroundCount(sum.counts().getFirst());
     }
   }
 
-  private void findRivalCorrections(AddsAfterCount onTop) {
-    var twice =
-        new SumRecordDoubts.CorrectedTwice(onTop, source.relations().hasOrigins(series.key()));
+  private void findDisputedDeliveries(AddsAfterCount onTop) {
+    var renamed =
+        new SumRecordDoubts.Renamed(onTop, source.relations().hasOrigins(series.key()));
     selector
-        .first(twice, Slot.of(null), Integer.MAX_VALUE)
+        .first(renamed, Slot.of(null), Integer.MAX_VALUE)
         .addresses()
-        .flatMap(add -> twice.addedRivals(source.postingAt(add), source.verdicts()).stream())
+        .map(add -> Delivery.firstOf(source.postingAt(add), source.verdicts()))
+        .distinct()
+        .flatMap(first -> new Delivery(source.postingAt(first), source.verdicts()).disputed(onTop).stream())
         .forEach(one -> note(Cause.ENTERED_TWICE, one));
   }
 

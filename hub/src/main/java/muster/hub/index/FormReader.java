@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import muster.proof.merge.FormLine;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
@@ -31,7 +32,7 @@ final class FormReader {
             new Asked(Search.NEW_READING, FactLabel.ofLine(add.series(), line), ""),
             verdicts,
             (other, own) ->
-                flaggedLineOf(other, own) instanceof FormLine its && its.isNewReading());
+                Stream.ofNullable(flaggedLineOf(other, own)).anyMatch(its -> its.isNewReading()));
   }
 
   /** Whether it is a new reading, and an old one of its line is covered. */
@@ -60,10 +61,9 @@ final class FormReader {
         new Asked(Search.OTHER_SORT, FactLabel.ofForm(add.series(), line), reader),
         verdicts,
         (other, own) ->
-            unpairedLineOf(other, own) instanceof FormLine its
-                && its.old() != reader.old()
+            Stream.ofNullable(unpairedLineOf(other, own)).anyMatch(its -> its.old() != reader.old()
                 && own.identityOf(other).unit() != reader.unit()
-                && own.statusByItself(other) == Status.COUNTED);
+                && own.statusByItself(other) == Status.COUNTED));
   }
 
   /** Null unless it is a new reading, or an old one under a name that no later gateway gave. */
@@ -79,9 +79,8 @@ final class FormReader {
             new Asked(Search.LATER_NAMESAKE, name, line.form()),
             verdicts,
             (other, own) ->
-                flaggedLineOf(other, own) instanceof FormLine its
-                    && !its.old()
-                    && its.form().equals(line.form()));
+                Stream.ofNullable(flaggedLineOf(other, own)).anyMatch(its -> !its.old()
+                    && its.form().equals(line.form())));
     return paired ? null : line;
   }
 

@@ -76,6 +76,14 @@ final class LinkResolver {
     return finding.found();
   }
 
+  /** Has what {@link #remembering} has just found for a key stand for others too. */
+  void rememberAlike(Object key, List<?> others) {
+    Finding finding = source.findings().get(key);
+    if (finding != null) {
+      others.forEach(other -> source.findings().get(other, () -> finding));
+    }
+  }
+
   /** What {@link #remembering} has found for a key, if it still knows. */
   @Nullable Finding recall(Object key) {
     Finding finding = source.findings().get(key);

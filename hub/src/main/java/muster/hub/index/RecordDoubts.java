@@ -1,13 +1,9 @@
 package muster.hub.index;
 
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
@@ -15,7 +11,6 @@ import muster.proof.merge.Content;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
-import muster.proof.merge.UnseenAdds;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of records that are in doubt for a cause that any op can have. */
@@ -96,36 +91,8 @@ final class RecordDoubts {
           && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
           && !onTop.takesIn(record, verdicts)
           && (!verdicts.isLeftBehind(record)
-              || mayBeOneDelivery(record, source.postingAt(holder), verdicts));
-    }
-
-    private static boolean mayBeOneDelivery(Posting leftBehind, Posting holder, Verdicts verdicts) {
-      return tracesTo(leftBehind, add -> add.amount().equals(holder.amount()), _ -> true, verdicts)
-          || tracesTo(holder, verdicts::hasMoved, by -> !by.has(Trait.ZERO), verdicts);
-    }
-
-    /** Whether a chain of such corrections starts at such an add, or is too long to trace. */
-    private static boolean tracesTo(
-        Posting end, Predicate<Posting> start, Predicate<Posting> such, Verdicts verdicts) {
-      Collection<Posting> later = List.of(end);
-      for (int step = 0; step < UnseenAdds.MAX_RENAMINGS; step++) {
-        Map<RecordAddress, Posting> earlier = new HashMap<>();
-        for (Posting by : later) {
-          Predicate<Posting> found =
-              add -> {
-                if (!verdicts.isCorrectedBy(add, by)) {
-                  return false;
-                }
-                earlier.put(add.address(), add);
-                return start.test(add);
-              };
-          if (such.test(by) && FactsAtCount.supersedesAny(by, verdicts, found)) {
-            return true;
-          }
-        }
-        later = earlier.values();
-      }
-      return !later.isEmpty();
+              || Delivery.firstOf(record, verdicts)
+                  .equals(Delivery.firstOf(source.postingAt(holder), verdicts)));
     }
   }
 

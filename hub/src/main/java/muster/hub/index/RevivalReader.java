@@ -4,10 +4,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.merge.Report;
 import muster.proof.merge.Withdrawals;
 
-/** The selections of reports and log entries that may only say again what was withdrawn. */
+/** The selections of reports, log entries and amounts that may only say again what was withdrawn. */
 final class RevivalReader {
   private RevivalReader() {}
 
@@ -24,7 +25,12 @@ final class RevivalReader {
   }
 
   /** The void rows that are superseded. */
-  private record WithdrawnRows() implements Selection {
+  private record WithdrawnRows(boolean hasCopies) implements Selection {
+    @Override
+    public byte[] flagsOf(byte[] series) {
+      return hasCopies || IndexKeys.opOf(series) != Op.ADD ? series : IndexKeys.supersededIn(series);
+    }
+
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return isOfRows(all, verdicts) && verdicts.isLeftOut(series, all.group())
@@ -34,21 +40,33 @@ final class RevivalReader {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      return verdicts.isSuperseded(record) && verdicts.statusOf(record) == Report.Status.VOID;
+      return verdicts.isSuperseded(record) && verdicts.statusOf(record) == Report.Status.VOID
+          && (IndexKeys.opOf(record.series()) != Op.ADD || hasLostItsAmount(record, verdicts));
+    }
+
+    private static boolean hasLostItsAmount(Posting row, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      return Withdrawals.endAmount(
+          source.read(row.address()),
+          verdicts.superseding(row).stream().map(by -> source.read(by.address())).toList());
     }
   }
 
   /** The shown rows that have the {@link Withdrawals#markOf} of a withdrawn one. */
-  record Rows(Set<Hash> marks) implements Selection {
+  record Rows(Set<Hash> marks, AddsAfterCount onTop) implements Selection {
     static Rows of(OpenSeries series) {
+      return of(series, new AddsAfterCount(null));
+    }
+
+    static Rows of(OpenSeries series, AddsAfterCount onTop) {
       return new Rows(
           series
               .selector()
-              .first(new WithdrawnRows(), Slot.of(null), Integer.MAX_VALUE)
+              .first(new WithdrawnRows(series.source().relations().hasOrigins(series.key())), Slot.of(null), Integer.MAX_VALUE)
               .addresses()
               .map(series.source()::read)
               .map(Withdrawals::markOf)
-              .collect(Collectors.toSet()));
+              .collect(Collectors.toSet()), onTop);
     }
 
     boolean has(FieldRecord record) {
@@ -58,14 +76,14 @@ final class RevivalReader {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return !marks.isEmpty() && isOfRows(all, verdicts)
-          ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.MIXED)
+          ? onTop.ruleFor(series, all, verdicts).and(Rule.MIXED)
           : Rule.NEVER;
     }
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       return has(verdicts.source().read(record.address()))
-          && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts);
+          && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts) && !onTop.takesIn(record, verdicts);
     }
   }
 

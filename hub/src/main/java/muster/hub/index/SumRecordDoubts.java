@@ -1,7 +1,5 @@
 package muster.hub.index;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.ListedLogs.Extent;
@@ -295,10 +293,10 @@ final class SumRecordDoubts {
     }
   }
 
-  /**
-   * For {@link Cause#ENTERED_TWICE}: the adds that two units have corrected under different names.
-   */
-  record CorrectedTwice(AddsAfterCount onTop, boolean hasCopies) implements Selection {
+  /** For {@link Cause#ENTERED_TWICE}: the renamed adds whose deliveries are disputed. */
+  record Renamed(AddsAfterCount onTop, boolean hasCopies) implements Selection {
+    private record Dispute(AddsAfterCount onTop, RecordAddress first) {}
+
     @Override
     public byte[] flagsOf(byte[] series) {
       return hasCopies ? series : IndexKeys.supersededIn(series);
@@ -311,27 +309,14 @@ final class SumRecordDoubts {
 
     @Override
     public boolean includes(Posting add, Verdicts verdicts) {
-      return !addedRivals(add, verdicts).isEmpty() && verdicts.statusOf(add) == Status.VOID;
-    }
-
-    List<RecordAddress> addedRivals(Posting add, Verdicts verdicts) {
-      QuerySource source = verdicts.source();
-      List<Posting> corrections =
-          verdicts.superseding(add).stream()
-              .map(by -> source.postingAt(by.address()))
-              .filter(by ->
-                  by.isAdd()
-                      && Arrays.equals(by.series(), add.series())
-                      && by.has(Trait.NAMED)
-                      && !by.has(Trait.ZERO)
-                      && verdicts.counts(by))
-              .toList();
-      long units =
-          corrections.stream().map(by -> source.scope().unitOf(by.segment())).distinct().count();
-      return corrections.stream()
-          .filter(by -> units > 1 && !onTop.takesIn(by, verdicts))
-          .map(Posting::address)
-          .toList();
+      return Delivery.successorsOf(add, verdicts).stream()
+              .anyMatch(by -> !verdicts.nameOf(by).equals(verdicts.nameOf(add)))
+          && verdicts
+              .tracer()
+              .remembering(
+                  new Dispute(onTop, Delivery.firstOf(add, verdicts)),
+                  own -> new Delivery(add, own).disputed(onTop).stream().findAny())
+              .isPresent();
     }
   }
 }

@@ -159,12 +159,8 @@ final class Verdicts {
   }
 
   /** Whether an add is void, and has the name and series of a record that supersedes it. */
-  boolean isCorrectedBy(Posting add, Posting superseder) {
+  private boolean isCorrectedBy(Posting add, Posting superseder) {
     return statusByItself(add) == Status.VOID && !isOfAnotherFact(add, superseder.address());
-  }
-
-  boolean hasMoved(Posting add) {
-    return anySuperseding(add, by -> isOfAnotherFact(add, by.address()));
   }
 
   private boolean isOfAnotherFact(Posting add, RecordAddress by) {

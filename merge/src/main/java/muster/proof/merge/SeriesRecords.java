@@ -11,6 +11,7 @@ import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
 import muster.proof.scratch.ScratchLists;
 import muster.proof.scratch.ScratchTable;
+import org.jspecify.annotations.Nullable;
 
 /** The records of one series at a frontier, and the status of each. Streams are in no order. */
 final class SeriesRecords {
@@ -29,14 +30,10 @@ final class SeriesRecords {
   /** The adds of 0 that stay behind where an amount has moved to another name. */
   private final ScratchTable leftBehind;
 
-  /** The adds that may come of one with the amount that now counts for their name. */
-  private final ScratchTable hadCountedAmount;
-
-  /** The adds that may correct an amount which has moved away. */
-  private final ScratchTable correctsMoved;
-
   /** The records' addresses, so that the many passes over them judge each only once. */
   private final ScratchLists byStatus;
+
+  private @Nullable Deliveries deliveries;
 
   SeriesRecords(FrontierRecords records, CurrentSheets sheets, Series series) {
     this.records = records;
@@ -62,8 +59,6 @@ final class SeriesRecords {
           .forEach(one -> records.keepFirst(byName, one));
     }
     listed(NAMED).forEach(one -> file(losesItsName(one) ? Status.DUPLICATE : Status.COUNTED, one));
-    hadCountedAmount = tracedFrom(this::hasCountedAmount, _ -> true);
-    correctsMoved = tracedFrom(this::hasMoved, by -> by.amount().signum() != 0);
   }
 
   Series series() {
@@ -84,6 +79,13 @@ final class SeriesRecords {
 
   FormReadings readings() {
     return readings;
+  }
+
+  Deliveries deliveries() {
+    if (deliveries == null) {
+      deliveries = new Deliveries(this);
+    }
+    return deliveries;
   }
 
   Stream<PlacedRecord> all() {
@@ -126,9 +128,7 @@ final class SeriesRecords {
     return statusByItself(record) == Status.COUNTED
         && losesItsName(record)
         && !Content.isSame(countedFor(record).record(), record.record(), version())
-        && (!isLeftBehind(record)
-            || correctsMoved.has(LookupKey.of(countedFor(record).id()))
-            || hadCountedAmount.has(LookupKey.of(record.id())));
+        && (!isLeftBehind(record) || deliveries().areOne(record, countedFor(record)));
   }
 
   /** The record that counts for the name of this one, which must have one. */
@@ -214,33 +214,6 @@ final class SeriesRecords {
     return records
         .superseding(add)
         .anyMatch(by -> Withdrawals.isRenamedBy(add.record(), by.record()));
-  }
-
-  private boolean hasMoved(PlacedRecord add) {
-    return records
-        .superseding(add)
-        .anyMatch(by -> Withdrawals.isByAnotherFact(add.record(), by.record()));
-  }
-
-  private boolean hasCountedAmount(PlacedRecord add) {
-    return byName.has(LookupKey.ofFact(add)) && countedFor(add).amount().equals(add.amount());
-  }
-
-  /** The ends of chains of such corrections that start at such an add, or are too long to trace. */
-  private ScratchTable tracedFrom(Predicate<PlacedRecord> start, Predicate<PlacedRecord> such) {
-    Predicate<PlacedRecord> reached = _ -> true;
-    ScratchTable ends = records.newTable();
-    for (int step = 0; step < UnseenAdds.MAX_RENAMINGS && !leftBehind.isEmpty(); step++) {
-      ScratchTable next = records.newTable();
-      voidAdds()
-          .filter(reached.or(start))
-          .flatMap(this::correctionsOf)
-          .filter(such)
-          .forEach(by -> next.add(LookupKey.of(by.id())));
-      reached = one -> next.has(LookupKey.of(one.id()));
-      ends = next;
-    }
-    return ends;
   }
 
   private boolean isLeftBehind(PlacedRecord record) {

@@ -1,13 +1,11 @@
 package muster.proof.merge;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 import muster.proof.scratch.ScratchTable;
 
@@ -32,12 +30,8 @@ public final class SumDoubtFinder {
     finder.findOtherSpellings();
     finder.findStillCounted();
     if (finder.sum.version() != QueryVersion.V1) {
-      finder.findRivalCorrections();
-      finder
-          .sum
-          .readings()
-          .readTwice(finder.sum.live(), merged::added)
-          .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+      finder.findOtherNames();
+      merged.added().filter(RevivalFinder.inSum(finder.sum)).forEach(one -> found.accept(Cause.REVIVED, one));
     }
     finder.findOldRecords();
     finder.findTakesOfCancelledRefs();
@@ -102,28 +96,11 @@ public final class SumDoubtFinder {
         .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
   }
 
-  /** Two units that correct one add under different names make two deliveries of it. */
-  private void findRivalCorrections() {
-    ScratchTable rivals = records.newTable();
-    sum.with(Report.Status.VOID)
-        .filter(one -> one.record().op() == Op.ADD)
-        .forEach(add -> {
-          List<RecordId> corrections =
-              records
-                  .superseding(add)
-                  .filter(by ->
-                      sum.removes(by)
-                          && isNamedAdd(by)
-                          && sum.statusOf(by) == Report.Status.COUNTED)
-                  .map(PlacedRecord::id)
-                  .toList();
-          if (corrections.stream().map(RecordId::unit).distinct().count() > 1) {
-            corrections.forEach(id -> rivals.add(LookupKey.of(id)));
-          }
-        });
-    merged
-        .added()
-        .filter(one -> rivals.has(LookupKey.of(one.id())))
+  /** Finds the deliveries and forms that two units may have entered under different names. */
+  private void findOtherNames() {
+    Stream.concat(
+            merged.added().filter(sum.deliveries().disputed()),
+            sum.readings().readTwice(sum.live(), merged::added))
         .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
   }
 

@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
@@ -82,10 +83,25 @@ public final class Withdrawals {
             .anyMatch(own -> own.unit() == origin.unit() && own.position() < origin.position());
   }
 
-  /** The same for a row and for that row written again. Of a protected one, only the time tells. */
+  /**
+   * The same for a row and for that row written again. An add has its amount, and its name or else
+   * its time. Of any other protected row, only the time tells.
+   */
   public static Hash markOf(FieldRecord row) {
     Encoder out = new Encoder().i64(row.timeMillis());
+    if (row.op() == Op.ADD) {
+      String name = row.details().name();
+      return Hash.of((name.isEmpty() ? out : new Encoder().i64(0)).text(name).text(row.valueText()));
+    }
     return Hash.of(row.isProtected() ? out : Content.of(row, false).writeWhatItSays(out));
+  }
+
+  /** Whether the records that supersede a row of a sum were meant to take its amount away. */
+  public static boolean endAmount(FieldRecord row, List<FieldRecord> superseders) {
+    return row.op() == Op.ADD
+        && !row.valueText().equals("0")
+        && superseders.stream().anyMatch(by -> row.details().name().isEmpty() || isByAnotherFact(row, by))
+        && superseders.stream().noneMatch(by -> isOpposite(row, by));
   }
 
   private static boolean isOfOldBatch(FieldRecord add) {

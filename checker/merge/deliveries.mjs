@@ -1,0 +1,31 @@
+// "Deliveries" in docs/queries.md.
+import { groupBy } from './order.mjs';
+
+const isNamedAdd = ({ op, name }) => op === 'add' && name;
+const unitOf = ({ origin, id }) => (origin ?? id).unit;
+const successorsOf = (add) => (add.op === 'add' && add.status === 'void' ? add.superseders.filter((by) => isNamedAdd(by) && by.series === add.series) : []);
+
+/** Gives a function that has one result for all the adds of a delivery. */
+export function deliveriesOf({ standing }) {
+  const parents = new Map();
+  const rootOf = (add) => {
+    const path = [isNamedAdd(add) && add.amount !== 0n ? `${add.amount} ${add.name}` : add];
+    while (parents.has(path.at(-1))) path.push(parents.get(path.at(-1)));
+    path.slice(0, -1).forEach((node) => parents.set(node, path.at(-1)));
+    return path.at(-1);
+  };
+  standing.forEach((add) => successorsOf(add).forEach((by) => rootOf(by) !== rootOf(add) && parents.set(rootOf(by), rootOf(add))));
+  return rootOf;
+}
+
+export function disputedDeliveries({ series, sum }) {
+  const deliveryOf = deliveriesOf(series);
+  const forwarding = new Set(series.standing.flatMap((add) => {
+    const renamers = new Set(successorsOf(add).filter(({ amount, name }) => amount !== 0n && name !== add.name).map(unitOf));
+    return successorsOf(add).filter((by) => by.amount === 0n && renamers.has(unitOf(by)));
+  }));
+  const telling = groupBy(series.standing.filter((add) => isNamedAdd(add) && (add.status === 'counted' || add.namesake) && !forwarding.has(add)), deliveryOf);
+  const units = (adds) => new Set(adds.map(unitOf)).size;
+  const isDisputed = (add, all = telling.get(deliveryOf(add))) => units(all.filter(({ name }) => name === add.name)) < units(all);
+  return sum.added.filter((add) => add.name && add.amount !== 0n && isDisputed(add));
+}
