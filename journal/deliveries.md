@@ -14,6 +14,7 @@ Version 2 of [the queries](../docs/queries.md#deliveries) now groups a sum's add
 | Trace eight steps, and take a longer chain for a conflict | This was built first. It still missed a correction of an earlier version than the one that moved |
 | Doubt any two names in one delivery | A unit may split a load on purpose, and a form at two gateways has each name twice |
 | Let any 0 speak | The 0 that a gateway leaves under a mended number would dispute the office's next mending |
+| Let a 0 speak after its unit has given an amount again | Seed 18 of the phones' model: a delivery moved away and back, and the office then renamed it |
 
 **The model.** `TwoEditorsModelTest` has a phone and an office correct, rename, move and withdraw one delivery. If they do not see each other, the sum must be what both say, or in doubt. If they take turns, there must be no doubt.
 

@@ -3,6 +3,7 @@ import { groupBy } from './order.mjs';
 
 const isNamedAdd = ({ op, name }) => op === 'add' && name;
 const unitOf = ({ origin, id }) => (origin ?? id).unit;
+const positionOf = ({ origin, id }) => (origin ?? id).position;
 const successorsOf = (add) => (add.op === 'add' && add.status === 'void' ? add.superseders.filter((by) => isNamedAdd(by) && by.series === add.series) : []);
 
 /** Gives a function that has one result for all the adds of a delivery. */
@@ -24,7 +25,10 @@ export function disputedDeliveries({ series, sum }) {
     const renamers = new Set(successorsOf(add).filter(({ amount, name }) => amount !== 0n && name !== add.name).map(unitOf));
     return successorsOf(add).filter((by) => by.amount === 0n && renamers.has(unitOf(by)));
   }));
-  const telling = groupBy(series.standing.filter((add) => isNamedAdd(add) && (add.status === 'counted' || add.namesake) && !forwarding.has(add)), deliveryOf);
+  const amounts = groupBy(series.standing.filter((add) => isNamedAdd(add) && add.amount !== 0n), deliveryOf);
+  const isOutdated = (add) =>
+    add.amount === 0n && amounts.get(deliveryOf(add))?.some((other) => unitOf(other) === unitOf(add) && positionOf(other) > positionOf(add));
+  const telling = groupBy(series.standing.filter((add) => isNamedAdd(add) && (add.status === 'counted' || add.namesake) && !forwarding.has(add) && !isOutdated(add)), deliveryOf);
   const units = (adds) => new Set(adds.map(unitOf)).size;
   const isDisputed = (add, all = telling.get(deliveryOf(add))) => units(all.filter(({ name }) => name === add.name)) < units(all);
   return sum.added.filter((add) => add.name && add.amount !== 0n && isDisputed(add));

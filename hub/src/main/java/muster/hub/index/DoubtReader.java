@@ -201,14 +201,15 @@ final class DoubtReader {
   }
 
   private void findDisputedDeliveries(AddsAfterCount onTop) {
-    var renamed =
-        new SumRecordDoubts.Renamed(onTop, source.relations().hasOrigins(series.key()));
+    var renamed = new SumRecordDoubts.Renamed(onTop, source.relations().hasOrigins(series.key()));
     selector
         .first(renamed, Slot.of(null), Integer.MAX_VALUE)
         .addresses()
-        .map(add -> Delivery.firstOf(source.postingAt(add), source.verdicts()))
+        .map(add -> DeliveryVersions.firstOf(source.postingAt(add), source.verdicts()))
         .distinct()
-        .flatMap(first -> new Delivery(source.postingAt(first), source.verdicts()).disputed(onTop).stream())
+        .flatMap(first ->
+            new DeliveryVersions(source.postingAt(first), source.verdicts())
+                .disputed(onTop).stream())
         .forEach(one -> note(Cause.ENTERED_TWICE, one));
   }
 

@@ -61,9 +61,11 @@ final class FormReader {
         new Asked(Search.OTHER_SORT, FactLabel.ofForm(add.series(), line), reader),
         verdicts,
         (other, own) ->
-            Stream.ofNullable(unpairedLineOf(other, own)).anyMatch(its -> its.old() != reader.old()
-                && own.identityOf(other).unit() != reader.unit()
-                && own.statusByItself(other) == Status.COUNTED));
+            Stream.ofNullable(unpairedLineOf(other, own))
+                .anyMatch(its ->
+                    its.old() != reader.old()
+                        && own.identityOf(other).unit() != reader.unit()
+                        && own.statusByItself(other) == Status.COUNTED));
   }
 
   /** Null unless it is a new reading, or an old one under a name that no later gateway gave. */
@@ -79,8 +81,8 @@ final class FormReader {
             new Asked(Search.LATER_NAMESAKE, name, line.form()),
             verdicts,
             (other, own) ->
-                Stream.ofNullable(flaggedLineOf(other, own)).anyMatch(its -> !its.old()
-                    && its.form().equals(line.form())));
+                Stream.ofNullable(flaggedLineOf(other, own))
+                    .anyMatch(its -> !its.old() && its.form().equals(line.form())));
     return paired ? null : line;
   }
 

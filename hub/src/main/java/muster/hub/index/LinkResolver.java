@@ -138,7 +138,7 @@ final class LinkResolver {
     }
     Series series = IndexKeys.parse(target.series.toArray());
     boolean own = scope.unitOf(segment) == target.writer;
-    Scope rights = target.pending && !own ? scope.withoutPending() : scope;
+    Scope rights = (target.pending && !own) ? scope.withoutPending() : scope;
     GrantScope grants = Objects.requireNonNull(rights.grantsOn(segment));
     return Math.min(
         scope.standingEnd(segment),

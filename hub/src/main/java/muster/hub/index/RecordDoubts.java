@@ -91,8 +91,8 @@ final class RecordDoubts {
           && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
           && !onTop.takesIn(record, verdicts)
           && (!verdicts.isLeftBehind(record)
-              || Delivery.firstOf(record, verdicts)
-                  .equals(Delivery.firstOf(source.postingAt(holder), verdicts)));
+              || DeliveryVersions.firstOf(record, verdicts)
+                  .equals(DeliveryVersions.firstOf(source.postingAt(holder), verdicts)));
     }
   }
 

@@ -8,7 +8,9 @@ import muster.proof.log.Op;
 import muster.proof.merge.Report;
 import muster.proof.merge.Withdrawals;
 
-/** The selections of reports, log entries and amounts that may only say again what was withdrawn. */
+/**
+ * The selections of reports, log entries and amounts that may only say again what was withdrawn.
+ */
 final class RevivalReader {
   private RevivalReader() {}
 
@@ -28,7 +30,9 @@ final class RevivalReader {
   private record WithdrawnRows(boolean hasCopies) implements Selection {
     @Override
     public byte[] flagsOf(byte[] series) {
-      return hasCopies || IndexKeys.opOf(series) != Op.ADD ? series : IndexKeys.supersededIn(series);
+      return hasCopies || IndexKeys.opOf(series) != Op.ADD
+          ? series
+          : IndexKeys.supersededIn(series);
     }
 
     @Override
@@ -40,7 +44,8 @@ final class RevivalReader {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      return verdicts.isSuperseded(record) && verdicts.statusOf(record) == Report.Status.VOID
+      return verdicts.isSuperseded(record)
+          && verdicts.statusOf(record) == Report.Status.VOID
           && (IndexKeys.opOf(record.series()) != Op.ADD || hasLostItsAmount(record, verdicts));
     }
 
@@ -62,11 +67,15 @@ final class RevivalReader {
       return new Rows(
           series
               .selector()
-              .first(new WithdrawnRows(series.source().relations().hasOrigins(series.key())), Slot.of(null), Integer.MAX_VALUE)
+              .first(
+                  new WithdrawnRows(series.source().relations().hasOrigins(series.key())),
+                  Slot.of(null),
+                  Integer.MAX_VALUE)
               .addresses()
               .map(series.source()::read)
               .map(Withdrawals::markOf)
-              .collect(Collectors.toSet()), onTop);
+              .collect(Collectors.toSet()),
+          onTop);
     }
 
     boolean has(FieldRecord record) {
@@ -83,7 +92,8 @@ final class RevivalReader {
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       return has(verdicts.source().read(record.address()))
-          && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts) && !onTop.takesIn(record, verdicts);
+          && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts)
+          && !onTop.takesIn(record, verdicts);
     }
   }
 

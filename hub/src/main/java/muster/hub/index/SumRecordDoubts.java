@@ -309,13 +309,13 @@ final class SumRecordDoubts {
 
     @Override
     public boolean includes(Posting add, Verdicts verdicts) {
-      return Delivery.successorsOf(add, verdicts).stream()
+      return DeliveryVersions.successorsOf(add, verdicts).stream()
               .anyMatch(by -> !verdicts.nameOf(by).equals(verdicts.nameOf(add)))
           && verdicts
               .tracer()
               .remembering(
-                  new Dispute(onTop, Delivery.firstOf(add, verdicts)),
-                  own -> new Delivery(add, own).disputed(onTop).stream().findAny())
+                  new Dispute(onTop, DeliveryVersions.firstOf(add, verdicts)),
+                  own -> new DeliveryVersions(add, own).disputed(onTop).stream().findAny())
               .isPresent();
     }
   }

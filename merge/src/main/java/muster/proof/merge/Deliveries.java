@@ -37,14 +37,23 @@ final class Deliveries {
     if (parents.isEmpty()) {
       return _ -> false;
     }
+    ScratchTable ends = records.newTable();
+    sum.standing()
+        .filter(one -> isNamedAdd(one) && one.amount().signum() != 0)
+        .forEach(one -> {
+          Hash teller = tellerOf(one, "");
+          ends.put(teller, Math.max(ends.get(teller), one.identity().position()));
+        });
     ScratchTable told = records.newTable();
     ScratchTable tellers = records.newTable();
     sum.live()
         .filter(one -> isNamedAdd(one) && !forwarding.has(LookupKey.of(one.id())))
+        .filter(one ->
+            one.amount().signum() != 0 || one.identity().position() >= ends.get(tellerOf(one, "")))
         .forEach(one -> {
           for (String name : List.of("", one.details().name())) {
             String subject = subjectOf(one, name);
-            if (told.add(LookupKey.of(one.identity().unit(), subject))) {
+            if (told.add(tellerOf(one, name))) {
               tellers.put(LookupKey.of(subject), tellers.get(LookupKey.of(subject)) + 1);
             }
           }
@@ -54,6 +63,10 @@ final class Deliveries {
             && add.amount().signum() != 0
             && tellers.get(LookupKey.of(subjectOf(add, add.details().name())))
                 < tellers.get(LookupKey.of(subjectOf(add, "")));
+  }
+
+  private Hash tellerOf(PlacedRecord add, String name) {
+    return LookupKey.of(add.identity().unit(), subjectOf(add, name));
   }
 
   private String subjectOf(PlacedRecord add, String name) {

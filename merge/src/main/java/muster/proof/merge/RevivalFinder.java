@@ -5,7 +5,9 @@ import java.util.function.Predicate;
 import muster.proof.log.Op;
 import muster.proof.scratch.ScratchTable;
 
-/** Finds the reports, log entries and amounts that may only say again what somebody has withdrawn. */
+/**
+ * Finds the reports, log entries and amounts that may only say again what somebody has withdrawn.
+ */
 final class RevivalFinder {
   private RevivalFinder() {}
 
@@ -16,10 +18,13 @@ final class RevivalFinder {
     sum.with(Report.Status.VOID)
         .filter(one -> one.details().row() != null && sum.sheets().leaveOut(one))
         .filter(one ->
-            Withdrawals.endAmount(one.record(), records.superseding(one).map(PlacedRecord::record).toList()))
+            Withdrawals.endAmount(
+                one.record(), records.superseding(one).map(PlacedRecord::record).toList()))
         .forEach(one -> rows.add(Withdrawals.markOf(one.record())));
     return one ->
-        one.details().row() != null && rows.has(Withdrawals.markOf(one.record())) && !sum.isSuperseded(one);
+        one.details().row() != null
+            && rows.has(Withdrawals.markOf(one.record()))
+            && !sum.isSuperseded(one);
   }
 
   /** A test for the winner of a {@code set} value, or for a shown entry of a log. */

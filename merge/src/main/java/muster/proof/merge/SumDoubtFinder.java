@@ -31,7 +31,10 @@ public final class SumDoubtFinder {
     finder.findStillCounted();
     if (finder.sum.version() != QueryVersion.V1) {
       finder.findOtherNames();
-      merged.added().filter(RevivalFinder.inSum(finder.sum)).forEach(one -> found.accept(Cause.REVIVED, one));
+      merged
+          .added()
+          .filter(RevivalFinder.inSum(finder.sum))
+          .forEach(one -> found.accept(Cause.REVIVED, one));
     }
     finder.findOldRecords();
     finder.findTakesOfCancelledRefs();

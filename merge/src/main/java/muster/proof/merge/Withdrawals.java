@@ -91,7 +91,8 @@ public final class Withdrawals {
     Encoder out = new Encoder().i64(row.timeMillis());
     if (row.op() == Op.ADD) {
       String name = row.details().name();
-      return Hash.of((name.isEmpty() ? out : new Encoder().i64(0)).text(name).text(row.valueText()));
+      return Hash.of(
+          (name.isEmpty() ? out : new Encoder().i64(0)).text(name).text(row.valueText()));
     }
     return Hash.of(row.isProtected() ? out : Content.of(row, false).writeWhatItSays(out));
   }
@@ -100,7 +101,8 @@ public final class Withdrawals {
   public static boolean endAmount(FieldRecord row, List<FieldRecord> superseders) {
     return row.op() == Op.ADD
         && !row.valueText().equals("0")
-        && superseders.stream().anyMatch(by -> row.details().name().isEmpty() || isByAnotherFact(row, by))
+        && superseders.stream()
+            .anyMatch(by -> row.details().name().isEmpty() || isByAnotherFact(row, by))
         && superseders.stream().noneMatch(by -> isOpposite(row, by));
   }
 

@@ -3,6 +3,7 @@ package muster.hub.index;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import java.math.BigInteger;
@@ -23,7 +24,7 @@ import java.util.function.Predicate;
 import muster.proof.merge.Report.Status;
 
 /** The standing adds of a sum that are versions of one delivery, under any name. */
-final class Delivery {
+final class DeliveryVersions {
   private record FirstOf(RecordAddress add) {}
 
   private final Verdicts verdicts;
@@ -36,7 +37,7 @@ final class Delivery {
   /** The adds of 0 whose unit has given the amount another name in this sum. */
   private final Set<RecordAddress> forwarding = new HashSet<>();
 
-  Delivery(Posting add, Verdicts verdicts) {
+  DeliveryVersions(Posting add, Verdicts verdicts) {
     this.verdicts = verdicts;
     take(add);
     while (!unvisited.isEmpty()) {
@@ -54,7 +55,7 @@ final class Delivery {
             .remembering(
                 asked,
                 own -> {
-                  all.addAll(new Delivery(add, own).adds.keySet());
+                  all.addAll(new DeliveryVersions(add, own).adds.keySet());
                   return Optional.of(Collections.min(all, own.source().idOrder()));
                 });
     verdicts.tracer().rememberAlike(asked, all.stream().map(FirstOf::new).toList());
@@ -74,9 +75,16 @@ final class Delivery {
 
   /** The added records whose name is not that by which some unit still tells of the delivery. */
   List<RecordAddress> disputed(AddsAfterCount onTop) {
+    Map<Long, Long> lastAmounts =
+        adds.values().stream()
+            .filter(one -> one.has(Trait.NAMED) && !one.has(Trait.ZERO))
+            .collect(toMap(this::unitOf, this::positionOf, Math::max));
     List<Posting> live =
         adds.values().stream()
             .filter(one -> !forwarding.contains(one.address()))
+            .filter(one ->
+                !one.has(Trait.ZERO)
+                    || positionOf(one) >= lastAmounts.getOrDefault(unitOf(one), 0L))
             .filter(one -> verdicts.statusByItself(one) == Status.COUNTED)
             .toList();
     Map<String, Set<Long>> tellers =
@@ -117,7 +125,9 @@ final class Delivery {
   private Map<BigInteger, List<Posting>> byAmount(byte[] series, String name) {
     List<Posting> all = new ArrayList<>();
     var _ =
-        verdicts.tracer().anyWith(series, FactLabel.ofName(series, name), false, visitingAll(all::add));
+        verdicts
+            .tracer()
+            .anyWith(series, FactLabel.ofName(series, name), false, visitingAll(all::add));
     return all.stream()
         .filter(verdicts::stands)
         .collect(groupingBy(Posting::amount, HashMap::new, toList()));
@@ -131,6 +141,10 @@ final class Delivery {
 
   private long unitOf(Posting add) {
     return verdicts.identityOf(add).unit();
+  }
+
+  private long positionOf(Posting add) {
+    return verdicts.identityOf(add).position();
   }
 
   /** A test that nothing passes, so a search shows it every record. */
