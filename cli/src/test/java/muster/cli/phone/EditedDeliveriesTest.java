@@ -23,6 +23,8 @@ import muster.proof.merge.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A phone edits a delivery after the office has corrected it, or has counted the shelf. */
 class EditedDeliveriesTest {
@@ -59,6 +61,29 @@ class EditedDeliveriesTest {
     send(form.edit("2", "depot=d2", "amount=90", finished()));
 
     assertThat(doubts("d1")).as("with sums of %d and %d", sum("d1"), sum("d2")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, depot=d2", "2, waybill=WB-2", "9, waybill=WB-2", "40, waybill=WB-2"})
+  void noNumberOfCorrectionsHidesAMove(int corrections, String move) throws IOException {
+    Patrol form = deliver("1", "WB-1", 100);
+    RecordId last = gateway.unit.log.getLast().id();
+    for (int i = 1; i <= corrections; i++) {
+      writeAtOffice(Op.ADD, Integer.toString(100 - i), List.of(last), Details.NONE.withName("WB-1"));
+      last = office.log.getLast().id();
+    }
+    send(form.edit("2", move, finished()));
+
+    assertThat(doubts("d1")).as("with sums of %d and %d", sum("d1"), sum("d2")).isNotEmpty();
+  }
+
+  @Test
+  void aWaybillStaysDisputedWhenOneTeamListsAnotherItem() throws IOException {
+    Patrol form = deliver("1", "WB-1", 100);
+    deliver("2", "WB-1", 250);
+    send(form.edit("3", "depot=d1/rice", "amount=7", finished()));
+
+    assertThat(doubts("d1")).containsExactly(Cause.NAME_CONFLICT);
   }
 
   @Test

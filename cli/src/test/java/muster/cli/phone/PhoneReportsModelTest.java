@@ -40,7 +40,7 @@ class PhoneReportsModelTest {
 
   @Test
   void aMendedWaybillCountsOnceAndFreesItsNumber() {
-    play(FROM, STORIES / 2, Plot.STOCKTAKING, _ -> {});
+    play(FROM, STORIES / 2, Plot.STOCKTAKING, PhoneStory::disputeAWaybill);
   }
 
   @Test

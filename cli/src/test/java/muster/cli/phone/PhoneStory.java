@@ -315,6 +315,29 @@ final class PhoneStory {
     }
   }
 
+  /** Two teams differ on a waybill. One then books it under another key, which settles nothing. */
+  void disputeAWaybill() throws IOException {
+    String depot = any(DEPOTS);
+    Patrol one = Patrol.of("one", "depot=" + depot, "waybill=WB", "amount=100", finished(0));
+    Patrol other = Patrol.of("other", "depot=" + depot, "waybill=WB", "amount=250", finished(1));
+    Patrol moved = one.edit("moved", "depot=" + depot + "/rice", "amount=" + any(List.of(7, 100)));
+    List<Patrol> forms = new ArrayList<>(List.of(one, moved));
+    forms.add(random.nextInt(3), other);
+    ModelGateway first = any(gateways);
+    for (Patrol form : forms) {
+      int phone = form.equals(other) ? 1 : 0;
+      ModelGateway gateway = phone == 0 ? first : any(gateways);
+      gateway.unit.link = Link.UP;
+      gateway.unit.crashesAfterAppend = false;
+      told.add(phone + " to u" + gateways.indexOf(gateway) + ": " + form);
+      assertThat(gateway.send(nameOf(phone), form.xml(), Map.of())).isEqualTo(201);
+    }
+    assertThat(doubts("supply", depot))
+        .as("the disputed waybill")
+        .anyMatch(doubt -> doubt.cause() == Cause.NAME_CONFLICT
+            && logged(((Report) doubt.subject()).id()).plain().details().name().equals("WB"));
+  }
+
   /** Each phone reports a road alike at each gateway. Gives the states that are then shown. */
   List<String> allReport(String state) throws IOException {
     // Time enough for the slightly fast phone's earlier forms to pass for old.
