@@ -15,5 +15,6 @@ To doubt every corrected add was simpler, but would doubt the true owner as soon
 **Tests.** `EditedDeliveriesTest.aCorrectionIsInDoubtOnceItsDeliveryHasMoved`, and two cases in the transcript `mended.txt`.
 
 **Cost.** Nine corrections in a row still hid the move, until the rule on [deliveries](../deliveries.md) replaced this one.
+`EditedDeliveriesTest.noNumberOfCorrectionsHidesAMove` failed before that with 9 and with 40, also for a mended number.
 
-[A second case](another-item-frees-a-disputed-waybill.md) is still open.
+[A second case](another-item-frees-a-disputed-waybill.md) had the same cause.
