@@ -49,6 +49,12 @@ class PhoneReportsModelTest {
   }
 
   @Test
+  void aDeliveryThatWasWithdrawnAndBroughtBackMayBeCorrected() {
+    play(3_002_970, 1, Plot.ANYTHING, _ -> {});
+    play(3_004_087, 1, Plot.ANYTHING, _ -> {});
+  }
+
+  @Test
   void phonesThatAllReportAgainEndTheirDispute() {
     play(
         FROM + STORIES,
