@@ -1,5 +1,6 @@
 package muster.cli.phone;
 
+import muster.proof.merge.FormLine;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ final class OldNotes {
   private static void convert(Path file, Version first, SubmissionNotes notes) throws IOException {
     Original original =
         Original.of(first.id, first.original.clockMillis, first.original.timeMillis);
-    SubmissionNote note = new SubmissionNote(PhoneRequestId.keyOf(first.id), original, List.of());
+    SubmissionNote note = new SubmissionNote(FormLine.keyOf(first.id), original, List.of());
     String name = file.getFileName().toString();
     for (Version next = first; next != null; ) {
       Step known = note.lastStepOf(next.id);

@@ -1,11 +1,9 @@
 package muster.cli.phone;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.proof.crypto.Hash;
 import muster.proof.merge.FileCarriers;
+import muster.proof.merge.FormLine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * submission, so the notes can be made again from the log.
  *
  * @param version the {@code instanceID} of the form
- * @param submission the {@link #keyOf} its first version
+ * @param submission the {@link FormLine#keyOf} its first version
  * @param number how many edits led to this version
  * @param rules the hash of the rules by which the form was read, which release 0.4.0 left out
  * @param missingFiles how many of the form's files had not come
@@ -37,11 +35,6 @@ record PhoneRequestId(
               + CARRIER_ENDING
               + ")?");
 
-  /** Two whole ids would not fit in a request id. */
-  static String keyOf(String instanceId) {
-    return Hash.of(instanceId.getBytes(UTF_8)).hex().substring(0, 16);
-  }
-
   static @Nullable PhoneRequestId parse(String text) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
@@ -51,7 +44,7 @@ record PhoneRequestId(
     return new PhoneRequestId(
         parts.group(1),
         parts.group(2),
-        isEdit ? parts.group(4) : keyOf(parts.group(2)),
+        isEdit ? parts.group(4) : FormLine.keyOf(parts.group(2)),
         isEdit ? Integer.parseInt(parts.group(3)) : 0,
         parts.group(5),
         parts.group(6) == null ? 0 : Integer.parseInt(parts.group(6)),

@@ -1,5 +1,6 @@
 package muster.cli.phone;
 
+import muster.proof.merge.FormLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -31,7 +32,7 @@ record SubmissionNotes(PhoneLog log, Path folder) {
 
   /** The note that has, or once had, the version with this id. */
   @Nullable SubmissionNote ofVersion(String id) throws IOException {
-    String key = PhoneRequestId.keyOf(id);
+    String key = FormLine.keyOf(id);
     Edit edit = read(fileOf(key, EDIT), Edit.class);
     return withKey(edit == null ? key : edit.submission);
   }
@@ -61,7 +62,7 @@ record SubmissionNotes(PhoneLog log, Path folder) {
 
   /** Stores a note, to which that version then leads. */
   void write(SubmissionNote note, String version) throws IOException {
-    String key = PhoneRequestId.keyOf(version);
+    String key = FormLine.keyOf(version);
     if (!key.equals(note.key())) {
       PrivateJson.replace(fileOf(key, EDIT), new Edit(note.key()));
     }

@@ -2,6 +2,7 @@ package muster.cli.phone;
 
 import static java.util.Objects.requireNonNull;
 
+import muster.proof.merge.FormLine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -103,7 +104,7 @@ final class SubmissionWriter {
       List<Step> edits = note == null ? List.of() : note.steps();
       return new SentVersion(
           form,
-          new SubmissionNote(PhoneRequestId.keyOf(form.id()), form.asOriginal(), edits),
+          new SubmissionNote(FormLine.keyOf(form.id()), form.asOriginal(), edits),
           0,
           files);
     }
