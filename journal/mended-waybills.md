@@ -26,3 +26,7 @@ Then 8 of 500 new stories failed. In the four that were read, the model was wron
 Its form was filled in before the count, so the goods were on the shelf.
 With that mended, all 8 passed. The final code then played 1,160 new stories of all four plots, which is far short of the 20,000 that were wanted.
 One failed, with [a needless doubt](bugs/freed-waybill-doubts-its-own-earlier-amount.md).
+
+A later run played 20,130 new stories of five plots, with `phones.from=3000000` and `phones.stories=6700` for three plots, and 6,720 for `ANYTHING` and `STOCKTAKING`.
+Two failed, on a first form of the rule on [deliveries](deliveries.md), and pass on its final one. Only the last 3,360 were played on that.
+With syncs turned off, four shared cores played 3 to 12 stories a second.

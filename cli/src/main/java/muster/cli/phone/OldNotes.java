@@ -1,6 +1,5 @@
 package muster.cli.phone;
 
-import muster.proof.merge.FormLine;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import muster.cli.phone.SubmissionNote.Original;
 import muster.cli.phone.SubmissionNote.Step;
 import muster.proof.log.Op;
+import muster.proof.merge.FormLine;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 

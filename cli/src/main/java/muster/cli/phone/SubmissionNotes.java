@@ -1,6 +1,5 @@
 package muster.cli.phone;
 
-import muster.proof.merge.FormLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.hub.api.PrivateJson;
+import muster.proof.merge.FormLine;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a unit's notes: one for each submission, and one that leads to it for each edit. */

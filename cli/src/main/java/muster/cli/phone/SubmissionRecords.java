@@ -46,6 +46,7 @@ final class SubmissionRecords {
   private final PhoneLog log;
   private final SubmissionNote.Original original;
   private final int writtenBefore;
+  private final List<NotedRecord> carriedZeros;
   private final List<Draft> drafts = new ArrayList<>();
 
   /** The amounts that take the place of none so far. */
@@ -58,6 +59,10 @@ final class SubmissionRecords {
     original = sent.note().original();
     List<NotedRecord> own = sent.note().writtenBy(sent.number(), sent.number());
     writtenBefore = own.stream().mapToInt(NotedRecord::index).reduce(own.size(), Math::max);
+    carriedZeros =
+        sent.note().standing(sent.number()).stream()
+            .filter(old -> old.origin() != null && old.addsNothing())
+            .toList();
   }
 
   static List<FieldRecord> of(
@@ -102,6 +107,11 @@ final class SubmissionRecords {
             new ArrayList<>()));
     if (slot.old() != null) {
       drafts.getLast().supersedes.add(RecordId.parse(slot.old().id()));
+    }
+    for (NotedRecord zero : carriedZeros) {
+      if (!zero.equals(slot.old()) && wouldDispute(zero, drafts.getLast())) {
+        drafts.getLast().supersedes.add(RecordId.parse(zero.id()));
+      }
     }
     if (fact.op() == Op.ADD && (slot.old() == null || slot.old().addsNothing())) {
       newAmounts.add(drafts.getLast());
@@ -221,9 +231,24 @@ final class SubmissionRecords {
         written.stream().filter(stray::standsBeside).map(old -> RecordId.parse(old.id())).toList();
     RecordId id = RecordId.parse(stray.id());
     drafts.stream()
-        .filter(draft -> !Collections.disjoint(draft.supersedes, beside))
+        .filter(
+            draft -> !Collections.disjoint(draft.supersedes, beside) || bringsBack(draft, stray))
         .filter(draft -> id.unit() == log.id() || isGranted(draft.target, true))
         .forEach(draft -> draft.supersedes.add(id));
+  }
+
+  private boolean bringsBack(Draft draft, StrayRecords.Stray stray) {
+    return draft.target.equals(stray.target())
+        && sent.note().writtenBy(stray.number(), stray.number()).stream()
+            .anyMatch(old -> stray.standsBeside(old) && wouldDispute(old, draft));
+  }
+
+  /** An earlier key's 0 passes for another unit's word against an amount that has come back. */
+  private static boolean wouldDispute(NotedRecord old, Draft draft) {
+    return old.addsNothing()
+        && old.statesFact()
+        && draft.target.equals(old.target())
+        && !draft.value.equals("0");
   }
 
   /** The next edit names only this version, so a restored unit must find it in the log. */

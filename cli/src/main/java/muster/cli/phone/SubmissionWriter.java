@@ -2,7 +2,6 @@ package muster.cli.phone;
 
 import static java.util.Objects.requireNonNull;
 
-import muster.proof.merge.FormLine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import muster.client.attach.AttachmentFolder;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.FormLine;
 
 /** Writes what is new in a filled form, however often and in whatever order its versions come. */
 final class SubmissionWriter {
@@ -103,10 +103,7 @@ final class SubmissionWriter {
 
       List<Step> edits = note == null ? List.of() : note.steps();
       return new SentVersion(
-          form,
-          new SubmissionNote(FormLine.keyOf(form.id()), form.asOriginal(), edits),
-          0,
-          files);
+          form, new SubmissionNote(FormLine.keyOf(form.id()), form.asOriginal(), edits), 0, files);
     }
     note = notes.ofVersion(form.editOf());
     Step edited = note == null ? null : note.lastStepOf(form.editOf());

@@ -69,7 +69,8 @@ class EditedDeliveriesTest {
     Patrol form = deliver("1", "WB-1", 100);
     RecordId last = gateway.unit.log.getLast().id();
     for (int i = 1; i <= corrections; i++) {
-      writeAtOffice(Op.ADD, Integer.toString(100 - i), List.of(last), Details.NONE.withName("WB-1"));
+      writeAtOffice(
+          Op.ADD, Integer.toString(100 - i), List.of(last), Details.NONE.withName("WB-1"));
       last = office.log.getLast().id();
     }
     send(form.edit("2", move, finished()));

@@ -334,8 +334,9 @@ final class PhoneStory {
     }
     assertThat(doubts("supply", depot))
         .as("the disputed waybill")
-        .anyMatch(doubt -> doubt.cause() == Cause.NAME_CONFLICT
-            && logged(((Report) doubt.subject()).id()).plain().details().name().equals("WB"));
+        .anyMatch(doubt ->
+            doubt.cause() == Cause.NAME_CONFLICT
+                && logged(((Report) doubt.subject()).id()).plain().details().name().equals("WB"));
   }
 
   /** Each phone reports a road alike at each gateway. Gives the states that are then shown. */

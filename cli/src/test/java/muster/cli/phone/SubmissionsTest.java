@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cases that {@link PhoneStory} does not draw. */
 class SubmissionsTest {
@@ -285,9 +286,10 @@ class SubmissionsTest {
     }
   }
 
-  @Test
-  void anEditReplacesWhatEachEarlierKeyOfItsUnitWrote() throws IOException {
-    Random random = new Random(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void anEditReplacesWhatEachEarlierKeyOfItsUnitWrote(int seed) throws IOException {
+    Random random = new Random(seed);
     List<List<ModelUnit.Logged>> logs = new ArrayList<>(List.of(gateway.unit.log));
     List<Patrol> versions = new ArrayList<>();
     Patrol form = Patrol.of("", "road=R");
@@ -326,6 +328,28 @@ class SubmissionsTest {
         assertThat(PhoneStory.merge(doubts, gateway.unit.roster(), logs)).isEmpty();
       }
     }
+  }
+
+  @Test
+  void aCarriedDeliveryMayComeBackUnderAnotherNumber() throws IOException {
+    Patrol first = Patrol.of("1", "depot=d1", "waybill=W1", "amount=1");
+    Patrol mistyped = first.edit("1b", "waybill=W0");
+    Patrol moved = mistyped.edit("2", "depot=d2");
+    send(first);
+    send(mistyped);
+    send(moved);
+    List<ModelUnit.Logged> old = gateway.unit.log;
+    gateway =
+        new ModelGateway(
+            temp, 1, Patrol.roster(false), Patrol.serve(temp.resolve("forms")), () -> NOW);
+    gateway.add("a");
+    old.forEach(each -> gateway.unit.append(each.plain().copyOf(each.id())));
+
+    send(moved.edit("3", "depot=d1", "waybill=W1"));
+
+    Query doubts = new Query.Doubts(Keys.all("supply"), Page.FIRST);
+    assertThat(PhoneStory.merge(doubts, gateway.unit.roster(), List.of(old, gateway.unit.log)))
+        .isEmpty();
   }
 
   @Test
