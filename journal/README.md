@@ -65,7 +65,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Overload and uneven hubs
 
-[collapse](collapse.md), [overload](overload.md), [pushing-back](pushing-back.md), [intake-in-overload](intake-in-overload.md),
+[collapse](collapse.md), [overload](overload.md), [pushing-back](pushing-back.md), [sharing-a-full-uplink](sharing-a-full-uplink.md), [intake-in-overload](intake-in-overload.md),
 [feedback-in-overload](feedback-in-overload.md),
 [returning-crowds](returning-crowds.md), [busiest-hub](busiest-hub.md), [spreading-units](spreading-units.md), [who-sends-the-copies](who-sends-the-copies.md),
 [eclipse](eclipse.md), [waiting-while-things-fail](waiting-while-things-fail.md)

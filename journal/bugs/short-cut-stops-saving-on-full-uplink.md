@@ -1,6 +1,6 @@
 # After a short cut, a hub with a busy uplink stops saving
 
-Status: open
+Status: fixed
 
 **Found by** a tester, with the script `short-cut-stops-saving-on-full-uplink`. Release 0.4.0 has it too.
 
@@ -15,12 +15,21 @@ After the hub is cut off for 5 s, it accepts thousands of records and gives fres
 
 It does not show without the cut. In one run where the unit could move to another hub, it did so, and saving went on.
 
-**Cause,** from reading the code. `Admission` takes the unit's new records as live, and pushes them beyond the peers' gap, where they save nothing.
+**Cause.** `Admission` takes the unit's new records as live, and pushes them beyond the peers' gap, where they save nothing.
 `isBehindGap` knows only the hub's own gap, so the limit of 1 MiB never applies. These pushes keep the send wait at about 200 ms.
 `BacklogPush` sends the gap's records only when `IntakeControl` sees a wait under 50 ms, and pulls get only what is left.
 [A quiet unit starves](quiet-unit-starves-behind-busy-one.md) at the same check.
 
-**Likely fix, untried.** Push nothing new of a log whose earlier records the peers lack. Give that room to the gap, so that saving resumes at the link's rate.
+Traces in virtual time showed three more causes.
 
-**Test.** `FullUplinkTest.soItDoesAfterAShortCut`, in virtual time, is expected to fail. At 150 records a second, none is saved from 10 to 45 s after the cut ends.
-`aHubKeepsUpWithAUnitThatNearlyFillsItsUplink` leaves out the cut, and passes. In a simulated run with 80 s of writing, every record was saved in the end, the slowest after 207 s.
+- What `BacklogPush` sent during the cut was lost, though the links lasted. That counted as a stall, after which it sent in bulk for 60 s, which gets only what is left too.
+- If one peer had the records and a save needed more, the others had to pull them, and got no room.
+- The hub asked for receipts only for records far ahead of a long backlog, so the unit heard of no save until the peers had it all.
+
+**Fix.** On a full uplink, a new run of a log that is being released gives its room to the log's oldest unsent records. A release begins again when no peer has been answering.
+If new records have left no room for 5 s, what a save needs is pushed, and not left to bulk or pulls. A hub whose asks go unanswered also asks for as much as its peers list.
+[Sharing a full uplink](../sharing-a-full-uplink.md) has the options and the figures.
+
+**Cost.** While a hub sends such a backlog on a full uplink, it takes its busy units' new records more slowly.
+
+**Test.** `FullUplinkTest.soItDoesAfterAShortCut` and the two tests after it, in virtual time. Without the fix, their scenarios save nothing in the seconds that they count.

@@ -3,6 +3,8 @@ package muster.lab.timed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,8 @@ import muster.lab.scenario.ScenarioFile;
 import muster.lab.scenario.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hub with a thin uplink keeps saving for units that can use no other. Time is virtual. */
 class FullUplinkTest {
@@ -30,6 +33,13 @@ class FullUplinkTest {
       """
           .formatted(REPORT_MILLIS / 1_000, QUIET_UNIT);
 
+  private static final String SHORT_CUT =
+      """
+      {"at_s": 8, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 5}
+      """;
+
+  private final ObjectMapper json = new ObjectMapper();
+
   @TempDir Path out;
 
   @Test
@@ -38,16 +48,36 @@ class FullUplinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/short-cut-stops-saving-on-full-uplink.md",
-      withExceptions = AssertionError.class)
   void soItDoesAfterAShortCut() throws IOException {
-    String cut =
-        """
-        {"at_s": 8, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 5}
-        """;
+    assertKeepsSaving(play(1, 150, 2, SHORT_CUT));
+  }
 
-    assertKeepsSaving(play(1, 150, 2, cut));
+  /** The backlog takes longer to send than the run has left, so it must be saved in parts. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'do': 'partition', 'sides': ['h0', 'h1-2']",
+        "'do': 'pause', 'on': 'h1-2'",
+        "'do': 'disk_full', 'on': 'h1-2'"
+      })
+  void andInAnOverloadAfterItsPeersWereLongOutOfUse(String fault) throws IOException {
+    RunReport run =
+        play(2, 250, 2, "{'at_s': 8, 'for_s': 20, %s}".formatted(fault).replace('\'', '"'));
+
+    assertThat(saved(run, 45, 60)).isGreaterThan(2_000);
+  }
+
+  /** The hub's one peer in the partition lists its records, and the others' pulls get no room. */
+  @Test
+  void andWhenOnlyTooFewOfItsPeersHaveTheEarlierRecords() throws IOException {
+    String changes =
+        """
+        {"hubs": 5, "skew": {"units": 0, "hubs": 0}, "links": [{"on": "h0-1", "delay_ms": 20, "up_mbit": 2}],
+         "events": [{"at_s": 8, "do": "partition", "sides": ["h0-1", "h2-4"], "for_s": 5}]}
+        """;
+    ObjectNode scenario = scenario(1, 200, 2).setAll(json.readValue(changes, ObjectNode.class));
+
+    assertKeepsSaving(play(scenario));
   }
 
   @Test
@@ -58,9 +88,6 @@ class FullUplinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/quiet-unit-starves-behind-busy-one.md",
-      withExceptions = AssertionError.class)
   void soItIsAfterTheHubPauses() throws IOException {
     String pause =
         """
@@ -71,10 +98,22 @@ class FullUplinkTest {
     assertSavesTheQuietReportSoon();
   }
 
-  /** The unit writes about 5,250 records in these 35 seconds. */
+  @Test
+  void andAfterACutThatLostItsPush() throws IOException {
+    play(2, 100, 0.8, QUIET_REPORT, SHORT_CUT);
+
+    assertSavesTheQuietReportSoon();
+  }
+
+  /** The unit writes at least 5,250 records in these 35 seconds. */
   private static void assertKeepsSaving(RunReport run) {
-    assertThat(run.series().subList(23, 58).stream().mapToLong(RunReport.Second::saved).sum())
-        .isGreaterThan(4_000);
+    assertThat(saved(run, 23, 58)).isGreaterThan(4_000);
+  }
+
+  private static long saved(RunReport run, int fromSecond, int toSecond) {
+    return run.series().subList(fromSecond, toSecond).stream()
+        .mapToLong(RunReport.Second::saved)
+        .sum();
   }
 
   private void assertSavesTheQuietReportSoon() throws IOException {
@@ -92,8 +131,19 @@ class FullUplinkTest {
     assertThat(saved.atMillis() - REPORT_MILLIS).isLessThan(15_000);
   }
 
-  /** The skews put all units at h0, and give u0 all but a thousandth of the rate. */
   private RunReport play(int units, int perSecond, double uplinkMbit, String... events)
+      throws IOException {
+    return play(scenario(units, perSecond, uplinkMbit, events));
+  }
+
+  private RunReport play(ObjectNode scenario) throws IOException {
+    int hubs = scenario.get("hubs").intValue();
+    return new Playback(BudgetOptions.quorum(hubs, hubs / 2, 0), Hardware.MEASURED, 1)
+        .play(scenario.toString(), out, _ -> {});
+  }
+
+  /** The skews put all units at h0, and give u0 all but a thousandth of the rate. */
+  private ObjectNode scenario(int units, int perSecond, double uplinkMbit, String... events)
       throws IOException {
     String scenario =
         """
@@ -104,7 +154,6 @@ class FullUplinkTest {
          "events": [%s]}
         """
             .formatted(units, perSecond, uplinkMbit, String.join(",", events));
-    return new Playback(BudgetOptions.quorum(3, 1, 0), Hardware.MEASURED, 1)
-        .play(scenario, out, _ -> {});
+    return json.readValue(scenario, ObjectNode.class);
   }
 }

@@ -166,6 +166,11 @@ public final class LinkMonitor {
     return links.peers().get(peer.hub());
   }
 
+  /** Whether the peer is still linked, and has stopped answering. */
+  public boolean isSilent(Peer peer) {
+    return pathTo(peer) != null && loadOf(peer) == null;
+  }
+
   /** Null if the peer is not linked. */
   public @Nullable PathState pathTo(Peer peer) {
     return links.paths().get(peer.hub());

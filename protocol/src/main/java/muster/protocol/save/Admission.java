@@ -63,6 +63,7 @@ public final class Admission {
   private boolean canSave;
   private boolean cutOff;
   private int busyUnits;
+  private double busiestBytesPerSecond;
   private long heldAtMillis = Long.MIN_VALUE / 2;
   private long heldLiveAtMillis = Long.MIN_VALUE / 2;
 
@@ -139,7 +140,11 @@ public final class Admission {
 
   /** The same for records that this hub alone has held, which are a backlog of its own. */
   boolean allowsRelease() {
-    return control.allowsBacklog(turn.millis());
+    return control.allowsRelease(busiestBytesPerSecond, turn.millis());
+  }
+
+  boolean isUplinkFull() {
+    return !control.hasRoomForBacklog();
   }
 
   double releaseBytesPerSecond() {
@@ -156,10 +161,13 @@ public final class Admission {
 
   void tick(Collection<UnitSession> sessions) {
     busyUnits = 0;
+    busiestBytesPerSecond = 0;
     for (UnitSession session : sessions) {
       gapAtMillis.computeIfPresent(
           session.unit, (_, at) -> session.savedAtMillis >= at ? null : at);
       busyUnits += session.isBusy() ? 1 : 0;
+      busiestBytesPerSecond =
+          Math.max(busiestBytesPerSecond, session.share.bytesPerSecond(turn.millis()));
     }
     Quorum quorum = ledger.roster().quorum();
     long reached = peers.all().stream().filter(Peer::reachable).count() + 1;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.protocol.intake.Ledger;
@@ -44,6 +45,8 @@ public final class BacklogPush {
   private static final int MIN_BUNDLE_BYTES = 16 << 10;
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
 
+  private static final int MAX_UNLISTED_BULK_BYTES = 1 << 20;
+
   /** A bundle takes the uplink about this long. */
   private static final long BUNDLE_MILLIS = 30;
 
@@ -66,7 +69,12 @@ public final class BacklogPush {
   /** After a stall, pulls get this long, however often the links come and go. */
   private static final long REST_MILLIS = 60_000;
 
-  private record Sent(int ordinal, long end, boolean endsLog) {}
+  /**
+   * @param admitted whether it takes room that the log's new runs were given
+   */
+  private record Fetch(LogRelease log, long size, boolean admitted) {}
+
+  private record Sent(int ordinal, long end, int bytes, boolean endsLog) {}
 
   private final Ledger ledger;
   private final Listing listing;
@@ -77,19 +85,21 @@ public final class BacklogPush {
   private final LinkMonitor monitor;
   private final Turn turn;
 
-  /** The ordinals of the logs being released, each with how far it has been sent. */
-  private final Map<Integer, Long> logs = new HashMap<>();
+  /** The logs being released, by ordinal. */
+  private final Map<Integer, LogRelease> logs = new HashMap<>();
 
   private final Deque<Sent> unlisted = new ArrayDeque<>();
   private List<ReceivedInventory> heard = List.of();
   private boolean joined;
   private boolean begun;
-  private @Nullable Want fetching;
-  private boolean fetchIsStale;
+  private @Nullable Fetch fetching;
   private int mostHeard;
   private long gatheredAtMillis;
   private long movedAtMillis;
   private long sendingAtMillis = Long.MIN_VALUE / 2;
+
+  /** When the uplink last had room for more than new records. */
+  private long roomAtMillis;
 
   private long restUntilMillis;
   private int stalls;
@@ -126,14 +136,20 @@ public final class BacklogPush {
 
   /** Whether this log's records are on their way to every hub, so that nobody need pull them. */
   public boolean covers(long unit) {
-    return logs.containsKey(UnitId.ordinal(unit)) && turn.millis() >= restUntilMillis;
+    return logs.containsKey(UnitId.ordinal(unit)) && !isResting();
+  }
+
+  private boolean isResting() {
+    return turn.millis() < restUntilMillis;
   }
 
   public void tick() {
     int heardBefore = heard.size();
     heard = heardNow();
-    if (peers.all().stream().noneMatch(Peer::direct)) {
-      // What was on its way is lost with the links, so each log must begin again.
+    boolean answered =
+        peers.all().stream().anyMatch(peer -> peer.direct() && !monitor.isSilent(peer));
+    if (!answered) {
+      // What was on its way may be lost, though the links last, so each log must begin again.
       logs.clear();
     }
     if (logs.isEmpty()) {
@@ -147,10 +163,15 @@ public final class BacklogPush {
       sendingAtMillis = turn.millis();
       movedAtMillis = turn.millis();
     }
-    if (!joined && heard.size() > heardBefore && turn.millis() >= restUntilMillis) {
+    roomAtMillis = admission.isUplinkFull() ? roomAtMillis : turn.millis();
+    if (isResting() && isBulkStarvedSince(restUntilMillis - REST_MILLIS)) {
+      restUntilMillis = turn.millis();
+      logs.clear();
+    }
+    if (!joined && heard.size() > heardBefore && !isResting()) {
       findSoleLogs();
     }
-    if (!heard.isEmpty() && turn.millis() - sendingAtMillis > SENDING_MILLIS + FIRST_PUSH_MILLIS) {
+    if (answered && turn.millis() - sendingAtMillis > SENDING_MILLIS + FIRST_PUSH_MILLIS) {
       findStuckLogs();
     }
     joined = heard.size() + 1 >= ledger.roster().quorum().receipts();
@@ -163,7 +184,7 @@ public final class BacklogPush {
       gatheredAtMillis = turn.millis() + GATHER_MILLIS;
     }
     noteListed();
-    if (logs.keySet().removeIf(ordinal -> soleRecords(ordinal) <= 0)) {
+    if (logs.entrySet().removeIf(log -> lackedRecords(log) <= 0)) {
       stalls = 0;
     }
     if (turn.millis() - movedAtMillis > patienceMillis()) {
@@ -175,31 +196,54 @@ public final class BacklogPush {
     fetch();
   }
 
+  /** Takes over a new run that was admitted for a push, if older records need its room more. */
+  boolean defers(Run run) {
+    LogRelease log = logs.get(UnitId.ordinal(run.unit()));
+    return log != null && !isResting() && log.defers(run, admission.isUplinkFull());
+  }
+
+  /** A save is overdue. What its peers lack is pushed, if their pulls can get no room here. */
+  void overdue(Entry entry, long sinceMillis) {
+    int ordinal = UnitId.ordinal(entry.unit());
+    LogRelease log = logs.get(ordinal);
+    if (joined
+        && !isResting()
+        && isBulkStarvedSince(sinceMillis)
+        && (log == null || !log.isForSave())
+        && listedByEnough(ordinal) < Math.min(entry.size(), heldSize(ordinal))
+        && ledger.holdings().branchesAt(ordinal).size() == 1) {
+      logs.put(ordinal, LogRelease.forSave());
+    }
+  }
+
+  /** Whether a steady flow of new records has long left nothing for bulk, and so for pulls. */
+  private boolean isBulkStarvedSince(long millis) {
+    return turn.millis() - Math.max(millis, Math.max(roomAtMillis, sendingAtMillis)) > STALL_MILLIS;
+  }
+
   /** A link has come, gone or been replaced, and what was handed to that peer may be lost. */
   public void linkChanged(int hub) {
     if (handedTo.remove(hub)) {
-      logs.replaceAll((_, _) -> 0L);
+      logs.replaceAll((_, _) -> new LogRelease(0));
       unlisted.clear();
-      fetchIsStale = fetching != null;
     }
   }
 
   /** Takes the answer to its {@link Effect.Fetch}. */
   public void fetched(List<Run> runs) {
-    long size = Objects.requireNonNull(fetching).size();
+    Fetch done = Objects.requireNonNull(fetching);
     fetching = null;
-    if (fetchIsStale) {
-      fetchIsStale = false;
-      return;
-    }
     for (Run run : runs) {
       int ordinal = UnitId.ordinal(run.unit());
-      boolean endsLog = run.end() == size;
-      if (logs.replace(ordinal, endsLog ? Long.MAX_VALUE : run.end()) != null) {
+      // The log may have begun again meanwhile.
+      if (done.log().equals(logs.get(ordinal))) {
         send(run);
         begun = true;
-        admission.released(run.byteSize());
-        unlisted.add(new Sent(ordinal, run.end(), endsLog));
+        if (!done.admitted()) {
+          admission.released(run.byteSize());
+        }
+        boolean endsLog = done.log().sentUpTo(run.end(), done.size());
+        unlisted.add(new Sent(ordinal, run.end(), run.byteSize(), endsLog));
         fetch();
       }
     }
@@ -211,7 +255,7 @@ public final class BacklogPush {
    */
   private void send(Run run) {
     Bundle bundle = new Bundle(peers.self(), Bundle.UNNUMBERED, List.of(run), List.of(), List.of());
-    Peer one = turn.millis() < restUntilMillis ? nextLevelPeer(UnitId.ordinal(run.unit())) : null;
+    Peer one = isResting() ? nextLevelPeer(UnitId.ordinal(run.unit())) : null;
     if (one != null && one.direct()) {
       peers.send(one, bundle);
       handedTo.add(one.hub());
@@ -259,7 +303,7 @@ public final class BacklogPush {
             .boxed()
             .toList();
     if (sole.stream().mapToLong(this::soleRecords).sum() >= MIN_RECORDS) {
-      sole.forEach(ordinal -> logs.putIfAbsent(ordinal, 0L));
+      sole.forEach(ordinal -> logs.putIfAbsent(ordinal, new LogRelease(0)));
     }
   }
 
@@ -273,7 +317,7 @@ public final class BacklogPush {
     for (int ordinal : listing.shortenedFor(FIRST_PUSH_MILLIS + 2 * wayMillis).stream().toArray()) {
       long listed = listing.listedOf(ledger.stored().unitAt(ordinal));
       if (heard.stream().anyMatch(received -> received.sizeAt(ordinal) >= listed)) {
-        logs.putIfAbsent(ordinal, listed);
+        logs.putIfAbsent(ordinal, new LogRelease(listed));
       }
     }
   }
@@ -291,21 +335,33 @@ public final class BacklogPush {
   }
 
   /** The shortest log goes first, since its unit can save nothing more until all of it is out. */
-  private void fetch() {
+  void fetch() {
     boolean gathered = !heard.isEmpty() && turn.millis() >= gatheredAtMillis;
-    if (!gathered || fetching != null || !admission.allowsRelease()) {
+    if (logs.isEmpty() || !gathered || fetching != null || isBulkQueued()) {
       return;
     }
-    Holdings held = ledger.holdings();
-    logs.keySet().stream()
-        .filter(ordinal -> logs.getOrDefault(ordinal, 0L) < heldSize(ordinal))
-        .min(Comparator.comparingLong(this::soleRecords))
-        .ifPresent(ordinal -> {
-          long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByEnough(ordinal));
-          Want want = new Want(held.unitAt(ordinal), from, held.sizeAt(ordinal), null, List.of());
-          fetching = want;
-          turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bundleBytes(), List.of(want))));
-        });
+    boolean anyMayGo = admission.allowsRelease();
+    logs.entrySet().stream()
+        .filter(log -> anyMayGo || log.getValue().hasRoomFor(MIN_BUNDLE_BYTES))
+        .filter(log -> log.getValue().sent() < log.getValue().endOf(heldSize(log.getKey())))
+        .min(Comparator.comparingLong(this::lackedRecords))
+        .ifPresent(log -> fetch(log.getKey(), log.getValue()));
+  }
+
+  /** Bulk shows in no measure of the uplink, and the transport would drop too much of it. */
+  private boolean isBulkQueued() {
+    return isResting() && unlisted.stream().mapToLong(Sent::bytes).sum() > MAX_UNLISTED_BULK_BYTES;
+  }
+
+  private void fetch(int ordinal, LogRelease log) {
+    boolean admitted = log.hasRoomFor(MIN_BUNDLE_BYTES);
+    int bytes =
+        admitted ? Math.clamp(log.takeRoom(), MIN_BUNDLE_BYTES, MAX_BUNDLE_BYTES) : bundleBytes();
+    long to = log.endOf(heldSize(ordinal));
+    long from = Math.max(log.sent(), Math.min(listedByEnough(ordinal), to - 1));
+    Want want = new Want(ledger.holdings().unitAt(ordinal), from, to, null, List.of());
+    fetching = new Fetch(log, to, admitted);
+    turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bytes, List.of(want))));
   }
 
   /** The first is not held to the rate, so that it shows at once if the uplink is thin. */
@@ -315,6 +371,13 @@ public final class BacklogPush {
       bytes = Math.min(bytes, admission.releaseBytesPerSecond() * MAX_SPACING_MILLIS / 1000);
     }
     return Math.clamp((long) bytes, MIN_BUNDLE_BYTES, MAX_BUNDLE_BYTES);
+  }
+
+  private long lackedRecords(Map.Entry<Integer, LogRelease> log) {
+    int ordinal = log.getKey();
+    return log.getValue().isForSave()
+        ? heldSize(ordinal) - listedByEnough(ordinal)
+        : soleRecords(ordinal);
   }
 
   /** How many of a log's records no peer lists. */

@@ -16,6 +16,7 @@ import muster.protocol.node.Turn;
 import muster.protocol.save.Pushes.Push;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.Batching;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers what units have sent into bundles. At low rates each run leaves at once. */
 public final class Bundler {
@@ -84,13 +85,21 @@ public final class Bundler {
   /**
    * Asks again for a session's newest entry, and for the first that was overdue until that is
    * saved. Hubs that lag behind a steady writer never hold its newest.
+   *
+   * @param arrived what the peers have of the log, which is asked for until they have that first
    */
-  void askAgain(UnitSession session, Entry newest) {
+  void askAgain(UnitSession session, Entry newest, @Nullable Entry arrived) {
     Entry first = session.overdue;
     if (first == null || first.size() <= session.savedSize || first.size() >= newest.size()) {
+      boolean same = newest.equals(first) && first.size() > session.savedSize;
+      session.overdueAtMillis = same ? session.overdueAtMillis : turn.millis();
       session.overdue = newest;
     } else {
       olderAsks.put(session, first);
+    }
+    long wanted = olderAsks.getOrDefault(session, newest).size();
+    if (arrived != null && session.savedSize < arrived.size() && arrived.size() < wanted) {
+      olderAsks.put(session, arrived);
     }
     ask(session, newest);
   }

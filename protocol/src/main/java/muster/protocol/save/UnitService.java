@@ -34,12 +34,14 @@ import muster.protocol.intake.WorkShare;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
+import muster.protocol.replica.BranchPrefix;
 import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused.Cause;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the units that are connected to this hub. */
 public final class UnitService {
@@ -209,6 +211,10 @@ public final class UnitService {
   public void tick() {
     admission.tick(engaged);
     engaged.removeIf(session -> !session.isBusy() && session.reservedBytes == 0);
+    if (admission.isUplinkFull()) {
+      // The held records would leave it no room.
+      backlog.fetch();
+    }
     serveHeld();
     memory.tick();
     rosterSpread.tick(ledger.holdings(), sessions.values(), turn.millis());
@@ -223,12 +229,33 @@ public final class UnitService {
         asksAtMillis = turn.millis() + leastPatienceMillis() / 2;
         session.progressAtMillis = progressDueMillis();
         pushKeptAgain(session);
-        bundler.askAgain(session, waiting);
+        bundler.askAgain(session, waiting, arrivedOf(session, waiting));
+        backlog.overdue(Objects.requireNonNull(session.overdue), session.overdueAtMillis);
         session.patienceMillis = Math.min(2 * session.patienceMillis, mostPatienceMillis());
         session.askAtMillis = turn.millis() + session.patienceMillis;
       }
     }
     answerInquiries();
+  }
+
+  /**
+   * The part of an entry's log that enough peers list, if that has been growing. It is worth an ask
+   * of its own only once the usual ones have gone unanswered.
+   */
+  private @Nullable Entry arrivedOf(UnitSession session, Entry entry) {
+    if (session.patienceMillis < MAX_PATIENCE_MILLIS) {
+      return null;
+    }
+    long size = backlog.listedByEnough(UnitId.ordinal(session.unit));
+    // Receipts for what was saved before the unit came here would pass for progress.
+    if (session.firstListed == null) {
+      session.firstListed = size;
+    }
+    List<Branch> branches = ledger.written(session.unit);
+    boolean isPart = branches.size() == 1 && size < entry.size() && ledger.hasWritten(entry);
+    return isPart && size > session.firstListed
+        ? new BranchPrefix(branches.getFirst(), size).entry()
+        : null;
   }
 
   /**
@@ -424,7 +451,8 @@ public final class UnitService {
     await(session, run.head().entry());
     if (outcome == Outcome.HELD) {
       bundler.ask(session, run.head().entry());
-    } else if (session.pushesNext && (outcome != Outcome.GAP || intake.mayPushKept(run))) {
+    } else if (session.pushesNext
+        && (outcome == Outcome.GAP ? intake.mayPushKept(run) : !backlog.defers(run))) {
       bundler.push(session, run.withBefore(null));
     }
   }

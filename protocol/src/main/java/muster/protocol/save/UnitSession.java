@@ -60,6 +60,11 @@ final class UnitSession {
   /** The entry for which receipts were first asked again. It may since have been saved. */
   @Nullable Entry overdue;
 
+  long overdueAtMillis;
+
+  /** How much of the log enough peers listed when a save was first long overdue. */
+  @Nullable Long firstListed;
+
   /** Whether the run that was last admitted is to go to the other hubs. If not, it goes later. */
   boolean pushesNext;
 

@@ -60,6 +60,7 @@ public final class IntakeControl {
   private final IntakeRate backlog;
   private final RateMeter ownLive;
   private final RateMeter ownBacklog;
+  private final RateMeter ownReleases;
 
   /** What the other hubs took before this hub's present backlog. */
   private double usualBytesPerSecond;
@@ -76,6 +77,7 @@ public final class IntakeControl {
     this.backlog = new IntakeRate(BACKLOG, MIN_BYTES_PER_SECOND, nowMillis);
     this.ownLive = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
     this.ownBacklog = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
+    this.ownReleases = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
     this.reviewedAtMillis = nowMillis;
   }
 
@@ -95,8 +97,21 @@ public final class IntakeControl {
     return unitBytesPerSecond * enrolledUnits < LIGHT_SHARE * clusterBytesPerSecond;
   }
 
+  public boolean hasRoomForBacklog() {
+    return uplinkRoomBytes > liveRoomBytes;
+  }
+
   public boolean allowsBacklog(long nowMillis) {
-    return uplinkRoomBytes > liveRoomBytes && backlog.allows(nowMillis);
+    return hasRoomForBacklog() && backlog.allows(nowMillis);
+  }
+
+  /**
+   * Records that the hub has accepted can wait nowhere else. So on its own uplink they give way to
+   * live ones only once they have had as much of it as the busiest unit.
+   */
+  public boolean allowsRelease(double busiestBytesPerSecond, long nowMillis) {
+    boolean hasTurn = hasUplinkRoom() && ownReleases.perSecond(nowMillis) < busiestBytesPerSecond;
+    return (hasTurn || hasRoomForBacklog()) && backlog.allows(nowMillis);
   }
 
   public double backlogBytesPerSecond() {
@@ -112,6 +127,7 @@ public final class IntakeControl {
   /** Records that the hub already held go as a backlog, but are no part of the cluster's rate. */
   public void released(int bytes, long nowMillis) {
     backlog.took(bytes, nowMillis);
+    ownReleases.add(bytes, nowMillis);
     uplinkRoomBytes -= bytes;
   }
 
