@@ -185,7 +185,7 @@ public final class HubNode implements Node {
             turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
     PullServer donations = new PullServer(monitor, release::covers, turn);
-    heartbeats = new OverheardHeads(intake, turn);
+    heartbeats = new OverheardHeads(intake::overhear, turn);
     peerRecords = new PeerRecords(self, ledger, intake, heartbeats, signer, puller, donations);
     checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
     salvage = new UnrepairableDamage(replica, ledger, identity, turn);

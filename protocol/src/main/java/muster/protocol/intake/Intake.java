@@ -132,9 +132,11 @@ public final class Intake {
     }
   }
 
-  /** Takes a head that a peer passed on at that time. */
-  public void overhear(Head head, Moment at) {
-    wastedMicros += heard.overhear(head, at) ? 0 : Costs.SIGNATURE;
+  /** Takes a head that a peer passed on at that time, and returns the {@link Costs} that it wasted. */
+  public long overhear(Head head, Moment at) {
+    long micros = heard.overhear(head, at) ? 0 : Costs.SIGNATURE;
+    wastedMicros += micros;
+    return micros;
   }
 
   /** As {@link #push}, for a run that may be of any age, and so is no news of its unit. */
