@@ -70,4 +70,23 @@ On ten cores, builds and tests shared the cores in most runs. `satellite-catch-u
 - A unit's credit is 32 KiB and 0.8 s of its rate. At a hub that answers after 3 s, a busy unit sent only about 35 records for each answer.
 - No scenario has passed ten times in a row, and `crowd-small` has not been run with the fixes.
 
-**Test.** None for what is left, which has shown only on real processes on full cores.
+**In virtual time.** A busy unit wrote 150 records of 1 kB a second, and a quiet one wrote a few, on either side of a partition of five hubs. Each case had one seed.
+
+| Case | The busy unit's longest wait to be accepted | The quiet unit's |
+|---|---|---|
+| No other fault | 2.4 s | 0.1 s |
+| A backlog of 3,000 records when the partition begins | 2.6 s | 0.1 s |
+| The units, or the hubs, run for 0.5 s in every 3 s | 4.5 s | 2.2 s |
+| They run for 0.1 s in every 3 s | 30 s | 2.5 s |
+| The units pause for 5 s | 5.2 s | 4.7 s |
+| Each answer takes 1.2 s | 25 s | 1.4 s |
+| Each answer takes 3 s | 66 s, at about 15 records a second | 4.8 s |
+
+The quiet unit's 13 s did not show. It waited no longer than one stall, or two slow answers.
+
+The busy unit's pace did, and is the product's fault. Credit covers 0.8 s of a unit's rate, so it cannot grow where answers take longer, however wide the link is.
+
+One fix was tried, and not kept. The unit scaled its credit by the time that its connection took to open. With answers after 3 s it reached 350 records a second, but only after about a minute, so the check still failed.
+On the side that cannot save it gained nothing at 1.2 s. A connection that opens late because of a cut would also multiply the credit for as long as it lasts.
+
+**Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds` is expected to fail, and `aBusyUnitKeepsUpInAPartition` is its control. The quiet unit's wait has no test.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs accept records promptly, however their peers are doing. Time is virtual. */
 class AcceptingTest {
@@ -111,6 +112,31 @@ class AcceptingTest {
             """);
 
     assertAcceptsWithin(run, 4_000);
+  }
+
+  @Test
+  void aBusyUnitKeepsUpInAPartition() throws IOException {
+    assertThat(playBusyUnitInPartition(10).violations()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/refused-in-partition.md",
+      withExceptions = AssertionError.class)
+  void soItDoesWhenEachAnswerTakesThreeSeconds() throws IOException {
+    assertThat(playBusyUnitInPartition(3_000).violations()).isEmpty();
+  }
+
+  /** The unit writes at under a tenth of its link. */
+  private RunReport playBusyUnitInPartition(int delayMillis) throws IOException {
+    return play(
+        1,
+        """
+        {"hubs": 5, "reach": 1, "rate": [[0, 50]], "settle_s": 600,
+         "links": [{"on": "u*", "delay_ms": %d, "up_mbit": 20}],
+         "events": [{"at_s": 20, "do": "partition", "sides": ["h0-3", "h4"], "for_s": 40}]}
+        """
+            .formatted(delayMillis));
   }
 
   /** A history has the time at which each record was accepted only during a partition. */

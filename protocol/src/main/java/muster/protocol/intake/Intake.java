@@ -132,7 +132,9 @@ public final class Intake {
     }
   }
 
-  /** Takes a head that a peer passed on at that time, and returns the {@link Costs} that it wasted. */
+  /**
+   * Takes a head that a peer passed on at that time, and returns the {@link Costs} that it wasted.
+   */
   public long overhear(Head head, Moment at) {
     long micros = heard.overhear(head, at) ? 0 : Costs.SIGNATURE;
     wastedMicros += micros;
