@@ -91,7 +91,7 @@ public final class Bundler {
   void askAgain(UnitSession session, Entry newest, @Nullable Entry arrived) {
     Entry first = session.overdue;
     if (first == null || first.size() <= session.savedSize || first.size() >= newest.size()) {
-      boolean same = newest.equals(first) && first.size() > session.savedSize;
+      boolean same = newest.equals(first) && newest.size() > session.savedSize;
       session.overdueAtMillis = same ? session.overdueAtMillis : turn.millis();
       session.overdue = newest;
     } else {
