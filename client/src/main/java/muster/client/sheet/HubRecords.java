@@ -15,6 +15,7 @@ import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
@@ -59,6 +60,13 @@ public final class HubRecords implements SavedRecords {
   @Override
   public void visitHistory(Keys keys, Consumer<Report> visitor) throws IOException {
     visit(Question.of(new Question.Keyed(keys.kind(), keys.text(), keys.exact(), true)), visitor);
+  }
+
+  @Override
+  public void visitDated(String kind, long fromMillis, long toMillis, Consumer<Report> visitor)
+      throws IOException {
+    Question history = Question.of(new Question.Keyed(kind, "", false, true));
+    visit(history.where(Filter.NONE.between(fromMillis, toMillis)), visitor);
   }
 
   @Override

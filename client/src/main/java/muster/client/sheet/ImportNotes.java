@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,6 +44,7 @@ final class ImportNotes {
    * @param appending whether an import was about to be appended after that
    * @param unread whether some of the log was lost before it was noted
    * @param othersRead the end of what other copies of the unit wrote, when a hub last showed it
+   * @param holdersRead whether a hub has shown the logs of the earlier holders of its name
    */
   private record Stored(
       long size,
@@ -50,6 +52,7 @@ final class ImportNotes {
       boolean appending,
       boolean unread,
       long othersRead,
+      boolean holdersRead,
       List<KnownImport> imports) {}
 
   private final UnitFolder unit;
@@ -57,6 +60,7 @@ final class ImportNotes {
   private Entry covered;
   private boolean unread;
   private long othersRead;
+  private boolean holdersRead;
 
   private ImportNotes(UnitFolder unit) {
     this.unit = unit;
@@ -81,6 +85,7 @@ final class ImportNotes {
         notes.known = new KnownImports(stored.imports);
         notes.unread = stored.unread;
         notes.othersRead = stored.othersRead;
+        notes.holdersRead = stored.holdersRead;
         mayHaveImported = stored.appending;
       }
     }
@@ -103,6 +108,14 @@ final class ImportNotes {
   /** Whether the unit may have made imports that it does not know of. */
   boolean mayLackImports() throws IOException {
     return unread || OtherCopies.end(unit.disk()) > othersRead;
+  }
+
+  /** Whether an earlier holder of its name may have imports that count, and that it lacks. */
+  boolean mayLackInheritedImports() {
+    return !holdersRead
+        && unit.roster().predecessors(unit.self().id()).stream()
+            .map(holder -> Objects.requireNonNull(unit.roster().unit(holder)).cutOff())
+            .anyMatch(cutOff -> cutOff == null || cutOff.size() > 0);
   }
 
   /** Adds the imports of every branch of the unit's log, and of the earlier holders of its name. */
@@ -142,6 +155,7 @@ final class ImportNotes {
     }
     unread = false;
     othersRead = othersEnd;
+    holdersRead = true;
   }
 
   /** Notes an import in version 1 records, which do not say what file they are from. */
@@ -199,6 +213,7 @@ final class ImportNotes {
                   appending,
                   unread,
                   othersRead,
+                  holdersRead,
                   known.all()));
       unit.disk().replace(FILE_NAME, new Encoder().hash(Hash.of(json)).raw(json).toByteArray());
     } catch (IOException e) {

@@ -175,7 +175,8 @@ final class ImportTurn {
     if (!request.nameBy.isEmpty() && !request.separate && request.op == Op.ADD) {
       new RespeltNames(rows, namedRivalsOf(plan)).requireNone(own);
     }
-    try (PendingRows pending = new PendingRows(own.unit().path(), request.op);
+    try (PendingRows pending =
+            new PendingRows(own.unit().path(), request.op, notes.mayLackInheritedImports());
         OldImportWriter old = new OldImportWriter(own, nowMillis)) {
       pending.select(request, plan, rows, known, unit, own, hub);
       String id;

@@ -132,11 +132,13 @@ final class OlderRows implements Closeable {
       isOlder = true;
     }
     older = isOlder && treatment == null ? row : null;
-    if (isOlder && treatment == Treatment.SKIP) {
+    boolean isWithdrawn = asSaved && isWithdrawn(row);
+    if ((isOlder || isWithdrawn) && treatment == Treatment.SKIP) {
       skipped++;
       if (asSaved && !rows.hidesValues() && skippedRows.size() < SkippedRow.MOST_LISTED) {
         skippedRows.add(
-            SkippedRow.of(row, Math.min(rows.timeOf(row), unchanged.of(row).sinceMillis())));
+            SkippedRow.of(
+                row, Math.min(rows.timeOf(row), unchanged.of(row).sinceMillis()), isWithdrawn));
       }
     } else {
       taken.accept(row);
@@ -188,12 +190,32 @@ final class OlderRows implements Closeable {
     }
     if (!age.certain()) {
       throw new ImportRefusedException(
-          "%s: this unit has reported on \"%s\" since it imported the file, and cannot tell from the earlier rows whether %s is news."
+          "%s: this unit has reported on \"%s\" since it may have imported the file, and cannot tell from the earlier rows whether %s is news."
               .formatted(rows.path(), row.key(), rows.at(row)),
           "If that row is true now, give --older keep. If not, correct it first, or take it out."
               + (rows.hidesValues() ? "" : " With --hub, it looks for the earlier row there."));
     }
     return true;
+  }
+
+  /** Whether the row would bring back one that was withdrawn. Only a sure one is ever skipped. */
+  private boolean isWithdrawn(TableRow row) {
+    if (treatment == Treatment.KEEP || !unchanged.isWithdrawn(row)) {
+      return false;
+    }
+    boolean certain = unchanged.of(row).certain();
+    if (certain && treatment == Treatment.SKIP) {
+      return true;
+    }
+    throw new ImportRefusedException(
+        "%s: %s %s, and the file's earlier report of \"%s\" was withdrawn."
+            .formatted(
+                rows.path(),
+                rows.at(row),
+                certain ? "has not changed" : "may not have changed",
+                row.key()),
+        "Correct that row, or take it out. If it is true now, give --older keep."
+            + (certain ? " To leave out such rows, give --older skip." : ""));
   }
 
   private void requireTreatment(TableRow count) {

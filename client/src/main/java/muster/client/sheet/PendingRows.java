@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a file that are to be appended, in the order in which to append them. */
 final class PendingRows implements Closeable {
   private final SortedRows sorted;
+  private final boolean mayLackVersions;
   private final List<FieldRecord> endings = new ArrayList<>();
   private List<Hash> keptParts = List.of();
   private List<SkippedRow> skippedRows = List.of();
@@ -32,7 +33,9 @@ final class PendingRows implements Closeable {
     FieldRecord make(TableRow row, long index);
   }
 
-  PendingRows(Path scratch, @Nullable Op op) {
+  /** With {@code mayLackVersions}, a file that is new to the unit may have been imported before. */
+  PendingRows(Path scratch, @Nullable Op op, boolean mayLackVersions) {
+    this.mayLackVersions = mayLackVersions;
     // A unit's last record of a key is its word, so the latest must come last.
     Comparator<TableRow> byTime =
         Comparator.comparingLong(row -> op == Op.SET ? row.timeMillis() : 0);
@@ -63,7 +66,7 @@ final class PendingRows implements Closeable {
     try (KeptParts kept = new KeptParts(scratch, last);
         UnchangedRows unchanged = new UnchangedRows(scratch, rows);
         OlderRows filter = new OlderRows(scratch, rows, unchanged, request.older, this::add)) {
-      unchanged.read(request, plan, known, own, hub);
+      unchanged.read(request, plan, known, mayLackVersions, own, hub);
       if ((request.op == Op.SET || request.op == Op.COUNT) && request.older != Treatment.KEEP) {
         if (unchanged.mayLackReports() && hub == null) {
           throw new ImportRefusedException(

@@ -10,12 +10,13 @@ import muster.proof.crypto.Hash;
  * @param key a hash of its key
  * @param cells {@link CheckedRows#fingerprintOf}
  * @param sinceMillis since when the file has had it
+ * @param withdrawn whether it had been {@linkplain WithdrawnRows withdrawn}
  */
-record SkippedRow(long key, long cells, long sinceMillis) {
+record SkippedRow(long key, long cells, long sinceMillis, boolean withdrawn) {
   static final int MOST_LISTED = 500;
 
-  static SkippedRow of(TableRow row, long sinceMillis) {
-    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis);
+  static SkippedRow of(TableRow row, long sinceMillis, boolean withdrawn) {
+    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis, withdrawn);
   }
 
   static long keyOf(TableRow row) {

@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import muster.api.secret.KeptOpener;
 import muster.client.sheet.ImportPlan.Write;
+import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -35,6 +37,7 @@ final class UnchangedRows implements Closeable {
 
   private final CheckedRows rows;
   private final Map<Long, SkippedRow> skipped = new HashMap<>();
+  private final WithdrawnRows withdrawn = new WithdrawnRows();
 
   /** The earlier rows, each with a hash of its value as its cells. */
   private final SortedRows sorted;
@@ -78,10 +81,14 @@ final class UnchangedRows implements Closeable {
       ImportRequest request,
       Write plan,
       KnownImports known,
+      boolean mayLackVersions,
       OwnRecords own,
       @Nullable SavedRecords hub)
       throws IOException {
     List<KnownImport> versions = versionsBefore(request, plan, known);
+    if (versions.isEmpty() && mayLackVersions && rows.description().reportsAsSaved()) {
+      unreadableMillis = Long.MIN_VALUE;
+    }
     if (versions.isEmpty()) {
       return;
     }
@@ -97,10 +104,15 @@ final class UnchangedRows implements Closeable {
     Set<Hash> lastParts = LastVersion.partsOf(last, own);
     long[] unseen = {last.about().written()};
     KeptOpener opener = own.opener();
+    Predicate<FieldRecord> isRow =
+        record -> {
+          SheetRow row = record.details().row();
+          return row != null && sheets.contains(row.sheet()) && isLike(request, record);
+        };
     Consumer<FieldRecord> take =
         record -> {
           SheetRow row = record.details().row();
-          if (row != null && sheets.contains(row.sheet()) && isLike(request, record)) {
+          if (row != null && isRow.test(record)) {
             boolean isLast = lastParts.contains(row.part());
             int tag = request.op == Op.SET && !isLast ? OLDER_REPORT : 0;
             sorted.add(toCompare(record, tag, opener));
@@ -129,6 +141,9 @@ final class UnchangedRows implements Closeable {
     if (request.op == Op.SET && (leftSomeOut || (hub == null && unseen[0] > 0 && !confirms))) {
       unreadableMillis = leftSomeOut ? Long.MIN_VALUE : last.about().firstMillis();
     }
+    if (request.op == Op.SET && request.older != Treatment.KEEP) {
+      withdrawn.read(last, leftSomeOut ? 0 : last.about().firstMillis(), isRow, own, hub);
+    }
     unread = sorted.iterator();
   }
 
@@ -147,7 +162,7 @@ final class UnchangedRows implements Closeable {
     while ((earlier == null || earlier.key().compareTo(row.key()) < 0) && unread.hasNext()) {
       earlier = unread.next();
     }
-    SkippedRow left = skipped.isEmpty() ? null : skipped.get(SkippedRow.keyOf(row));
+    SkippedRow left = skippedAs(row);
     if (left != null) {
       return left.cells() == CheckedRows.fingerprintOf(row)
           ? new Age(left.sinceMillis(), true)
@@ -167,9 +182,21 @@ final class UnchangedRows implements Closeable {
         : new Age(sinceMillis, !earlier.has(UNREADABLE));
   }
 
+  /** Whether the row may be one that was withdrawn. It takes them in the order of their keys. */
+  boolean isWithdrawn(TableRow row) {
+    SkippedRow left = skippedAs(row);
+    return (left != null && left.withdrawn())
+        ? left.cells() == CheckedRows.fingerprintOf(row)
+        : withdrawn.hasSince(row.key(), of(row).sinceMillis());
+  }
+
   @Override
   public void close() throws IOException {
     sorted.close();
+  }
+
+  private @Nullable SkippedRow skippedAs(TableRow row) {
+    return skipped.isEmpty() ? null : skipped.get(SkippedRow.keyOf(row));
   }
 
   /** The earlier imports of this file, oldest first. */

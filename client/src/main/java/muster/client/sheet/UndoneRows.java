@@ -1,17 +1,21 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of all imports that were taken back, and of which a file of adds may be the mended form.
- * A row that may be one of them gets its time, but never its made name. A count since is then in
- * doubt, unless a name from a column shows that it has taken the row in.
+ * The rows of all imports that were taken back or cut off, and of which a file of adds may be the
+ * mended form. A row that may be one of them gets its time, but never its made name. A count since
+ * is then in doubt, unless a name from a column shows that it has taken the row in.
  */
 final class UndoneRows {
   private static final Comparator<TableRow> BY_NAME = Comparator.comparing(TableRow::name);
@@ -31,7 +35,9 @@ final class UndoneRows {
       throws IOException {
     Description about = file.description();
     Set<String> sheets = new HashSet<>();
-    for (KnownImport one : known.all().reversed()) {
+    List<KnownImport> cutOff = hub == null ? List.of() : cutOff(known, own, hub);
+    for (KnownImport one :
+        Stream.concat(cutOff.stream(), known.all().stream()).toList().reversed()) {
       Description its = one.about();
       // Whoever gives two sheets two names has said that they differ.
       if (one.old()
@@ -44,9 +50,9 @@ final class UndoneRows {
       boolean sampled = !Collections.disjoint(its.someRows(), about.someRows());
       // An import of a protected kind has no sample, but its keys and amounts can be read.
       boolean unsampled = its.someRows().isEmpty() || about.someRows().isEmpty();
-      KnownImport latest = samePath || sampled || unsampled ? known.latestOf(one) : null;
-      if (latest != null && latest.undoes() && sheets.add(one.sheet())) {
-        boolean alike = sampled || (samePath && !isFollowed(one, latest, known));
+      KnownImport end = samePath || sampled || unsampled ? endOf(one, known, cutOff) : null;
+      if (end != null && sheets.add(one.sheet())) {
+        boolean alike = sampled || (samePath && !isFollowed(one, end, known));
         try (RowSorts sorts = new RowSorts(own.unit().path())) {
           LastVersion version = LastVersion.of(one, List.of(one), own);
           take(EarlierRows.read(version, own, hub, sorts), alike, sorts);
@@ -71,6 +77,37 @@ final class UndoneRows {
             next.kind().equals(undone.kind())
                 && next.about().path().equals(undone.about().path())
                 && next.timeMillis() >= undo.timeMillis());
+  }
+
+  /** The undo that took an import back, or itself if it was cut off, or else null. */
+  private static @Nullable KnownImport endOf(
+      KnownImport one, KnownImports known, List<KnownImport> cutOff) {
+    if (cutOff.contains(one)) {
+      return one;
+    }
+    KnownImport latest = known.latestOf(one);
+    return latest != null && latest.undoes() ? latest : null;
+  }
+
+  /**
+   * The imports of earlier holders of the unit's name that no longer count, and were not carried.
+   */
+  private static List<KnownImport> cutOff(KnownImports known, OwnRecords own, SavedRecords hub)
+      throws IOException {
+    List<KnownImport> found = new ArrayList<>();
+    for (long holder : own.unit().roster().predecessors(own.end().unit())) {
+      hub.visitLog(
+          holder,
+          report -> {
+            if (report.status() == Report.Status.EXCLUDED && report.details().sheet() != null) {
+              found.add(KnownImport.of(report.toRecord(), report.id(), 0));
+            }
+          });
+    }
+    Set<String> carried =
+        known.all().stream().map(KnownImport::identity).collect(Collectors.toSet());
+    found.removeIf(one -> carried.contains(one.identity()));
+    return found;
   }
 
   private void take(EarlierRows undone, boolean alike, RowSorts sorts) throws IOException {

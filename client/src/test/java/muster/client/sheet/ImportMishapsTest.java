@@ -397,6 +397,20 @@ class ImportMishapsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("a=1 b=2 c=4");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"add --hub", "add --sheet s --hub"})
+  void aCountedRowThatACutOffHasTakenIsInDoubtInTheEditedFile(String options) throws IOException {
+    u0.load("water,100~rice,50", "add");
+    u1.count("water", 100);
+    SiteUnit heir = site.carry(u0, u0.log.size());
+    site.revoke(u0, 0);
+
+    heir.load("water,100~rice,50~oil,5", options);
+
+    assertThat(site.doubts()).containsExactly("water");
+    assertThat(site.values()).startsWith("oil=5 rice=50 ");
+  }
+
   @Test
   void rowsWhoseUndoWasCarriedHereCanBeImportedAndTakenBack() throws IOException {
     TableFile file = site.sheet("water,5");

@@ -17,6 +17,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
@@ -62,8 +64,11 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
   }
 
-  /** A row is as old as the first of the imported files that have had it without a break. */
-  @RepeatedTest(60)
+  /**
+   * A row is as old as the first of the imported files that have had it without a break. In the
+   * later repetitions, rows are also withdrawn.
+   */
+  @RepeatedTest(120)
   void theNewerOfARowAndAReportWinsWhateverWasSkipped(RepetitionInfo repetition)
       throws IOException {
     Random random = new Random(repetition.getCurrentRepetition());
@@ -72,7 +77,10 @@ class ImportedReportsTest extends OnAnImportSite {
     String row = "";
     String truth = "";
     SiteUnit.Backup backup = u0.backup();
-    boolean mishaps = repetition.getCurrentRepetition() > 40;
+    int number = repetition.getCurrentRepetition();
+    boolean mishaps = (number > 40 && number <= 60) || number > 100;
+    boolean needsHub = mishaps;
+    u1.report("R21", "open");
     for (int version = 0; version < 12; version++) {
       String next = version == 0 || random.nextBoolean() ? states.get(random.nextInt(3)) : row;
       truth = next.equals(row) ? truth : next;
@@ -85,8 +93,18 @@ class ImportedReportsTest extends OnAnImportSite {
       if (mishaps && random.nextInt(4) == 0) {
         u0.restore(backup);
       }
-      u0.load(file, mishaps ? options + " --hub" : options);
-      assertThat(site.sureValues()).isEqualTo("R12=" + truth + " R13=v" + version);
+      u0.load(file, needsHub ? options + " --hub" : options);
+      assertThat(site.sureValues())
+          .isEqualTo(
+              (truth.isEmpty() ? "" : "R12=" + truth + " ") + "R13=v" + version + " R21=open");
+      needsHub = mishaps;
+      if (number > 60 && random.nextBoolean() && endsWithARow("R12")) {
+        SiteUnit office = random.nextBoolean() ? u0 : u1;
+        office.report(
+            "R21", "open", historyOf("R12").stream().map(Report::id).toArray(RecordId[]::new));
+        needsHub |= office == u1;
+        truth = "";
+      }
       backup = random.nextInt(3) == 0 ? u0.backup() : backup;
       if (random.nextInt(3) == 0) {
         truth = states.get(random.nextInt(3));
@@ -127,6 +145,64 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("lacks some");
     u0.load(edited, "set --sheet roads --older skip --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u0,set", "u0,set --sheet roads", "u1,set --hub", "u1,set --sheet roads --hub"})
+  void aWithdrawnRowComesBackOnlyIfTheUserSaysSo(String unit, String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v~R12,open~R13,open"), options);
+    site.unit(unit).report("R21", "open", u0.idAt(0));
+    TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,closed");
+    assertThat(u0.refusal(edited, options)).contains("line 2 has not changed", "was withdrawn");
+
+    u0.load(edited, options + " --older keep");
+    u0.load(site.table("roads.csv", "k,v~R12,open~R13,slow"), options);
+    assertThat(site.sureValues()).isEqualTo("R12=open R13=slow R21=open");
+  }
+
+  @Test
+  void soDoesOneThatTheOutboxNoLongerHas() throws IOException {
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    u0.trim();
+    u0.online = false;
+    u0.report("R21", "open", u0.idAt(0));
+    assertThat(u0.refusal("R12,open~R13,closed", "set --sheet roads --hub"))
+        .contains("was withdrawn");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/withdrawn-undated-row-returns-at-next-edit.md",
+      withExceptions = AssertionError.class)
+  void andOneWhoseWithdrawalTheImporterCannotSeeIsInDoubt() throws IOException {
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    u1.report("R21", "open", u0.idAt(0));
+    u0.load("R12,open~R13,closed", "set --sheet roads");
+    assertThat(site.doubts()).containsExactly("R12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"u0", "u1"})
+  void aRowThatAResolutionConfirmedHoldsUpNoEdit(String unit) throws IOException {
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    site.unit(unit).report("R12", "open", u0.idAt(0));
+    u0.load("R12,open~R13,closed", "set --sheet roads --hub");
+    assertThat(site.sureValues()).isEqualTo("R12=open R13=closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --sheet roads"})
+  void aSuccessorAsksOnceBeforeARowReplacesAReport(String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v~R12,open~R13,open"), options);
+    u0.report("R12", "closed", u0.idAt(0));
+    SiteUnit heir = site.carry(u0, 3);
+    TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,slow");
+    assertThat(heir.refusal(edited, options + " --older skip")).contains("cannot tell", "--hub");
+
+    heir.load(edited, options + " --older skip --hub");
+    assertThat(site.values()).startsWith("R12=closed R13=slow");
+    heir.load("R12,mud", "set");
+    assertThat(site.values()).startsWith("R12=mud ");
   }
 
   @Test
@@ -487,6 +563,16 @@ class ImportedReportsTest extends OnAnImportSite {
 
     u0.load(good, "set --undo");
     assertThat(site.sureValues()).isEqualTo("R2=closed");
+  }
+
+  private boolean endsWithARow(String key) {
+    return historyOf(key).stream().max(Report.RANK).orElseThrow().details().row() != null;
+  }
+
+  private List<Report> historyOf(String key) {
+    List<Report> history = new ArrayList<>();
+    site.visitHistory(Keys.one(ImportSite.KIND, key), history::add);
+    return history;
   }
 
   private RecordId winnerOf(String key) {
