@@ -94,7 +94,13 @@ record SumHistory(CheckedRead read, Series sum) {
       return List.of();
     }
     List<Report> since = new ArrayList<>();
+    Set<String> spellings = new HashSet<>(included);
+    included.forEach(text -> spellings.add(Table.tidy(text)));
+    Set<String> called = new HashSet<>();
     visit(record -> {
+      if (spellings.contains(record.nameOrRequestId())) {
+        included.stream().filter(text -> isCalled(record, text)).forEach(called::add);
+      }
       if (!isSurelyIn(before, record)) {
         since.add(record);
       }
@@ -118,11 +124,25 @@ record SumHistory(CheckedRead read, Series sum) {
       }
       found.addAll(ids);
       // The merge knows a record that has a name only by that.
-      since.stream()
-          .filter(one -> !one.details().name().isEmpty() && one.requestId().equals(text))
-          .forEach(one -> found.add(one.id().text()));
+      List<Report> named =
+          since.stream()
+              .filter(one -> one.requestId().equals(text) && !isCalled(one, text))
+              .toList();
+      long meanings = named.stream().map(Report::nameOrRequestId).distinct().count();
+      if (meanings + (called.contains(text) ? 1 : 0) > 1) {
+        throw new RefusedException(
+            "%s is the id of one record, and also stands for another."
+                .formatted(KeyDoubt.spelt(text)),
+            "Nothing was written. Give the record id, from `muster query --history`.");
+      }
+      named.forEach(one -> found.add(one.id().text()));
     }
     return found;
+  }
+
+  private static boolean isCalled(Report record, String text) {
+    return record.nameOrRequestId().equals(text)
+        || record.details().name().equals(Table.tidy(text));
   }
 
   private boolean isSurelyIn(CountBasis earlier, Report record) {

@@ -148,6 +148,14 @@ class RefsTest {
   }
 
   @Test
+  void aNameThatAnotherRecordHasAsItsIdIsRefused() throws IOException {
+    depot.save(ADD.formatted("40,'name':'882'"));
+    depot.save(ADD.formatted("7,'name':'907','id':'882'"));
+
+    assertThatThrownBy(() -> countIncluding("882")).hasMessageContaining("stands for another");
+  }
+
+  @Test
   void aTextThatAlsoNamesADeliveryIsRefused() throws IOException {
     depot.save(ADD.formatted("40,'name':'TRUCK-17'"));
 

@@ -2,7 +2,9 @@ package muster.lab.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.regex.Pattern;
+import muster.io.os.RunningClock;
 import muster.testkit.DiskCopies;
 
 /**
@@ -16,6 +18,9 @@ public final class FaultPlays {
       Pattern.compile("(\"(?:duration_s|at_s|for_s|every_s|disk)\": )(\\d+)");
   private static final int LONGEST_STRETCH = 16;
 
+  /** A shorter stall cannot bring together events that are a second apart. */
+  private static final Duration STALL = Duration.ofMillis(250);
+
   private FaultPlays() {}
 
   /** One run, which asserts what must hold however its events fell. */
@@ -28,21 +33,27 @@ public final class FaultPlays {
     void check() throws IOException;
   }
 
-  /** A failed play ends the test at once. A missing effect does so only in the longest run. */
+  /** A failed play ends the test at once. So does a missing effect, unless this process stalled. */
   public static void untilEffective(String scenario, Path out, Play play, Effect effect)
       throws IOException {
     for (int stretch = 1; ; stretch *= 4) {
+      long stalledBefore = stalledNanos();
       play.run(stretched(scenario, stretch));
+      boolean stalled = stalledNanos() - stalledBefore > STALL.toNanos();
       try {
         effect.check();
         return;
       } catch (AssertionError missed) {
-        if (stretch == LONGEST_STRETCH) {
+        if (!stalled || stretch == LONGEST_STRETCH) {
           throw missed;
         }
         DiskCopies.delete(out);
       }
     }
+  }
+
+  private static long stalledNanos() {
+    return System.nanoTime() - RunningClock.PROCESS.nanos();
   }
 
   private static String stretched(String scenario, int factor) {
