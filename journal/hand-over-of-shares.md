@@ -54,7 +54,16 @@ The tests were written with the fixes, so flaws were put back afterwards to see 
 | `ingest` of 12 photos, killed five times, and then run until the hubs' disks were full | It exited with 3 and counted the 3 that were lacking. With larger disks, the same command saved all |
 | 30 shares deleted at a running hub, in a cluster with one hub of 0.4.0 | They were back in 2 s. At the hub of 0.4.0 that took 63 s |
 
-Hubs that lie about shares, attachments among hubs of 0.3, and putting back a backup made under `sudo` were not tried on real processes.
+## The last leads, on real processes
+
+| Lead | Result |
+|---|---|
+| A status stops counting shares at `Q` | It counted 3, where saving needs 2 |
+| A backup that root makes stays root's | All its files were the unit's owner's, who could use it once it was put back |
+| Attachments among hubs of 0.3 | `append` refuses them, and says how to turn 0.4 on. Other records are saved |
+| Hubs that lie about shares | Of six hubs, one corrupted what it sent and one was destroyed. All 97 files were saved and read back |
+| An export of over 100,000 records in place of a hub | The sums of 105,000 were right |
+| Three shares deleted at a stopped hub | It said so at its start, and got them back |
 
 ## Left over
 

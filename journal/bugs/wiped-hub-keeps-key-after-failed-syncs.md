@@ -10,6 +10,9 @@ The first guess, that the key lay past the synced end of the store, was wrong.
 
 **Fix.** A segment that already has the right length gets one more byte and is cut again. That needs no memory of the failure, so it holds across a restart, and also for the cut of a torn tail.
 
+A review found that this byte could stall a wipe on a full disk. There it is now left out, unless this run has seen that cut fail (`aSegmentWithNoKeyToWipeNeedsNoRoom`).
+So a failed cut, a restart and a full disk together can still leave a key until that segment is next cut.
+
 Zeroing the bytes before the cut was rejected on paper. They may lie in the very sector that refused the batch, and the cut would then never come.
 
 **Test.** `KeyWipeTest.aRefusedBatchIsCutOffAgainIfTheSyncOfThatCutFailed`, and the seed.

@@ -244,6 +244,17 @@ class KeyWipeTest {
   }
 
   @Test
+  void aSegmentWithNoKeyToWipeNeedsNoRoom() throws IOException {
+    Erasures orders = new Erasures(Set.of(ErasedKey.of("casualty", "nobody")), Map.of());
+    Store store = filled(120);
+    store.erase(orders);
+    Stores.commitAll(store);
+    disk.setFull(true);
+
+    assertThat(wipe(store, orders)).isTrue();
+  }
+
+  @Test
   void anOrderIsNotDoneWhileARecordIsTooDamagedToSayWhoseItIs() throws IOException {
     filled(8).close();
     disk.rot(Arrays.copyOf(records.get(7).toArray(), 24));
