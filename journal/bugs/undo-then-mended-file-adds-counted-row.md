@@ -10,7 +10,7 @@
 The first fix made the file that import's next version, which [swallowed a new delivery](undone-import-swallows-later-delivery.md).
 A refusal that offers `--replaces` was the other choice. It would have refused the plainest way to correct a file, even with no count in between.
 
-**Left.** A file with another path and no row in common is still new. So is one under a new sheet name, after a named sheet was undone, since the user has then said that they differ.
+**Left.** A file with another path and no row in common is still new. Other cases were [found later](second-undo-hides-counted-row.md).
 
 **Test.** `UnnamedImportsTest.aFileThatIsTakenBackAndMendedKeepsTheTimesOfItsRows`.
 

@@ -42,6 +42,7 @@ final class OlderRows implements Closeable {
 
   private final List<SkippedRow> skippedRows = new ArrayList<>();
 
+  private boolean seesOnlyOutbox;
   private long firstSeen = -1;
   private List<KnownImport> imports = List.of();
   private Iterator<TableRow> unread = Collections.emptyIterator();
@@ -77,6 +78,7 @@ final class OlderRows implements Closeable {
   void readReports(OwnRecords own, ImportRequest request, List<KnownImport> standing)
       throws IOException {
     imports = standing;
+    seesOnlyOutbox = own.hub() == null;
     seenMillis = request.seenMillis;
     RowOwners owners = new RowOwners(standing);
     long firstMillis = Math.min(rows.description().firstMillis(), unchanged.oldestMillis());
@@ -133,7 +135,7 @@ final class OlderRows implements Closeable {
     }
     older = isOlder && treatment == null ? row : null;
     boolean isWithdrawn = asSaved && isWithdrawn(row);
-    if ((isOlder || isWithdrawn) && treatment == Treatment.SKIP) {
+    if ((isOlder || isWithdrawn || isOvertakenUnseen(row)) && treatment == Treatment.SKIP) {
       skipped++;
       if (asSaved && !rows.hidesValues() && skippedRows.size() < SkippedRow.MOST_LISTED) {
         skippedRows.add(
@@ -196,6 +198,33 @@ final class OlderRows implements Closeable {
               + (rows.hidesValues() ? "" : " With --hub, it looks for the earlier row there."));
     }
     return true;
+  }
+
+  /**
+   * Whether the row is stale by a report that the outbox lacks. Only a sure one is ever skipped.
+   */
+  private boolean isOvertakenUnseen(TableRow row) {
+    boolean isConfirmed =
+        report != null
+            && report.key().equals(row.key())
+            && report.cells() == CheckedRows.fingerprintOf(row)
+            && report.timeMillis() > unchanged.of(row).sinceMillis()
+            && !unchanged.lacksLaterReports();
+    if (!asSaved || !seesOnlyOutbox || isConfirmed || !unchanged.mayLackReportOn(row)) {
+      return false;
+    }
+    boolean wasSkipped = unchanged.wasSkipped(row);
+    if (wasSkipped && treatment == Treatment.SKIP) {
+      return true;
+    }
+    throw new ImportRefusedException(
+        "%s: %s %s This unit's outbox lacks some of its records, so the row may hide a later report."
+            .formatted(
+                rows.path(),
+                rows.at(row),
+                wasSkipped ? "was left out of the last version." : "may not have changed."),
+        "Give --hub, or --older keep if every row is true now."
+            + (wasSkipped ? " To leave it out again, give --older skip." : ""));
   }
 
   /** Whether the row would bring back one that was withdrawn. Only a sure one is ever skipped. */

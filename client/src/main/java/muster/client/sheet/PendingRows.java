@@ -68,12 +68,6 @@ final class PendingRows implements Closeable {
         OlderRows filter = new OlderRows(scratch, rows, unchanged, request.older, this::add)) {
       unchanged.read(request, plan, known, mayLackVersions, own, hub);
       if ((request.op == Op.SET || request.op == Op.COUNT) && request.older != Treatment.KEEP) {
-        if (unchanged.mayLackReports() && hub == null) {
-          throw new ImportRefusedException(
-              "This unit's outbox lacks some of its records, so it cannot tell whether an unchanged row of %s would hide a later report."
-                  .formatted(rows.path()),
-              "Give --hub, or --older keep if every row is true now.");
-        }
         filter.readReports(
             unchanged.mayLackReports() ? new OwnRecords(own.unit(), own.end(), hub) : own,
             request,
@@ -85,27 +79,12 @@ final class PendingRows implements Closeable {
       if (rows.description().addsWithoutTimes()) {
         try (RowSorts sorts = new RowSorts(scratch)) {
           LastVersion before = LastVersion.of(request.kind, plan, known, own, hub);
-          UndoneRows undone = new UndoneRows(rows);
-          if (before == null && !request.separate) {
+          EarlierRows earlier = before == null ? null : EarlierRows.read(before, own, hub, sorts);
+          UndoneRows undone = new UndoneRows(rows, earlier);
+          if (!request.separate) {
             undone.read(request, known, own, hub);
           }
-          if (undone.areAny()) {
-            SavingMarks marks = new SavingMarks(sorts);
-            dateAdds(
-                rows,
-                null,
-                sorts,
-                false,
-                row -> named.accept(marks.backdate(row, undone.oldestMillisFor(row))));
-            marks.forEach(rows, named);
-          } else {
-            dateAdds(
-                rows,
-                before == null ? null : EarlierRows.read(before, own, hub, sorts),
-                sorts,
-                last != null,
-                named);
-          }
+          dateAdds(rows, earlier, undone, sorts, last != null, named);
         }
       } else if (request.op == Op.COUNT) {
         rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.of(row).sinceMillis())));
@@ -191,24 +170,34 @@ final class PendingRows implements Closeable {
   private void dateAdds(
       CheckedRows rows,
       @Nullable EarlierRows earlier,
+      UndoneRows undone,
       RowSorts sorts,
       boolean keepsPlaces,
       Consumer<TableRow> action)
       throws IOException {
     boolean byName = rows.description().byName();
     LedgerRows ledger = new LedgerRows(rows, seed, sorts);
+    SavingMarks marks = new SavingMarks(sorts);
+    Consumer<TableRow> dated =
+        row ->
+            action.accept(
+                row.timeMillis() == 0 ? marks.backdate(row, undone.oldestMillisFor(row)) : row);
     if (earlier != null) {
-      SavingMarks marks = new SavingMarks(sorts);
       if (byName) {
-        NamedRowTimes.forEach(rows, earlier, sorts, marks, action);
+        NamedRowTimes.forEach(rows, earlier, sorts, marks, dated);
       } else {
-        ledger.forEach(earlier, marks, keepsPlaces, action);
+        ledger.forEach(earlier, marks, keepsPlaces, dated);
       }
       marks.forEach(rows, earlier, action);
-    } else if (byName) {
-      rows.forEach(action);
+      return;
+    }
+    if (byName) {
+      rows.forEach(dated);
     } else {
-      ledger.nameByRowsAbove(action);
+      ledger.nameByRowsAbove(dated);
+    }
+    if (undone.areAny()) {
+      marks.forEach(rows, action);
     }
   }
 

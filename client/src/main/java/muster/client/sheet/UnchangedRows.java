@@ -45,7 +45,12 @@ final class UnchangedRows implements Closeable {
   private Iterator<TableRow> unread = Collections.emptyIterator();
   private @Nullable TableRow earlier;
   private long oldestMillis = Long.MAX_VALUE;
-  private boolean mayLackReports;
+
+  /** Whether the outbox lacks some records since the last version. */
+  private boolean lacksLaterReports;
+
+  /** Whether it may lack the reports for which that version left rows out. */
+  private boolean lacksReasonsToSkip;
 
   /**
    * The only reason to save the same cells again is that they are true now, but for those that were
@@ -120,14 +125,17 @@ final class UnchangedRows implements Closeable {
             unseen[0] -= isLast ? 1 : 0;
           }
         };
-    // Any report since the last version may matter, and any at all if that left rows out.
-    long from = last.about().leftOut() > 0 ? 0 : last.end();
-    long[] unkept = {own.end().size() - from};
+    long[] unkept = {own.end().size(), own.end().size() - last.end()};
     own.visitKept((record, position) -> {
       take.accept(record);
-      unkept[0] -= position >= from ? 1 : 0;
+      unkept[0]--;
+      unkept[1] -= position >= last.end() ? 1 : 0;
     });
-    mayLackReports = request.op == Op.SET && unkept[0] > 0;
+    lacksLaterReports = request.op == Op.SET && unkept[1] > 0;
+    lacksReasonsToSkip =
+        request.op == Op.SET
+            && last.about().leftOut() > 0
+            && (unkept[0] > 0 || OwnRecords.holdersOf(own.unit()).size() > 1);
     for (SkippedRow row :
         Objects.requireNonNullElse(last.about().skipped(), List.<SkippedRow>of())) {
       skipped.put(row.key(), row);
@@ -149,7 +157,27 @@ final class UnchangedRows implements Closeable {
 
   /** Whether the outbox lacks records that may be later reports on the file's rows. */
   boolean mayLackReports() {
-    return mayLackReports;
+    return lacksLaterReports || lacksReasonsToSkip;
+  }
+
+  boolean lacksLaterReports() {
+    return lacksLaterReports;
+  }
+
+  /** Whether such a report may be on this row. It takes them in the order of their keys. */
+  boolean mayLackReportOn(TableRow row) {
+    if (!mayLackReports() || of(row).sinceMillis() == Long.MAX_VALUE) {
+      return false;
+    }
+    boolean wasWritten =
+        earlier != null && earlier.key().equals(row.key()) && !earlier.has(OLDER_REPORT);
+    return lacksLaterReports || !wasWritten;
+  }
+
+  /** Whether the last version is known to have left out this very row. */
+  boolean wasSkipped(TableRow row) {
+    SkippedRow left = skippedAs(row);
+    return left != null && left.cells() == CheckedRows.fingerprintOf(row);
   }
 
   /** No row has been in the file for longer than since this. */

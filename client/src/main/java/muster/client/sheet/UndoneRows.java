@@ -23,27 +23,31 @@ final class UndoneRows {
       Comparator.comparing(TableRow::key).thenComparing(TableRow::value);
 
   private final CheckedRows file;
+  private final @Nullable EarlierRows before;
   private final GoneRows gone = new GoneRows();
   private long unreadMillis = Long.MAX_VALUE;
   private boolean any;
 
-  UndoneRows(CheckedRows file) {
+  /**
+   * @param before the file's last version, unless this is its first
+   */
+  UndoneRows(CheckedRows file, @Nullable EarlierRows before) {
     this.file = file;
+    this.before = before;
   }
 
   void read(ImportRequest request, KnownImports known, OwnRecords own, @Nullable SavedRecords hub)
       throws IOException {
     Description about = file.description();
     Set<String> sheets = new HashSet<>();
-    List<KnownImport> cutOff = hub == null ? List.of() : cutOff(known, own, hub);
+    List<KnownImport> cutOff = hub == null || before != null ? List.of() : cutOff(known, own, hub);
     for (KnownImport one :
         Stream.concat(cutOff.stream(), known.all().stream()).toList().reversed()) {
       Description its = one.about();
-      // Whoever gives two sheets two names has said that they differ.
       if (one.old()
           || !one.kind().equals(request.kind)
           || !its.addsWithoutTimes()
-          || (one.hasGivenName() && request.sheet != null)) {
+          || (before != null && one.sheet().equals(before.last().sheet()))) {
         continue;
       }
       boolean samePath = its.path().equals(about.path());
@@ -52,10 +56,21 @@ final class UndoneRows {
       boolean unsampled = its.someRows().isEmpty() || about.someRows().isEmpty();
       KnownImport end = samePath || sampled || unsampled ? endOf(one, known, cutOff) : null;
       if (end != null && sheets.add(one.sheet())) {
-        boolean alike = sampled || (samePath && !isFollowed(one, end, known));
+        boolean isNext = !isFollowed(one, end, known);
+        // Two names say that two sheets differ, unless one takes the other's place with its rows.
+        boolean bothNamed = one.hasGivenName() && request.sheet != null;
+        if (before == null ? bothNamed && !isNext : !samePath && !sampled) {
+          continue;
+        }
+        boolean alike = sampled || (samePath && isNext && !bothNamed);
         try (RowSorts sorts = new RowSorts(own.unit().path())) {
           LastVersion version = LastVersion.of(one, List.of(one), own);
-          take(EarlierRows.read(version, own, hub, sorts), alike, sorts);
+          EarlierRows undone = EarlierRows.read(version, own, hub, sorts);
+          if (before == null) {
+            take(undone, alike, sorts);
+          } else {
+            takeUnreturned(undone, before, sorts);
+          }
         }
       }
     }
@@ -128,6 +143,40 @@ final class UndoneRows {
       LedgerRowGroup group = groups.of(row);
       if (row.tag() != EarlierRows.IN_FILE) {
         gone.add(row, group.inFile() >= group.inLast());
+      }
+    }
+  }
+
+  /**
+   * Notes the rows that the last version has neither under their key nor, in a row that the undone
+   * import lacks, with their amount. So each can put only one version in doubt.
+   */
+  private void takeUnreturned(EarlierRows undone, EarlierRows last, RowSorts sorts)
+      throws IOException {
+    Comparator<TableRow> byKey = Comparator.comparing(TableRow::key);
+    Comparator<TableRow> byAmount = Comparator.comparing(TableRow::value);
+    SortedRows rows = sorts.by(byKey);
+    undone.forEach(rows::add);
+    last.forEach(row -> {
+      if (row.tag() == EarlierRows.IN_LAST_VERSION) {
+        rows.add(row.tagged(EarlierRows.IN_FILE));
+      }
+    });
+    SortedRows unmatched = sorts.by(byAmount);
+    var keys = new LedgerRowGroup.Reader(rows, byKey);
+    for (TableRow row : rows) {
+      LedgerRowGroup group = keys.of(row);
+      if (row.tag() == EarlierRows.IN_FILE
+          ? group.inFile() > group.inLast()
+          : group.inLast() > group.inFile()) {
+        unmatched.add(row);
+      }
+    }
+    var amounts = new LedgerRowGroup.Reader(unmatched, byAmount);
+    for (TableRow row : unmatched) {
+      LedgerRowGroup group = amounts.of(row);
+      if (row.tag() == EarlierRows.IN_LAST_VERSION && group.inLast() > group.inFile()) {
+        gone.add(row, true);
       }
     }
   }

@@ -137,6 +137,19 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
+  void aSkippedRowStaysOutWithNoHubThoughItsReportWasDropped() throws IOException {
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    u0.report("R12", "closed");
+    u0.trim();
+    u0.load("R12,open~R13,slow", "set --sheet roads --older skip --hub");
+    assertThat(u0.refusal("R12,open~R13,mud", "set --sheet roads")).contains("was left out");
+    u0.load("R12,open~R13,mud", "set --sheet roads --older skip");
+    assertThat(site.sureValues()).isEqualTo("R12=closed R13=mud");
+    u0.load("R12,slow~R13,dry", "set --sheet roads");
+    assertThat(site.sureValues()).isEqualTo("R12=slow R13=dry");
+  }
+
+  @Test
   void aReportThatTheOutboxHasDroppedIsLookedForAtTheHub() throws IOException {
     u0.load("R12,open~R13,open", "set --sheet roads");
     u0.report("R12", "closed");

@@ -358,8 +358,25 @@ class UnnamedImportsTest extends OnAnImportSite {
       u0.load(other, "add --undo");
     }
     String name = random.nextBoolean() ? "in.csv" : "mended.csv";
-    u0.load(site.table(name, "by,k,v~WFP,water,100~MSF,tents,7"), "add");
+    String again = random.nextBoolean() ? "add" : "add --sheet mended";
+    u0.load(site.table(name, "by,k,v~WFP,water,100~MSF,tents,7"), again);
     assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"watr,100", "water,10"})
+  void soIsOneThatWaitsForALaterVersionButNoneAfterIt(String typo) throws IOException {
+    TableFile wrong = site.table("in.csv", "k,v~rice,100~" + typo);
+    u0.load(wrong, "add");
+    u0.count("water", 100);
+    u0.load(wrong, "add --undo");
+    u0.load(site.table("in.csv", "k,v~rice,100"), "add --sheet s");
+    u0.load(site.table("in.csv", "k,v~rice,100~water,100"), "add --sheet s");
+    assertThat(site.doubts()).containsExactly("water");
+
+    u0.count("water", 100);
+    u0.load(site.table("in.csv", "k,v~rice,100~water,100~water,100"), "add --sheet s");
+    assertThat(site.sureValues()).contains("water=200");
   }
 
   @ParameterizedTest
