@@ -12,8 +12,11 @@ import java.util.Base64;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.read.ApiException;
+import muster.client.read.ListedIn;
 import muster.client.read.Question;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -116,19 +119,38 @@ public final class ProtectedJson {
    * What one record of a history, still unopened, hides in an attachment. Null if that file is
    * plain.
    *
-   * @throws IOException also if the record does not open
+   * @throws IOException also if the record does not open, or has several files with that hash and
+   *     {@code listed} picks none
    */
-  public static @Nullable HiddenFile fileIn(JsonNode record, Hash stored, RecordOpener opener)
+  public static @Nullable HiddenFile fileIn(
+      JsonNode record, Hash stored, @Nullable ListedIn listed, RecordOpener opener)
       throws IOException {
-    int index = record.path("attachments").findValuesAsText("sha256").indexOf(stored.hex());
+    List<String> hashes = record.path("attachments").findValuesAsText("sha256");
+    List<Integer> places =
+        IntStream.range(0, hashes.size())
+            .filter(place -> hashes.get(place).equals(stored.hex()))
+            .boxed()
+            .toList();
+    Integer named = listed == null ? null : listed.index();
     return switch (opener.open(List.of(locked(record, record))).getFirst()) {
       case Plaintext plain ->
-          index >= 0 && index < plain.files().size() ? plain.files().get(index) : null;
+          onlyFile(plain, named != null && places.contains(named) ? List.of(named) : places, stored);
       case Opening.Unopened unopened ->
           throw new ApiException(
               HttpURLConnection.HTTP_FORBIDDEN,
               "That attachment cannot be opened: " + unopened.why() + ".");
     };
+  }
+
+  private static @Nullable HiddenFile onlyFile(Plaintext plain, List<Integer> places, Hash stored)
+      throws ApiException {
+    List<HiddenFile> files = plain.files();
+    Stream<Hash> meant =
+        places.stream().map(place -> place < files.size() ? files.get(place).plain().hash() : stored);
+    if (meant.distinct().count() > 1) {
+      throw ListedIn.isNeeded();
+    }
+    return places.stream().filter(place -> place < files.size()).findFirst().map(files::get).orElse(null);
   }
 
   /** It never looks inside a value, where a writer could imitate these fields. */

@@ -39,23 +39,25 @@ record AttachmentRequests(ReadConnection connection) {
   }
 
   AttachmentStatus status(Hash hash, @Nullable String kind) throws IOException {
-    return status(hash, kind, AttachmentStatus::saved);
+    return status(hash, kind == null ? Map.of() : Map.of("kind", kind), AttachmentStatus::saved);
   }
 
   private AttachmentStatus status(
-      Hash hash, @Nullable String kind, Predicate<AttachmentStatus> good) throws IOException {
+      Hash hash, Map<String, @Nullable Object> parameters, Predicate<AttachmentStatus> good) throws IOException {
     String path = "/v1/attachments/status/" + hash.hex();
-    Map<String, @Nullable Object> parameters = kind == null ? Map.of() : Map.of("kind", kind);
     return connection.atBest(
         good, hub -> json(hub.open(path, parameters, null, Duration.ZERO), AttachmentStatus.class));
   }
 
-  long fetch(Hash hash, RecordOpener opener, OutputStream out) throws IOException {
-    AttachmentStatus status = statusWhereReadable(hash);
+  long fetch(Hash hash, @Nullable ListedIn listed, RecordOpener opener, OutputStream out) throws IOException {
+    AttachmentStatus status = statusWhereReadable(hash, listed);
+    if (Boolean.TRUE.equals(status.ambiguous())) {
+      throw ListedIn.isNeeded();
+    }
     JsonNode record = status.record();
     Hash stored = storedAs(status, hash);
     HiddenFile hidden =
-        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, stored, opener);
+        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, stored, listed, opener);
     if (hidden == null) {
       // A status that found no share says nothing of encryption.
       return copy(hash, status.shares() == 0 ? Form.OPENED : Form.AS_STORED, out);
@@ -75,14 +77,14 @@ record AttachmentRequests(ReadConnection connection) {
 
   long fetchAsStored(Hash hash, OutputStream out) throws IOException {
     if (connection instanceof ClusterConnection) {
-      statusWhereReadable(hash);
+      statusWhereReadable(hash, null);
     }
     return copy(hash, Form.AS_STORED, out);
   }
 
   /** It leaves a hub that is cut off from the shares. */
-  private AttachmentStatus statusWhereReadable(Hash hash) throws IOException {
-    return status(hash, null, status -> status.shares() >= Math.max(1, status.neededToRead()));
+  private AttachmentStatus statusWhereReadable(Hash hash, @Nullable ListedIn listed) throws IOException {
+    return status(hash, listed == null ? Map.of() : Map.of("record", listed.text()), status -> status.shares() >= Math.max(1, status.neededToRead()));
   }
 
   private long copy(Hash hash, Form form, OutputStream out) throws IOException {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedAs the hash of its ciphertext, if its unit sent only that. The rest is then about
  *     that
  * @param record the one that has the file's key, unopened; null if the file is plain
+ * @param ambiguous true if several short files have that hash, and {@code record} may be of another
  */
 public record AttachmentStatus(
     boolean saved,
@@ -17,7 +18,8 @@ public record AttachmentStatus(
     int neededToSave,
     int neededToRead,
     @Nullable String storedAs,
-    @Nullable JsonNode record) {
+    @Nullable JsonNode record,
+    @Nullable Boolean ambiguous) {
   /** How many of a file's first bytes a hub has been given, and whether it is now saved. */
   public record Taken(long bytes, boolean saved) {}
 }

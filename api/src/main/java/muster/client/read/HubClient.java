@@ -321,7 +321,12 @@ public final class HubClient implements HubReads {
    * @throws IOException also if the bytes have another hash, so use none until it has returned
    */
   public long fetch(Hash hash, OutputStream out) throws IOException {
-    return new AttachmentRequests(connection).fetch(hash, opener, out);
+    return fetch(hash, null, out);
+  }
+
+  /** The same for the attachment of one record, which a protected file of a few bytes may need. */
+  public long fetch(Hash hash, @Nullable ListedIn listed, OutputStream out) throws IOException {
+    return new AttachmentRequests(connection).fetch(hash, listed, opener, out);
   }
 
   /** The same, but a protected record's file stays encrypted. */

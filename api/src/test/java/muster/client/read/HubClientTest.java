@@ -168,7 +168,7 @@ class HubClientTest {
             reply.write(
                 asked.contains("/status/")
                     ? ApiJson.MAPPER.writeValueAsBytes(
-                        new AttachmentStatus(false, 0, 2, 1, null, null))
+                        new AttachmentStatus(false, 0, 2, 1, null, null, null))
                     : file.getBytes(UTF_8));
           }
         });

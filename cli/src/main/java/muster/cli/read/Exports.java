@@ -17,9 +17,11 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.read.ApiException;
+import muster.client.read.ListedIn;
 import muster.hub.read.EncryptedCopies;
 import muster.hub.read.ExportReads;
 import muster.hub.read.KeyReader;
+import muster.hub.read.ShortFiles;
 import muster.io.disk.TemporaryScratch;
 import muster.io.transfer.ExportChain;
 import muster.io.transfer.SignedRoster;
@@ -145,7 +147,7 @@ public final class Exports {
    * What an attachment beside that export hides, or null if it is plain. Where a kind is protected,
    * this reads all records.
    */
-  @Nullable HiddenFile hiddenIn(Path export, Hash file, @Nullable SigningKey reader)
+  @Nullable HiddenFile hiddenIn(Path export, Hash file, long size, @Nullable ListedIn listed, @Nullable SigningKey reader)
       throws IOException {
     if (!mayProtectAnyKind(export)) {
       return null;
@@ -153,6 +155,13 @@ public final class Exports {
     try (ExportChain chain = checkOrFail(null)) {
       Holdings held = chain.holdings(chain.roster());
       KeyReader keys = KeyReader.ofExport(held);
+      if (listed != null && keys.listedBy(listed.record(), file) != null) {
+        JsonNode named = keys.hiding(file, listed.record());
+        return named == null ? null : ProtectedJson.fileIn(named, file, listed, keys.opener(reader));
+      }
+      if (new ShortFiles().isAmbiguous(file, size, () -> held, _ -> true)) {
+        throw ListedIn.isNeeded();
+      }
       JsonNode record =
           chain.roster().units().stream()
               .flatMap(unit -> held.branches(unit.id()).stream())
@@ -164,7 +173,7 @@ public final class Exports {
                       "That attachment may be encrypted, and its record is not here.",
                       "Name every export of the chain."));
       return ProtectedJson.isProtected(record)
-          ? ProtectedJson.fileIn(record, file, keys.opener(reader))
+          ? ProtectedJson.fileIn(record, file, null, keys.opener(reader))
           : null;
     }
   }

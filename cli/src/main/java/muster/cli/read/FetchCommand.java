@@ -16,6 +16,7 @@ import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.admin.ExportedAttachments;
 import muster.client.read.AttachmentStatus;
+import muster.client.read.ListedIn;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,12 @@ public final class FetchCommand implements Callable<Integer> {
           "The file, which appears only once it is checked. With none, only say whether the attachment is saved.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--record",
+      paramLabel = "ID[/N]",
+      description = "The record whose file is meant, and its place there from 0, if several short files have the hash.")
+  private @Nullable String record;
+
   @Mixin private ReaderOption reader;
   @Mixin private Output output;
 
@@ -55,10 +62,11 @@ public final class FetchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Hash wanted = parsedHash();
+    ListedIn listed = parsedRecord();
     List<Path> sources = words.subList(0, words.size() - 1).stream().map(Path::of).toList();
     Exports exports = Exports.among(sources, output);
     if (exports != null) {
-      return copyFrom(exports, wanted);
+      return copyFrom(exports, wanted, listed);
     }
     Path hub = sources.getFirst();
     if (file == null) {
@@ -74,14 +82,14 @@ public final class FetchCommand implements Callable<Integer> {
       return status.saved() ? Exit.DONE : Exit.NOT_YET;
     }
     try (NewFile target = new NewFile(file)) {
-      long bytes = Hubs.use(hub, client -> client.readAs(reader.key()).fetch(wanted, target.out()));
+      long bytes = Hubs.use(hub, client -> client.readAs(reader.key()).fetch(wanted, listed, target.out()));
       target.commit();
       return written(file, bytes);
     }
   }
 
   /** Several exports may have a copy, and any sound one will do. */
-  private int copyFrom(Exports exports, Hash wanted) throws IOException {
+  private int copyFrom(Exports exports, Hash wanted, @Nullable ListedIn listed) throws IOException {
     String fault = "No such attachment lies beside the export.";
     Hash stored = storedAs(wanted, exports);
     for (Path export : exports.files()) {
@@ -98,7 +106,7 @@ public final class FetchCommand implements Callable<Integer> {
             new Written(copy.toString(), Files.size(copy)), "A sound copy is at " + copy + ".");
         return Exit.DONE;
       }
-      HiddenFile hidden = exports.hiddenIn(export, stored, reader.key());
+      HiddenFile hidden = exports.hiddenIn(export, stored, Files.size(copy), listed, reader.key());
       try (NewFile target = new NewFile(file)) {
         if (hidden != null) {
           hidden.requireAnswers(wanted, stored);
@@ -139,6 +147,15 @@ public final class FetchCommand implements Callable<Integer> {
         new Written(target.toString(), bytes),
         "Wrote %s: %s, with the right hash.".formatted(target, Words.count(bytes, "byte")));
     return Exit.DONE;
+  }
+
+  private @Nullable ListedIn parsedRecord() {
+    try {
+      return record == null ? null : ListedIn.parse(record);
+    } catch (MalformedException e) {
+      throw CommandFailure.badInput(
+          "--record is wrong: " + e.getMessage() + ".", "Give the record_id that `muster query` lists.");
+    }
   }
 
   private Hash parsedHash() {

@@ -15,6 +15,7 @@ import muster.api.secret.HiddenFile;
 import muster.api.secret.ProtectedJson;
 import muster.client.read.ApiException;
 import muster.client.read.AttachmentStatus;
+import muster.client.read.ListedIn;
 import muster.hub.api.Disclosure;
 import muster.hub.api.Kinds;
 import muster.hub.api.Reply;
@@ -23,7 +24,9 @@ import muster.hub.api.Role;
 import muster.hub.api.Route;
 import muster.hub.read.EncryptedCopies;
 import muster.hub.read.KeyReader;
+import muster.hub.read.ShortFiles;
 import muster.proof.codec.Bytes;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
@@ -45,18 +48,32 @@ import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** The API behind {@code fetch}, and behind {@code export} and {@code ingest} of attachments. */
-public record AttachmentRoutes(AttachmentLoop loop) {
+public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
   /** How long a status goes on counting shares beyond those that save the file. */
   private static final long COUNT_MILLIS = 250;
 
-  /** {@code copy} is the ciphertext that was searched for, if the plain file was never sent. */
-  private record Located(AttachmentNode.Search search, @Nullable Attached copy) {}
+  /**
+   * @param copy the ciphertext that was searched for, if the plain file was never sent
+   * @param listed the record that the request names, if that lists the file
+   */
+  private record Located(
+      AttachmentNode.Search search, @Nullable Attached copy, @Nullable ListedIn listed) {
+    /** Shares of the same bytes may have been sent for another record than the copy. */
+    @Nullable Attached attached() {
+      AttachmentNode.Found found = search.found();
+      return copy != null || found == null ? copy : found.coding().attached();
+    }
+  }
+
+  public AttachmentRoutes(AttachmentLoop loop) {
+    this(loop, new ShortFiles());
+  }
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind", "open"), this::fetch)
+        Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind", "open", "record"), this::fetch)
             .disclosing(Disclosure.GRANTED_KINDS),
-        Route.get("/v1/attachments/status/{hash}", Role.READ, Set.of("kind"), this::status)
+        Route.get("/v1/attachments/status/{hash}", Role.READ, Set.of("kind", "record"), this::status)
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/ingest/attachment", Role.ADMIN, Set.of(), this::ingest)
             .disclosing(Disclosure.NO_RECORDS));
@@ -65,7 +82,6 @@ public record AttachmentRoutes(AttachmentLoop loop) {
   private Reply status(Request request) throws IOException {
     Located located = findOrItsCopy(request, COUNT_MILLIS);
     AttachmentNode.Found found = located.search.found();
-    Attached named = found == null ? located.copy : found.coding().attached();
     Roster roster = loop.view().roster();
     Keepers keepers =
         found == null ? Keepers.of(roster, roster.quorum().epoch()) : found.signers().keepers();
@@ -77,14 +93,15 @@ public record AttachmentRoutes(AttachmentLoop loop) {
             keepers.receipts(),
             keepers.needed(),
             located.copy == null ? null : located.copy.file().hash().hex(),
-            named == null ? null : protectedRecordOf(named)));
+            protectedRecordOf(request, located),
+ isAmbiguous(request, located) ? true : null));
   }
 
   /** Always as plain bytes: a type that its writer chose could make a browser run it. */
   private Reply fetch(Request request) throws IOException {
     Located located =
         "false".equals(request.text("open"))
-            ? new Located(find(request, request.lastSegmentAsHash(), 0), null)
+            ? new Located(find(request, request.lastSegmentAsHash(), null, 0), null, null)
             : findOrItsCopy(request, 0);
     AttachmentNode.Search search = located.search;
     AttachmentNode.Found found = search.found();
@@ -103,13 +120,16 @@ public record AttachmentRoutes(AttachmentLoop loop) {
       // While a refusal can still say why. The node keeps the stripe for a moment.
       var _ = stripe(coding, 0);
     }
-    JsonNode record =
-        request.flag("open") || located.copy != null ? protectedRecordOf(coding.attached()) : null;
+    boolean opens = request.flag("open") || located.copy != null;
+    if (opens && isAmbiguous(request, located)) {
+      throw ListedIn.isNeeded();
+    }
+    JsonNode record = opens ? protectedRecordOf(request, located) : null;
     HiddenFile hidden =
         record == null
             ? null
             : ProtectedJson.fileIn(
-                record, coding.file().hash(), KeyReader.ofHub(loop.view()).opener(null));
+                record, coding.file().hash(), located.listed, KeyReader.ofHub(loop.view()).opener(null));
     if (hidden != null) {
       hidden.requireAnswers(request.lastSegmentAsHash(), coding.file().hash());
     }
@@ -119,8 +139,24 @@ public record AttachmentRoutes(AttachmentLoop loop) {
             : out -> hidden.decrypt(stored -> write(coding, stored), out));
   }
 
-  private @Nullable JsonNode protectedRecordOf(Attached attached) throws ApiException {
-    if (attached.erasable() == null) {
+  private boolean isAmbiguous(Request request, Located located) throws ApiException {
+    Attached attached = located.attached();
+    List<String> kinds = kindsOf(request);
+    return located.listed == null
+        && attached != null
+        && shortFiles.isAmbiguous(
+            request.lastSegmentAsHash(),
+            attached.file().size(),
+            () -> loop.view().holdings(),
+            kind -> kinds == null || kinds.contains(kind));
+  }
+
+  private @Nullable JsonNode protectedRecordOf(Request request, Located located) throws ApiException {
+    if (located.listed != null && located.copy == null) {
+      return KeyReader.ofHub(loop.view()).hiding(request.lastSegmentAsHash(), located.listed.record());
+    }
+    Attached attached = located.attached();
+    if (attached == null || attached.erasable() == null) {
       return null;
     }
     Holdings held = loop.view().holdings();
@@ -164,17 +200,33 @@ public record AttachmentRoutes(AttachmentLoop loop) {
 
   private Located findOrItsCopy(Request request, long lingerMillis) throws IOException {
     Hash hash = request.lastSegmentAsHash();
-    Located located = new Located(find(request, hash, lingerMillis), null);
-    if (located.search.found() != null) {
+    List<String> kinds = kindsOf(request);
+    ListedIn listed = listedIn(request);
+    Attached meant = listed == null ? null : KeyReader.ofHub(loop.view()).listedBy(listed.record(), hash);
+    if (meant == null || (kinds != null && !kinds.contains(meant.kind()))) {
+      // An entry that two units wrote lists the files of both, under one id.
+      listed = null;
+      meant = null;
+    }
+    Located located = new Located(find(request, hash, meant, lingerMillis), null, listed);
+    if (located.search.found() != null || (meant != null && meant.erasable() != null)) {
       return located;
     }
-    List<String> kinds = kindsOf(request);
     for (Attached copy : EncryptedCopies.of(hash, loop.view().holdings())) {
       if (located.search.found() == null && (kinds == null || kinds.contains(copy.kind()))) {
-        located = new Located(find(request, copy.file().hash(), lingerMillis), copy);
+        located = new Located(find(request, copy.file().hash(), copy, lingerMillis), copy, listed);
       }
     }
     return located;
+  }
+
+  private static @Nullable ListedIn listedIn(Request request) throws ApiException {
+    String text = request.text("record");
+    try {
+      return text == null ? null : ListedIn.parse(text);
+    } catch (MalformedException e) {
+      throw new ApiException(400, "The parameter record is wrong: " + e.getMessage() + ".");
+    }
   }
 
   /** Null for all. */
@@ -185,12 +237,12 @@ public record AttachmentRoutes(AttachmentLoop loop) {
         : request.kinds() instanceof Kinds.Only only ? only.names() : null;
   }
 
-  private AttachmentNode.Search find(Request request, Hash hash, long lingerMillis)
+  private AttachmentNode.Search find(Request request, Hash hash, @Nullable Attached meant, long lingerMillis)
       throws IOException {
     List<String> kinds = kindsOf(request);
     Predicate<ShareName> wanted =
         name ->
-            kinds == null || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
+            meant != null ? meant.isCodedAs(name) : kinds == null || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
     AttachmentNode.Search search = loop.find(hash, wanted, lingerMillis);
     AttachmentNode.Found found = search.found();
     if (found == null || kinds == null || kinds.contains(found.coding().attached().kind())) {

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.ResultJson;
 import muster.api.secret.Keyring;
+import muster.api.secret.ProtectedJson;
 import muster.api.secret.RecordOpener;
 import muster.client.read.ApiException;
 import muster.client.read.KeyState;
@@ -18,6 +19,7 @@ import muster.client.read.RecordKeys;
 import muster.client.read.WantedKey;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
@@ -142,6 +144,25 @@ public final class KeyReader {
         .map(branch -> naming(original.file().hash(), branch, 0, branch.size()))
         .filter(Objects::nonNull)
         .findFirst();
+  }
+
+  /** The file as that record lists it, or null if it lists no such file. */
+  public @Nullable Attached listedBy(RecordId id, Hash file) throws ApiException {
+    FieldRecord record = read(id);
+    if (record == null) {
+      throw new ApiException(503, "Record " + id + " cannot be read here. Check the id, or ask elsewhere.");
+    }
+    return Attached.allOf(id.unit(), id.position(), record).stream()
+        .filter(each -> each.file().hash().equals(file))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** That record as a history lists it, if it is protected and names the file. */
+  public @Nullable JsonNode hiding(Hash file, RecordId id) {
+    Branch branch = held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()));
+    JsonNode record = branch == null ? null : naming(file, branch, id.position(), id.position() + 1);
+    return record != null && ProtectedJson.isProtected(record) ? record : null;
   }
 
   private @Nullable FieldRecord read(RecordId id) {

@@ -6,19 +6,22 @@ import { bytes, element } from "./text.js";
 /** Not SVG, which can hold scripts. */
 const PICTURES = ["image/jpeg", "image/png", "image/gif", "image/webp"];
 const MAX_UNASKED_BYTES = 8 << 20;
+/** Shorter files can share a hash once they are encrypted. */
+const DISTINCT_BYTES = 8;
 const FETCH_MILLIS = 600_000;
 const LOOK_MILLIS = 5000;
 const NOT_YET = "It has not arrived yet.";
 
 /** The address has a type that the console chose, so that opening it in a tab runs nothing. */
-async function addressOf(file, type) {
-  const content = await getFile(`attachments/${encodeURIComponent(file.sha256)}`, { open: true }, FETCH_MILLIS);
+async function addressOf(file, record, type) {
+  const parameters = record && file.size < DISTINCT_BYTES ? { open: true, record } : { open: true };
+  const content = await getFile(`attachments/${encodeURIComponent(file.sha256)}`, parameters, FETCH_MILLIS);
   const address = URL.createObjectURL(new Blob([content], { type }));
   setTimeout(() => URL.revokeObjectURL(address), FETCH_MILLIS);
   return address;
 }
 
-export function attachmentView(file) {
+export function attachmentView(file, record) {
   let isPicture = PICTURES.includes(file.type);
   let nextLook;
   const button = Object.assign(element("button", "", isPicture ? "Show" : "Download"), { type: "button" });
@@ -26,7 +29,7 @@ export function attachmentView(file) {
   const view = element("figure", "attached", element("figcaption", "quiet", `${file.type}, ${bytes(file.size)} `, button, " ", state));
 
   async function show() {
-    const picture = Object.assign(new Image(), { alt: "An attached picture", src: await addressOf(file, file.type) });
+    const picture = Object.assign(new Image(), { alt: "An attached picture", src: await addressOf(file, record, file.type) });
     await picture.decode().then(() => view.prepend(picture), () => view.prepend(element("i", "quiet", "This file is not the picture that it claims to be.")));
     isPicture = false;
     button.textContent = "Download";
@@ -34,7 +37,7 @@ export function attachmentView(file) {
 
   async function download() {
     const ending = PICTURES.includes(file.type) ? file.type.split("/")[1] : "bin";
-    Object.assign(element("a", ""), { href: await addressOf(file, "application/octet-stream"), download: `${file.sha256}.${ending}` }).click();
+    Object.assign(element("a", ""), { href: await addressOf(file, record, "application/octet-stream"), download: `${file.sha256}.${ending}` }).click();
   }
 
   /** The row is not drawn again when a file arrives, since its report has not changed. */

@@ -53,7 +53,7 @@ export function report(item, lead = "from ") {
   const shown = item.unopened ? [...clear, element("p", "wait", UNOPENED[item.unopened] ?? "Encrypted.")] : [value];
   if (item.unopened === "sealed" && item.attachments?.length) source.append(` · sealed attachments: ${count(item.attachments.length)}`);
   const files = item.unopened ? [] : item.attachments ?? [];
-  return element("div", marks.length ? "report void" : "report", ...shown, source, ...files.map(attachmentView));
+  return element("div", marks.length ? "report void" : "report", ...shown, source, ...files.map((file, place) => attachmentView(file, item.record_id && `${item.record_id}/${place}`)));
 }
 
 /** A unit's clock can give a year that `Date` does not read, so years are compared apart. */
