@@ -10,11 +10,11 @@ The first guess, that the key lay past the synced end of the store, was wrong.
 
 **Fix.** A segment that already has the right length gets one more byte and is cut again. That needs no memory of the failure, so it holds across a restart, and also for the cut of a torn tail.
 
-A review found that this byte could stall a wipe on a full disk. There it is now left out, unless this run has seen that cut fail (`aSegmentWithNoKeyToWipeNeedsNoRoom`).
-So a failed cut, a restart and a full disk together can still leave a key until that segment is next cut.
+A review found that this byte could stall a wipe on a full disk. Leaving it out there was tried, and kept the key after a failed cut and a restart.
+So the byte now comes out of the hub's reserve. If that is used up, the order is not done until there is room.
 
 Zeroing the bytes before the cut was rejected on paper. They may lie in the very sector that refused the batch, and the cut would then never come.
 
-**Test.** `KeyWipeTest.aRefusedBatchIsCutOffAgainIfTheSyncOfThatCutFailed`, and the seed.
+**Test.** `KeyWipeTest.aRefusedBatchIsCutOffAgainIfTheSyncOfThatCutFailed`, `aCutThatFailedBeforeARestartIsMadeAgainOnAFullDisk`, `aSegmentWithNoKeyToWipeNeedsNoRoom`, and the seed.
 
 **Cost.** A write of one byte for each segment that a wipe searches. So the first order changes the time of every segment, and a backup by file times copies them once more.

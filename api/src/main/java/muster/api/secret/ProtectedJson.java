@@ -134,7 +134,8 @@ public final class ProtectedJson {
     Integer named = listed == null ? null : listed.index();
     return switch (opener.open(List.of(locked(record, record))).getFirst()) {
       case Plaintext plain ->
-          onlyFile(plain, named != null && places.contains(named) ? List.of(named) : places, stored);
+          onlyFile(
+              plain, named != null && places.contains(named) ? List.of(named) : places, stored);
       case Opening.Unopened unopened ->
           throw new ApiException(
               HttpURLConnection.HTTP_FORBIDDEN,
@@ -146,11 +147,16 @@ public final class ProtectedJson {
       throws ApiException {
     List<HiddenFile> files = plain.files();
     Stream<Hash> meant =
-        places.stream().map(place -> place < files.size() ? files.get(place).plain().hash() : stored);
+        places.stream()
+            .map(place -> place < files.size() ? files.get(place).plain().hash() : stored);
     if (meant.distinct().count() > 1) {
       throw ListedIn.isNeeded();
     }
-    return places.stream().filter(place -> place < files.size()).findFirst().map(files::get).orElse(null);
+    return places.stream()
+        .filter(place -> place < files.size())
+        .findFirst()
+        .map(files::get)
+        .orElse(null);
   }
 
   /** It never looks inside a value, where a writer could imitate these fields. */

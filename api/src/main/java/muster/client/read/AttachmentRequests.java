@@ -43,13 +43,15 @@ record AttachmentRequests(ReadConnection connection) {
   }
 
   private AttachmentStatus status(
-      Hash hash, Map<String, @Nullable Object> parameters, Predicate<AttachmentStatus> good) throws IOException {
+      Hash hash, Map<String, @Nullable Object> parameters, Predicate<AttachmentStatus> good)
+      throws IOException {
     String path = "/v1/attachments/status/" + hash.hex();
     return connection.atBest(
         good, hub -> json(hub.open(path, parameters, null, Duration.ZERO), AttachmentStatus.class));
   }
 
-  long fetch(Hash hash, @Nullable ListedIn listed, RecordOpener opener, OutputStream out) throws IOException {
+  long fetch(Hash hash, @Nullable ListedIn listed, RecordOpener opener, OutputStream out)
+      throws IOException {
     AttachmentStatus status = statusWhereReadable(hash, listed);
     if (Boolean.TRUE.equals(status.ambiguous())) {
       throw ListedIn.isNeeded();
@@ -57,7 +59,9 @@ record AttachmentRequests(ReadConnection connection) {
     JsonNode record = status.record();
     Hash stored = storedAs(status, hash);
     HiddenFile hidden =
-        record == null || record.isNull() ? null : ProtectedJson.fileIn(record, stored, listed, opener);
+        record == null || record.isNull()
+            ? null
+            : ProtectedJson.fileIn(record, stored, listed, opener);
     if (hidden == null) {
       // A status that found no share says nothing of encryption.
       return copy(hash, status.shares() == 0 ? Form.OPENED : Form.AS_STORED, out);
@@ -83,8 +87,12 @@ record AttachmentRequests(ReadConnection connection) {
   }
 
   /** It leaves a hub that is cut off from the shares. */
-  private AttachmentStatus statusWhereReadable(Hash hash, @Nullable ListedIn listed) throws IOException {
-    return status(hash, listed == null ? Map.of() : Map.of("record", listed.text()), status -> status.shares() >= Math.max(1, status.neededToRead()));
+  private AttachmentStatus statusWhereReadable(Hash hash, @Nullable ListedIn listed)
+      throws IOException {
+    return status(
+        hash,
+        listed == null ? Map.of() : Map.of("record", listed.text()),
+        status -> status.shares() >= Math.max(1, status.neededToRead()));
   }
 
   private long copy(Hash hash, Form form, OutputStream out) throws IOException {

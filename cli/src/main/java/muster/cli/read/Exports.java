@@ -147,7 +147,8 @@ public final class Exports {
    * What an attachment beside that export hides, or null if it is plain. Where a kind is protected,
    * this reads all records.
    */
-  @Nullable HiddenFile hiddenIn(Path export, Hash file, long size, @Nullable ListedIn listed, @Nullable SigningKey reader)
+  @Nullable HiddenFile hiddenIn(
+      Path export, Hash file, long size, @Nullable ListedIn listed, @Nullable SigningKey reader)
       throws IOException {
     if (!mayProtectAnyKind(export)) {
       return null;
@@ -157,7 +158,9 @@ public final class Exports {
       KeyReader keys = KeyReader.ofExport(held);
       if (listed != null && keys.listedBy(listed.record(), file) != null) {
         JsonNode named = keys.hiding(file, listed.record());
-        return named == null ? null : ProtectedJson.fileIn(named, file, listed, keys.opener(reader));
+        return named == null
+            ? null
+            : ProtectedJson.fileIn(named, file, listed, keys.opener(reader));
       }
       if (new ShortFiles().isAmbiguous(file, size, () -> held, _ -> true)) {
         throw ListedIn.isNeeded();

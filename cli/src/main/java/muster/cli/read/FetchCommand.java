@@ -51,7 +51,8 @@ public final class FetchCommand implements Callable<Integer> {
   @Option(
       names = "--record",
       paramLabel = "ID[/N]",
-      description = "The record whose file is meant, and its place there from 0, if several short files have the hash.")
+      description =
+          "The record whose file is meant, and its place there from 0, if several short files have the hash.")
   private @Nullable String record;
 
   @Mixin private ReaderOption reader;
@@ -82,7 +83,8 @@ public final class FetchCommand implements Callable<Integer> {
       return status.saved() ? Exit.DONE : Exit.NOT_YET;
     }
     try (NewFile target = new NewFile(file)) {
-      long bytes = Hubs.use(hub, client -> client.readAs(reader.key()).fetch(wanted, listed, target.out()));
+      long bytes =
+          Hubs.use(hub, client -> client.readAs(reader.key()).fetch(wanted, listed, target.out()));
       target.commit();
       return written(file, bytes);
     }
@@ -154,7 +156,8 @@ public final class FetchCommand implements Callable<Integer> {
       return record == null ? null : ListedIn.parse(record);
     } catch (MalformedException e) {
       throw CommandFailure.badInput(
-          "--record is wrong: " + e.getMessage() + ".", "Give the record_id that `muster query` lists.");
+          "--record is wrong: " + e.getMessage() + ".",
+          "Give the record_id that `muster query` lists.");
     }
   }
 

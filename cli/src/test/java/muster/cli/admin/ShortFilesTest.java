@@ -59,7 +59,14 @@ class ShortFilesTest extends OnAFreshCluster {
     assertThat(get("&record=nonsense").getResponseCode()).isEqualTo(400);
 
     Object[] erase = {
-      "erase", site.authority, "--hub", site.dir("h0"), "-o", site.change, "--kind=casualty", "--key=C-1"
+      "erase",
+      site.authority,
+      "--hub",
+      site.dir("h0"),
+      "-o",
+      site.change,
+      "--kind=casualty",
+      "--key=C-1"
     };
     muster(erase).exitedWith(0);
     site.submit("h0").exitedWith(0);
@@ -80,7 +87,16 @@ class ShortFilesTest extends OnAFreshCluster {
         stored.add(unit.attachments().add(new ByteArrayInputStream(STORED), null, "road"));
       } while (stored.size() < contents.length);
       String kind = contents.length == 0 ? "road" : "casualty";
-      FieldRecord bare = FieldRecord.of(kind, key, Op.LOG, System.currentTimeMillis(), "", List.of(), new byte[] {'1'}, new byte[0]);
+      FieldRecord bare =
+          FieldRecord.of(
+              kind,
+              key,
+              Op.LOG,
+              System.currentTimeMillis(),
+              "",
+              List.of(),
+              new byte[] {'1'},
+              new byte[0]);
       FieldRecord record =
           contents.length == 0
               ? bare.with(bare.details().withAttachments(stored))
@@ -122,7 +138,8 @@ class ShortFilesTest extends OnAFreshCluster {
   }
 
   private Object[] fetch(Path source, String... options) {
-    List<Object> words = new ArrayList<>(List.of("fetch", source, HASH, "-o", root.resolve("fetched")));
+    List<Object> words =
+        new ArrayList<>(List.of("fetch", source, HASH, "-o", root.resolve("fetched")));
     words.addAll(List.of(options));
     return words.toArray();
   }

@@ -71,9 +71,11 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind", "open", "record"), this::fetch)
+        Route.get(
+                "/v1/attachments/{hash}", Role.READ, Set.of("kind", "open", "record"), this::fetch)
             .disclosing(Disclosure.GRANTED_KINDS),
-        Route.get("/v1/attachments/status/{hash}", Role.READ, Set.of("kind", "record"), this::status)
+        Route.get(
+                "/v1/attachments/status/{hash}", Role.READ, Set.of("kind", "record"), this::status)
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/ingest/attachment", Role.ADMIN, Set.of(), this::ingest)
             .disclosing(Disclosure.NO_RECORDS));
@@ -94,7 +96,7 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
             keepers.needed(),
             located.copy == null ? null : located.copy.file().hash().hex(),
             protectedRecordOf(request, located),
- isAmbiguous(request, located) ? true : null));
+            isAmbiguous(request, located) ? true : null));
   }
 
   /** Always as plain bytes: a type that its writer chose could make a browser run it. */
@@ -129,7 +131,10 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
         record == null
             ? null
             : ProtectedJson.fileIn(
-                record, coding.file().hash(), located.listed, KeyReader.ofHub(loop.view()).opener(null));
+                record,
+                coding.file().hash(),
+                located.listed,
+                KeyReader.ofHub(loop.view()).opener(null));
     if (hidden != null) {
       hidden.requireAnswers(request.lastSegmentAsHash(), coding.file().hash());
     }
@@ -151,9 +156,11 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
             kind -> kinds == null || kinds.contains(kind));
   }
 
-  private @Nullable JsonNode protectedRecordOf(Request request, Located located) throws ApiException {
+  private @Nullable JsonNode protectedRecordOf(Request request, Located located)
+      throws ApiException {
     if (located.listed != null && located.copy == null) {
-      return KeyReader.ofHub(loop.view()).hiding(request.lastSegmentAsHash(), located.listed.record());
+      return KeyReader.ofHub(loop.view())
+          .hiding(request.lastSegmentAsHash(), located.listed.record());
     }
     Attached attached = located.attached();
     if (attached == null || attached.erasable() == null) {
@@ -202,7 +209,8 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
     Hash hash = request.lastSegmentAsHash();
     List<String> kinds = kindsOf(request);
     ListedIn listed = listedIn(request);
-    Attached meant = listed == null ? null : KeyReader.ofHub(loop.view()).listedBy(listed.record(), hash);
+    Attached meant =
+        listed == null ? null : KeyReader.ofHub(loop.view()).listedBy(listed.record(), hash);
     if (meant == null || (kinds != null && !kinds.contains(meant.kind()))) {
       // An entry that two units wrote lists the files of both, under one id.
       listed = null;
@@ -237,12 +245,15 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
         : request.kinds() instanceof Kinds.Only only ? only.names() : null;
   }
 
-  private AttachmentNode.Search find(Request request, Hash hash, @Nullable Attached meant, long lingerMillis)
-      throws IOException {
+  private AttachmentNode.Search find(
+      Request request, Hash hash, @Nullable Attached meant, long lingerMillis) throws IOException {
     List<String> kinds = kindsOf(request);
     Predicate<ShareName> wanted =
         name ->
-            meant != null ? meant.isCodedAs(name) : kinds == null || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
+            meant != null
+                ? meant.isCodedAs(name)
+                : kinds == null
+                    || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
     AttachmentNode.Search search = loop.find(hash, wanted, lingerMillis);
     AttachmentNode.Found found = search.found();
     if (found == null || kinds == null || kinds.contains(found.coding().attached().kind())) {

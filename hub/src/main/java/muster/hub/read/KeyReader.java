@@ -150,7 +150,8 @@ public final class KeyReader {
   public @Nullable Attached listedBy(RecordId id, Hash file) throws ApiException {
     FieldRecord record = read(id);
     if (record == null) {
-      throw new ApiException(503, "Record " + id + " cannot be read here. Check the id, or ask elsewhere.");
+      throw new ApiException(
+          503, "Record " + id + " cannot be read here. Check the id, or ask elsewhere.");
     }
     return Attached.allOf(id.unit(), id.position(), record).stream()
         .filter(each -> each.file().hash().equals(file))
@@ -161,7 +162,8 @@ public final class KeyReader {
   /** That record as a history lists it, if it is protected and names the file. */
   public @Nullable JsonNode hiding(Hash file, RecordId id) {
     Branch branch = held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()));
-    JsonNode record = branch == null ? null : naming(file, branch, id.position(), id.position() + 1);
+    JsonNode record =
+        branch == null ? null : naming(file, branch, id.position(), id.position() + 1);
     return record != null && ProtectedJson.isProtected(record) ? record : null;
   }
 

@@ -52,9 +52,11 @@ public final class ShortFiles {
   private final Map<Long, List<Entry>> read = new HashMap<>();
 
   /** Whether records of the wanted kinds may mean different files by that hash. */
-  public boolean isAmbiguous(Hash hash, long size, Supplier<Holdings> held, Predicate<String> wantedKind) {
+  public boolean isAmbiguous(
+      Hash hash, long size, Supplier<Holdings> held, Predicate<String> wantedKind) {
     if (!isShort(size)
-        || held.get().rosterBranches().stream().allMatch(roster -> roster.protections().isEmpty())) {
+        || held.get().rosterBranches().stream()
+            .allMatch(roster -> roster.protections().isEmpty())) {
       return false;
     }
     List<Lister> all =

@@ -19,6 +19,7 @@ final class KeyWipe {
 
   private final Parts parts;
   private final Durable durable;
+  private final Reserve reserve;
   private final SlotWiper wiper;
   private final Attempts pass = new Attempts();
   private volatile Task wanted = new Task(Erasures.NONE, 0);
@@ -28,9 +29,10 @@ final class KeyWipe {
   private long address;
   private boolean awaitsRepair;
 
-  KeyWipe(Parts parts, Durable durable) {
+  KeyWipe(Parts parts, Durable durable, Reserve reserve) {
     this.parts = parts;
     this.durable = durable;
+    this.reserve = reserve;
     this.wiper = new SlotWiper(parts.disk, parts.badSectors::write);
   }
 
@@ -90,13 +92,25 @@ final class KeyWipe {
     return !awaitsRepair;
   }
 
+  /** A cut takes a byte of room, which on a full disk the reserve gives. */
+  private void cutOverlap(long start) throws IOException {
+    try {
+      parts.segments.cutOverlap(start);
+    } catch (IOException failure) {
+      if (!reserve.release(1)) {
+        throw failure;
+      }
+      parts.segments.cutOverlap(start);
+    }
+  }
+
   private void wipeSegment(Erasures orders, long start, long end) throws IOException {
     String name = SegmentFiles.nameOf(start);
     KeySummary known = KeySummary.load(parts.disk, name, parts.disk.stampOf(name));
     if (known != null && !known.mayHaveAnyOf(orders)) {
       return;
     }
-    parts.segments.cutOverlap(start);
+    cutOverlap(start);
     KeySummary left = KeySummary.empty();
     SlotsToWipe slots = new SlotsToWipe(orders, left::add);
     KeyFinder finder = new KeyFinder(parts, slots);

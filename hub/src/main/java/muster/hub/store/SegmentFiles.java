@@ -10,9 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import muster.io.disk.Disk;
@@ -34,7 +32,6 @@ final class SegmentFiles implements Closeable {
   private final OpenFiles files;
   private final BadSectors badSectors;
   private final NavigableMap<Long, String> names = new ConcurrentSkipListMap<>();
-  private final Set<String> unsureCuts = ConcurrentHashMap.newKeySet();
   private long refusedAddress = -1;
 
   /** Addresses {@code [from, to)}. */
@@ -272,26 +269,11 @@ final class SegmentFiles implements Closeable {
       DiskFile file = lease.file;
       long size = address - segment.getKey();
       if (file.size() == size) {
-        lengthen(file, unsureCuts.contains(segment.getValue()));
+        // After a cut whose sync failed the file only seems this short, and would not be cut again.
+        file.write(size, new byte[1]);
       }
-      unsureCuts.add(segment.getValue());
       file.truncate(size);
       file.sync();
-      unsureCuts.remove(segment.getValue());
-    }
-  }
-
-  /**
-   * After a cut whose sync failed, in this run or an earlier one, a file only seems short and would
-   * not be cut again. A full disk is excused unless such a cut is known.
-   */
-  private void lengthen(DiskFile file, boolean known) throws IOException {
-    try {
-      file.write(file.size(), new byte[1]);
-    } catch (IOException failure) {
-      if (known || disk.freeBytes() > Reserve.SLACK_BYTES) {
-        throw failure;
-      }
     }
   }
 

@@ -69,7 +69,7 @@ public final class Store implements Replica, Closeable {
     committer = new Committer(parts, queue, durable, reserve, found.owed());
     scrubber = new Scrubber(parts, durable, found.scrubAddress());
     upkeep = new Upkeep(parts, durable, scrubber, found);
-    wipe = new KeyWipe(parts, durable);
+    wipe = new KeyWipe(parts, durable, reserve);
     boolean small = found.point().address() / MAX_START_SCRUBS <= parts.limits.startScrubBytes();
     if (small && scrubber.scrub(parts.limits.startScrubBytes()) && found.scrubAddress() > 0) {
       scrubber.scrub(parts.limits.startScrubBytes());

@@ -244,11 +244,41 @@ class KeyWipeTest {
   }
 
   @Test
+  void aCutThatFailedBeforeARestartIsMadeAgainOnAFullDisk() throws IOException {
+    Erasures orders = new Erasures(ORDERS.keys(), Map.of());
+    for (int run = 0; run < 200; run++) {
+      records.clear();
+      MemoryDisk failing = new MemoryDisk(run);
+      Store store = Stores.open(failing);
+      append(store, 1);
+      failing.setSyncsFail(true);
+      append(store, 12);
+      failing.setSyncsFail(false);
+      store.erase(orders);
+      Stores.commitAll(store);
+      failing.failCall(failing.calls() + run % 20);
+      wipe(store, orders);
+      failing.failCall(-1);
+      Store restarted = Stores.open(failing);
+      restarted.erase(orders);
+      Stores.commitAll(restarted);
+      failing.setFull(true);
+
+      if (!wipe(restarted, orders)) {
+        failing.setFull(false);
+        assertThat(wipe(restarted, orders)).isTrue();
+      }
+      assertThat(keysLeft(failing)).as("run %d", run).noneMatch(one -> one.key().equals("p1"));
+    }
+  }
+
+  @Test
   void aSegmentWithNoKeyToWipeNeedsNoRoom() throws IOException {
     Erasures orders = new Erasures(Set.of(ErasedKey.of("casualty", "nobody")), Map.of());
     Store store = filled(120);
     store.erase(orders);
     Stores.commitAll(store);
+    store.maintain();
     disk.setFull(true);
 
     assertThat(wipe(store, orders)).isTrue();
