@@ -34,7 +34,7 @@ export function allows(grant, record) {
 
 /** Whether one record can supersede another, which is the word of the unit `author`. */
 export function canSupersede({ by, author, restated }, record) {
-  const grants = record.isPending && by.id.unit !== author && !restated ? by.realGrants : by.grants;
+  const grants = record.isReallyDenied && by.id.unit !== author && !restated ? by.realGrants : by.grants;
   const needsNoMore = by.id.unit === author || record.op === 'count';
   return grants?.some((grant) => has(grant.supersedes, record.kind, record.key) || (needsNoMore && allowsPlainly(grant, record))) ?? true;
 }

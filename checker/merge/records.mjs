@@ -144,7 +144,7 @@ export class Records {
         record.cutOffs = ended.length;
         record.realGrants = [grants.present, ...ended.map(({ grant }) => grant)].filter(({ quota }) => used <= quota);
         record.grants = [...record.realGrants, ...pending];
-        record.isPending = pending.length > 0 && !record.realGrants.some((grant) => allows(grant, record));
+        record.isReallyDenied = !record.realGrants.some((grant) => allows(grant, record));
         if (!record.grants.some((grant) => allows(grant, record))) record.status = 'denied';
       }
     }

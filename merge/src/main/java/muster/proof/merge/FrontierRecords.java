@@ -276,7 +276,7 @@ public final class FrontierRecords {
   private boolean mayEnd(PlacedRecord by, PlacedRecord record) {
     boolean own = by.unit() == record.unit();
     Predicate<WriteGrant> right = ending(record.series(), record.record().op(), own);
-    return (!own && unit(record.unit()).isPending(record))
+    return (rules.countsPending && !own && unit(record.unit()).isReallyDenied(record))
         ? unit(by.unit()).isReallyGranted(by, right)
         : unit(by.unit()).isGranted(by, right);
   }

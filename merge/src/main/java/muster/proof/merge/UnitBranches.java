@@ -91,10 +91,9 @@ public final class UnitBranches {
     return !isGranted(record, grant -> grant.allows(record.unit(), record.record()));
   }
 
-  /** Whether pending records count here, and none of the unit's real grants allows this one. */
-  boolean isPending(PlacedRecord record) {
-    return pending != null
-        && !isReallyGranted(record, grant -> grant.allows(record.unit(), record.record()));
+  /** Whether it is denied without the grant of pending records. */
+  boolean isReallyDenied(PlacedRecord record) {
+    return !isReallyGranted(record, grant -> grant.allows(record.unit(), record.record()));
   }
 
   /** Whether a grant that covers the record, and has room for it, passes a test. */
