@@ -13,6 +13,7 @@ Status: open
 | Those of single rows in a sheet record | Fixed. They are left out |
 | Its origin, which is a root of the plain log | Open. It confirms a guess of a value only if all earlier replaced ones are known. [Salts were tried](../protecting-late.md#hiding-the-origin) |
 | A sheet's version, description and made name, which cover all its rows together | Open. Each row states that name. If a hub had some original rows, those would count in place of their copies, and be left out in silence under the old one |
+| The sample of up to 12 rows in each amount that was imported below level 0.4, and the hash of its file in each row's id | Open. The merge reads both, to find the same file at another unit |
 | Those in the unit's own notes of imports, and of phones' values and photos | Open. They never leave the unit. Edits and retries are compared by them |
 
 **Why the first two stay open.** Whoever has an original and its copy must be able to match them, or a delivery would count twice. Hubs and readers hold no secret of the unit's.

@@ -130,3 +130,29 @@ test('no hub takes a sealed kind in the clear from an old unit, which seals it o
   assert.match(site.run(NEW, `${query} --reader=c/reader`).text, /MARKED-NAME/);
   assert.equal(waterAt(site, NEW, hub(0)), 21);
 });
+
+test('an import in version 1 is sealed before it is sent, and can still be repeated, replaced and undone', async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=1 --crashes=0 --liars=0 --seal=casualty', NEW);
+  const importing = (op) => `import ${unit(0)} ${op}.csv --kind=casualty --op=${op} --key=tag --value=name`;
+  const ops = ['set', 'log'];
+  for (const op of ops) {
+    site.write(`${op}.csv`, `tag,name\n${op}-1,MARKED-ONE\n${op}-2,MARKED-TWO\n`);
+    site.run(OLD, `${importing(op)} --wait=0`, NOT_YET);
+  }
+  await site.start(NEW, 'hub', hub(0));
+  site.run(NEW, `flush ${unit(0)} --wait=60s`);
+
+  const query = `query ${hub(0)} --kind=casualty --fresh=60s`;
+  const names = () => site.json(NEW, `${query} --reader=c/reader`).results
+    .flatMap(({ op, value }) => (op === 'log' ? value.filter((entry) => !entry.superseded).map((entry) => entry.value) : value));
+  assert.doesNotMatch(site.run(NEW, `${query} --history`).text, /MARKED/);
+  for (const op of ops) site.run(NEW, `${importing(op)} --wait=60s`);
+  assert.deepEqual(names(), ['MARKED-ONE', 'MARKED-TWO', 'MARKED-ONE', 'MARKED-TWO']);
+
+  site.run(NEW, `${importing('set')} --undo --wait=60s`);
+  site.write('log.csv', 'tag,name\nlog-1,MARKED-ONE\nlog-2,MARKED-MENDED\n');
+  const [, earlier] = site.run(NEW, `query ${hub(0)} --kind=casualty --key=log-1 --history --fresh=60s --json`).text.match(/import:([0-9a-f]+):/);
+  site.run(NEW, `${importing('log')} --replaces=${earlier} --wait=60s`);
+  assert.deepEqual(names(), ['MARKED-ONE', 'MARKED-MENDED']);
+  assert.doesNotMatch(site.run(NEW, query).text, /DOUBT|CONTESTED/);
+});

@@ -192,3 +192,65 @@ test(`no flush is done while a hub of ${FROM} cannot say which records a grant d
   await site.upgrade('hub', hub(0));
   site.run(NEW, `flush ${unit(0)} --wait=60s`, { exits: [1] });
 });
+
+test(`no hub takes a decision of ${FROM} that quotes a hidden field, until the unit is upgraded`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=2 --crashes=0 --liars=0');
+  const overriding = (i, ref, requirement) => `decide ${unit(i)} --hub=${hub(0)} --ref=${ref} --require=${requirement} --override=urgent`;
+  site.run(OLD, `${overriding(0, 'HIDDEN', 'casualty:C-9:name=QUOTED')} --fresh=1s --wait=0s`, { exits: [4] });
+  await site.start(NEW, 'hub', hub(0));
+  change(site, NEW, 'kind c/authority casualty --seal=u1 --clear=severity');
+
+  append(site, OLD, unit(1), { kind: 'casualty', key: 'beds', op: 'add', value: 3 });
+  for (const [ref, requirement] of [['CLEAR', 'casualty:C-9:severity=2'], ['AMOUNT', 'casualty:beds:>=5']]) {
+    site.run(OLD, `${overriding(1, ref, requirement)} --fresh=60s --wait=0s`, { exits: [4] });
+  }
+  site.run(OLD, `flush ${unit(1)} --wait=60s`);
+
+  const flushed = await eventually(() => {
+    const { status, text } = site.run(OLD, `flush ${unit(0)} --wait=3s`, { exits: [0, 3] });
+    if (status !== 0) assert.match(text, /upgrade the unit/);
+    return status === 0;
+  });
+  assert.ok(!flushed, 'the hub took it');
+  site.run(NEW, `flush ${unit(0)} --wait=60s`);
+
+  const query = `query ${hub(0)} --kind=decision --fresh=60s --json`;
+  assert.doesNotMatch(site.run(NEW, query).text, /QUOTED/);
+  assert.match(site.run(NEW, `${query} --reader=${unit(1)}`).text, /QUOTED/);
+});
+
+test(`a protected entry keeps the name that ${FROM} gave it, so one that was withdrawn is in doubt when it comes again`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=2 --crashes=0 --liars=0 --seal=casualty');
+  await site.start(NEW, 'hub', hub(0));
+  const imports = (release, last) => {
+    site.write('list.csv', `camp,who\nA,Ann\nA,Ann\nA,Bob\nB,${last}\n`);
+    site.run(release, `import ${unit(0)} list.csv --kind=casualty --op=log --key=camp --value=who --sheet=list --wait=60s`);
+  };
+  const campA = () => site.json(NEW, `query ${hub(0)} --kind=casualty --key=A --fresh=60s ${READER}`);
+  imports(OLD, 'Cy');
+  const bob = objectsIn(campA()).find((each) => each.value === 'Bob').record_id;
+  append(site, NEW, unit(1), { kind: 'casualty', key: 'A', op: 'log', value: 'found', supersedes: [bob] });
+
+  for (const last of ['Cyril', 'Cyrus']) {
+    imports(NEW, last);
+    assert.match(JSON.stringify(campA()), /revived/);
+    assert.equal(objectsIn(campA()).filter((each) => each.value === 'Ann').length, 2);
+  }
+});
+
+test(`an export replaces nothing that an export of ${FROM} in the same folder has taken`, async (t) => {
+  const site = await Site.create(t, '--hubs=1 --units=2 --crashes=0 --liars=0');
+  queue(site, OLD, unit(0), casualty('C-1', 'EXPORTED'), road('closed'));
+  site.run(OLD, `export ${unit(0)} -o monday`);
+  queue(site, OLD, unit(0), casualty('C-2', 'LATER'), road('open'));
+  site.run(NEW, 'roster kind c/authority casualty --seal=u1 -o change');
+  site.run(NEW, `join ${unit(0)} ${TRUST} --roster=change`);
+  site.run(NEW, `export ${unit(0)} -o tuesday`);
+  await site.start(NEW, 'hub', hub(0));
+  for (const file of ['monday', 'tuesday']) site.run(NEW, `ingest ${hub(0)} ${file}`, { exits: [0, 3] });
+
+  assert.doesNotMatch(site.read('tuesday'), /LATER/);
+  const roads = site.run(NEW, `query ${hub(0)} --kind=road --fresh=60s`).text;
+  assert.match(roads, /open/);
+  assert.doesNotMatch(roads, /closed/);
+});

@@ -221,6 +221,11 @@ public final class Encrypter {
     return wholeTag(secret).w0();
   }
 
+  /** The 16 bits of a tag that release 0.4.0 used. */
+  public static long shortened(long tag) {
+    return tag >>> (Long.SIZE - Short.SIZE);
+  }
+
   private Hash wholeTag(Encoder secret) {
     try {
       if (mac == null) {
@@ -266,7 +271,7 @@ public final class Encrypter {
   /** The one that release 0.4.0 gave it, which has only 16 bits of the content. */
   public long shortDigest(FieldRecord record) {
     long whole = tag(new Encoder().text(record.requestId()).i64(Retries.digest(record)));
-    long bits = whole >>> (Long.SIZE - Short.SIZE);
+    long bits = shortened(whole);
     return Hash.of(new Encoder().varint(bits).text(record.kind()).text(record.key())).w0();
   }
 

@@ -149,6 +149,10 @@ final class UnitExport {
         // This drops the notes of an append that a crash cut short.
         Attachments attachments = new Attachments(folder, signer.unit(), outbox);
         if (!isRepeat) {
+          if (!roster.protections().isEmpty()) {
+            EarlierExports.noteThoseIn(
+                beside.folder().toAbsolutePath().resolveSibling("."), unit, outbox);
+          }
           LateProtection.protectQueue(unit, outbox, attachments);
         }
         beside.write(Listed.EARLIER, new AttachmentFolder(folder).unsaved().files());

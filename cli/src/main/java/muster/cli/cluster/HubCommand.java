@@ -67,7 +67,8 @@ public final class HubCommand implements Callable<Integer> {
             listen == null ? null : address("--listen", listen),
             apiListener().withOrigins(origins.checked()));
     HubFolder folder = HubFolder.open(dir);
-    HubProcess.run(folder, options, HubParts.real(folder), hub -> announce(folder, hub));
+    HubParts parts = HubParts.real(folder).withLinks(new DecisionCheck());
+    HubProcess.run(folder, options, parts, hub -> announce(folder, hub));
     return Exit.FAILED;
   }
 

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.cli.cluster.ByteSearch;
 import muster.cli.read.RunningCluster.Ran;
@@ -128,6 +131,86 @@ class AwayUnitTest extends OnAFreshCluster {
 
     assertThat(opened()).singleElement().asString().contains(NAME);
     assertNoFolderHasTheName();
+  }
+
+  @Test
+  void itExportsNothingThatOnlyAnotherBranchSealsUntilTheForkIsResolved() throws Exception {
+    Path rival = site.copy("authority", "rival");
+    Path move = root.resolve("move");
+    muster("roster", "set", rival, "u1", "--region=north", "-o", move).exitedWith(0);
+    site.stop("h2");
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    Entry kept = TransferFiles.branches(site.change).getFirst().entry();
+    site.stop("h0", "h1");
+    site.start("h2");
+    eventually(
+        () -> muster("roster", "submit", site.dir("h2"), move, "--wait=1s"),
+        _ -> site.view("h2").roster().size() == kept.size());
+    site.start("h0", "h1");
+    for (String hub : List.of("h0", "h1", "h2")) {
+      eventually(
+          () -> muster("status", site.dir(hub)).out(), said -> said.contains("two branches"));
+    }
+    try (Unit unit = away()) {
+      unit.append(record(REPORT));
+    }
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", move).exitedWith(0);
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      eventually(
+          () -> String.valueOf(unit.status().trouble()), said -> said.contains("be encrypted"));
+    }
+    away().close();
+    Path stick = root.resolve("stick");
+
+    assertThat(muster("export", site.dir("u0"), "-o", stick).exitCode()).isNotZero();
+    assertThat(stick).doesNotExist();
+
+    site.sign("resolve-fork", "--hub=" + site.dir("h0"), "--keep=" + kept.root().hex())
+        .exitedWith(0);
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
+    assertNoFolderHasTheName();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgraded-unit-export-forks-exported-log.md",
+      withExceptions = AssertionError.class)
+  void whatAnOldReleaseExportedToAnotherFolderStaysAsItIs(@TempDir Path outside)
+      throws IOException {
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    try (Unit unit = away()) {
+      unit.append(record(REPORT));
+    }
+    List<FieldRecord> exported = log();
+    muster("export", site.dir("u0"), "-o", outside.resolve("monday")).exitedWith(0);
+    Files.delete(site.dir("u0").resolve("data/given-out"));
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    muster("export", site.dir("u0"), "-o", root.resolve("tuesday")).exitedWith(0);
+
+    assertThat(log()).isEqualTo(exported);
+  }
+
+  @Test
+  void anEmptyFileIsStillSent() throws IOException {
+    protect("--seal=u1");
+    Attachment empty;
+    try (Unit unit = away()) {
+      empty = unit.attachments().add(new ByteArrayInputStream(new byte[0]), "text/plain");
+      Attachment face =
+          unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
+      unit.append(record(REPORT).with(Details.NONE.withAttachments(List.of(empty, face))));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    List<String> hashes = opened().findValuesAsText("sha256");
+    assertThat(hashes).hasSize(2);
+    for (String hash : hashes) {
+      Path file = Files.createTempDirectory(root, "fetched").resolve("file");
+      muster("fetch", site.dir("h1"), hash, "-o", file, "--reader", site.dir("u1")).exitedWith(0);
+      assertThat(file).hasContent(hash.equals(empty.hash().hex()) ? "" : NAME);
+    }
   }
 
   @Test
@@ -633,12 +716,26 @@ class AwayUnitTest extends OnAFreshCluster {
     muster("verify", third, "--since", second, "--trust", site.trust).exitedWith(0);
     muster("ingest", site.dir("h1"), second).exitedWith(0);
     assertThat(whole.resolveSibling("whole.attachments").resolve(hash)).doesNotExist();
+    assertThat(statusForAnOldExport(hash)).isIn(404, 503);
     for (Path source : List.of(site.dir("h1"), whole)) {
       Path photo = outside.resolve(source.getFileName() + ".jpg");
       muster("fetch", source, hash, "-o", photo, "--reader", site.dir("u1")).exitedWith(0);
       assertThat(photo).hasContent(NAME);
       muster("fetch", source, hash, "-o", outside.resolve(source.getFileName() + ".open"))
           .exitedWith(how.equals("--erasable") ? 0 : 1);
+    }
+  }
+
+  /** It gives no {@code open}, and must never get a file decrypted. */
+  private int statusForAnOldExport(String hash) throws IOException {
+    JsonNode api = ApiJson.MAPPER.readTree(site.dir("h1").resolve("api.json").toFile());
+    URI file = URI.create(api.path("url").asText() + "/v1/attachments/" + hash);
+    var request = (HttpURLConnection) file.toURL().openConnection();
+    request.setRequestProperty("Authorization", "Bearer " + api.path("token").asText());
+    try {
+      return request.getResponseCode();
+    } finally {
+      request.disconnect();
     }
   }
 
@@ -656,9 +753,11 @@ class AwayUnitTest extends OnAFreshCluster {
     try {
       Attachment face =
           unit.attachments().add(new ByteArrayInputStream(NAME.getBytes(UTF_8)), null);
+      Attachment empty =
+          unit.attachments().add(new ByteArrayInputStream(new byte[0]), "text/plain");
       unit.append(
           record(REPORT.replace("'id':'r1',", ""))
-              .with(Details.NONE.withAttachments(List.of(face))));
+              .with(Details.NONE.withAttachments(List.of(face, empty))));
       while (unit.progress().accepted() == 0) {
         unit.flush(Duration.ofMillis(100));
       }

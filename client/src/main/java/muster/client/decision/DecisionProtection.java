@@ -72,11 +72,7 @@ public final class DecisionProtection {
   /** The rules of the kinds that a decision would give away. Any other record has none. */
   public static List<ProtectKind> rulesLackedBy(
       FieldRecord record, SigningKey writer, Roster roster) {
-    if (!record.kind().equals(Decision.KIND)
-        || record.blobLength() == 0
-        || !record.details().attachments().isEmpty()
-        || roster.protections().isEmpty()
-        || (record.isProtected() && record.recordKey() == null)) {
+    if (!mayLackRules(record, roster)) {
       return List.of();
     }
     if (isSealed(record) && !hasNote(record)) {
@@ -95,6 +91,25 @@ public final class DecisionProtection {
           .distinct()
           .toList();
     }
+    return rulesLackedByUnsealed(record, roster);
+  }
+
+  /** Whether a hub can tell that it would give a kind away, which it cannot for a sealed one. */
+  public static boolean isSeenToLackRules(FieldRecord record, Roster roster) {
+    return mayLackRules(record, roster)
+        && !isSealed(record)
+        && !rulesLackedByUnsealed(record, roster).isEmpty();
+  }
+
+  private static boolean mayLackRules(FieldRecord record, Roster roster) {
+    return record.kind().equals(Decision.KIND)
+        && record.blobLength() > 0
+        && record.details().attachments().isEmpty()
+        && !roster.protections().isEmpty()
+        && (!record.isProtected() || record.recordKey() != null);
+  }
+
+  private static List<ProtectKind> rulesLackedByUnsealed(FieldRecord record, Roster roster) {
     try {
       return rulesOf(record.isProtected() ? Encrypter.opened(record) : record, roster)
           .filter(rule -> !record.isProtected() || rule.key() != null)

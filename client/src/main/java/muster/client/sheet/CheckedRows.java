@@ -145,6 +145,7 @@ final class CheckedRows implements Closeable {
       String seed, @Nullable NamesBeforeProtection earlier, Consumer<TableRow> action) {
     long[] ordinal = {0};
     Map<Long, Long> usedTags = new TreeMap<>();
+    Map<Long, Long> usedShortTags = new TreeMap<>();
     forEachWithLast((row, last) -> {
       boolean again = last != null && TableRow.BY_KEY.compare(row, last) == 0;
       ordinal[0] = again ? ordinal[0] + 1 : 0;
@@ -159,14 +160,22 @@ final class CheckedRows implements Closeable {
             || !last.key().equals(row.key())
             || last.timeMillis() != row.timeMillis()) {
           usedTags.clear();
+          usedShortTags.clear();
         }
         Encoder place = new Encoder().text(seed).text(row.key()).i64(row.timeMillis());
         long tag = hiding.tag(new Encoder().raw(place.toByteArray()).text(row.value()));
+        long shortTag = Encrypter.shortened(tag);
+        Encoder byShortTag = new Encoder().raw(place.toByteArray()).varint(shortTag);
+        byShortTag.varint(usedShortTags.merge(shortTag, 1L, Long::sum));
         place.i64(tag).varint(usedTags.merge(tag, 1L, Long::sum));
         String kept =
             earlier == null
                 ? null
-                : earlier.find(request.kind, row.key(), plainlyNamed(row, seed, ordinal[0]).name());
+                : earlier.find(
+                    request.kind,
+                    row.key(),
+                    plainlyNamed(row, seed, ordinal[0]).name(),
+                    row.namedByHash(byShortTag).name());
         action.accept(kept == null ? row.namedByHash(place) : row.named(kept));
       } else {
         action.accept(plainlyNamed(row, seed, ordinal[0]));

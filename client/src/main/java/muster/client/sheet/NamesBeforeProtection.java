@@ -17,8 +17,9 @@ import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names of log entries that were first imported before their kind was protected. Each later
- * version must keep them, since only a name tells hubs that an entry has been withdrawn before.
+ * The names of log entries that were first imported before their kind was protected, or by 0.4.0.
+ * Each later version must keep them, since only a name tells hubs that an entry has been withdrawn
+ * before.
  */
 final class NamesBeforeProtection {
   private final RowNames atHub;
@@ -57,18 +58,27 @@ final class NamesBeforeProtection {
         });
   }
 
-  /** What hubs have or will get for an entry with this plain name, or null if it is new. */
-  @Nullable String find(String kind, String key, String plain) {
+  /**
+   * What hubs have or will get for an entry, or null if it is new.
+   *
+   * @param plain its name in a plain import
+   * @param byShortTag its name in a protected import of 0.4.0
+   */
+  @Nullable String find(String kind, String key, String plain, String byShortTag) {
+    if (isKnown(kind, key, byShortTag)) {
+      return byShortTag;
+    }
     if (givenOut.has(kind, key, plain) || atHub.has(kind, key, plain)) {
       return plain;
     }
     String keyed = RowHashes.keyedName(plain, writer);
-    return queued.has(kind, key, plain)
-            || queued.has(kind, key, keyed)
-            || givenOut.has(kind, key, keyed)
-            || atHub.has(kind, key, keyed)
-        ? keyed
-        : null;
+    return queued.has(kind, key, plain) || isKnown(kind, key, keyed) ? keyed : null;
+  }
+
+  private boolean isKnown(String kind, String key, String name) {
+    return queued.has(kind, key, name)
+        || givenOut.has(kind, key, name)
+        || atHub.has(kind, key, name);
   }
 
   private static boolean isKeptWhole(KnownImport version, OwnRecords own) throws IOException {

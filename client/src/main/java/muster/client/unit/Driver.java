@@ -236,7 +236,10 @@ final class Driver implements UploadRunner.RecordSide {
         ownLog.receive(told);
       } else if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);
-        otherBranches = node.otherBranches();
+        if (!otherBranches.equals(node.otherBranches())) {
+          otherBranches = node.otherBranches();
+          OtherBranches.add(folder.disk(), node.roster(), otherBranches);
+        }
         if (!roster.equals(node.roster())) {
           roster = node.roster();
           wantWipe();

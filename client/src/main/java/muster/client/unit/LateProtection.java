@@ -67,24 +67,25 @@ public final class LateProtection {
   }
 
   /**
-   * Protects all that has yet to leave a unit that is not running, by the roster in its folder.
+   * Protects all that has yet to leave a unit that is not running, by the rosters in its folder.
    *
    * @throws RefusedException if it cannot, so that the log must not be given out
    */
   public static void protectQueue(UnitFolder folder, Outbox outbox, Attachments attachments)
       throws IOException {
     var late = new LateProtection(folder, outbox, attachments);
+    List<Roster> otherBranches = OtherBranches.read(folder.disk(), folder.roster());
     KeptRecords.visit(
         folder.disk(),
         late.givenOut,
         outbox.queued().size(),
         (record, position) -> {
           if (late.firstExposed == NONE
-              && late.isExposed(record, position, folder.roster(), List.of())) {
+              && late.isExposed(record, position, folder.roster(), otherBranches)) {
             late.firstExposed = position;
           }
         });
-    if (late.firstExposed != NONE && !late.protect(late.givenOut, folder.roster(), List.of())) {
+    if (late.firstExposed != NONE && !late.protect(late.givenOut, folder.roster(), otherBranches)) {
       throw new RefusedException(
           "The record at " + late.trouble + ".",
           "Nothing has left the unit. Mend that, and try again.");

@@ -18,6 +18,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordProtection;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
@@ -88,13 +89,18 @@ final class Protector {
   private static boolean showsMoreThan(Roster roster, FieldRecord record) {
     RecordProtection has = record.details().protection();
     if (has == null) {
-      return roster.protectionLackedBy(record) != null && !RecordVersions.isOfOldImport(record);
+      return roster.protectionLackedBy(record) != null && !mustStayPlain(record);
     }
     ProtectKind rule =
         has.sealing() == null && record.recordKey() != null
             ? roster.protection(record.kind())
             : null;
     return rule != null && rule.key() != null;
+  }
+
+  /** The merge reads the blob of an amount that was imported in version 1, to find its repeats. */
+  private static boolean mustStayPlain(FieldRecord record) {
+    return record.op() == Op.ADD && RecordVersions.isOfOldImport(record);
   }
 
   /** For the copy that takes the place of a queued record. */
@@ -159,8 +165,7 @@ final class Protector {
 
   private FieldRecord encryptIfAsked(FieldRecord record, Roster roster) {
     ProtectKind rule = roster.protectionLackedBy(record);
-    // The merge reads the values of an import that an earlier release wrote.
-    if (rule == null || (isCopy(record) && RecordVersions.isOfOldImport(record))) {
+    if (rule == null || (isCopy(record) && mustStayPlain(record))) {
       return record;
     }
     int claimedBefore = claimed.size();
@@ -213,7 +218,10 @@ final class Protector {
     List<StagedFiles.Staged> files = new ArrayList<>();
     List<Attachment> sent = new ArrayList<>();
     for (Attachment file : record.details().attachments()) {
-      if (isCopy(record) && !staged.canClaim(file)) {
+      if (isCopy(record) && file.size() == 0) {
+        // Its ciphertext would have the same hash, and so could get no note of its own.
+        sent.add(file);
+      } else if (isCopy(record) && !staged.canClaim(file)) {
         if (lost.has(file)) {
           files.add(staged.standInFor(file));
         } else {

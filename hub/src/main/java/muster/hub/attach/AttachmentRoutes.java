@@ -101,10 +101,11 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
 
   /** Always as plain bytes: a type that its writer chose could make a browser run it. */
   private Reply fetch(Request request) throws IOException {
+    boolean opens = request.flag("open");
     Located located =
-        "false".equals(request.text("open"))
-            ? new Located(find(request, request.lastSegmentAsHash(), null, 0), null, null)
-            : findOrItsCopy(request, 0);
+        opens
+            ? findOrItsCopy(request, 0)
+            : new Located(find(request, request.lastSegmentAsHash(), null, 0), null, null);
     AttachmentNode.Search search = located.search;
     AttachmentNode.Found found = search.found();
     if (!search.certain()) {
@@ -122,7 +123,6 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
       // While a refusal can still say why. The node keeps the stripe for a moment.
       var _ = stripe(coding, 0);
     }
-    boolean opens = request.flag("open") || located.copy != null;
     if (opens && isAmbiguous(request, located)) {
       throw ListedIn.isNeeded();
     }

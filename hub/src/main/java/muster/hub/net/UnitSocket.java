@@ -121,14 +121,16 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   private boolean refusesAsExposed(List<FieldRecord> records) {
     Roster roster = links.roster().get();
     for (FieldRecord record : records) {
-      if (roster != null
-          && Exposure.showsTooMuch(roster, record, unitsRosterSize > roster.entry().size())) {
+      boolean quotes = roster != null && links.hooks().quotesHiddenField(record, roster);
+      if (quotes
+          || (roster != null
+              && Exposure.showsTooMuch(roster, record, unitsRosterSize > roster.entry().size()))) {
         turnedAway = true;
         Refused refusal =
             new Refused(
                 Refused.Cause.BUSY,
                 "%s is protected, and this unit would show too much of it; upgrade the unit, and its records will be sent"
-                    .formatted(record.kind()));
+                    .formatted(quotes ? "a kind that a decision judges" : record.kind()));
         links.threads().onLoop(() -> send(refusal, Wire.encode(refusal)));
         return true;
       }
