@@ -69,6 +69,6 @@ The tests were written with the fixes, so flaws were put back afterwards to see 
 
 - A liar that lists a leftover share which it lacks can make that file look worth rebuilding, and hold up the hand-over until it is stopped. That cannot be told from `f` emptied disks.
 - After a forced `resolve-fork`, `submit` waits for a stopped hub of the other branch only if it had said that it has more to hand over. That is right, and forcing again ends it.
-- After a forced change, a retired hub with a share of a file that only a stopped hub of the roster could complete is waited for. Nothing tells that from a leftover. Start that hub, or force it out.
+- After a forced change, [the hand-over waits](bugs/hand-over-of-shares-never-ends.md) over a file that only a stopped hub of the roster could complete. Nothing tells that from a leftover. Start that hub, or force it out.
 - With `k` = 1 and over 160 hubs, the coding of a file of 100 MiB passes the 4 MiB of a message. By the code, it is then never saved, and stays at its unit. That takes an `f` of half the hubs, and was not run.
 - Lists show that a share is there, and not that it is sound. Rot that nobody has read counts against `f`.

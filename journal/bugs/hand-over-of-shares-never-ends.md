@@ -1,4 +1,6 @@
-# A hand-over of shares did not end after a forced change
+# A hand-over of shares does not end after a forced change
+
+Status: open
 
 **Found by** `muster sim --seeds 9300669 --erasing --granting --attaching`, one of 3,200 seeds. It has not been seen on real processes.
 
@@ -7,9 +9,9 @@
 **Cause.** Two hubs had shares of a file that needed three. After a declared loss a saved file may have that few, so both waited for the dead hub, which might have the third.
 Both stayed in the roster, so the wait protected nothing.
 
-**Fix.** A forced change does without such a file if every hub that has or may have a share of it stays, and the silent ones are down and at most `f`.
-The hubs mend the file if those return. A retired hub with a share is still waited for, since stopping it could lose the file.
+**A fix that was undone.** A forced change did without such a file if every hub that had or might have a share stayed. That [lost a photo at the next change](change-after-forced-one-frees-needed-share.md), which is worse than a wait.
+A sound form must remember the file past the end of that hand-over, and the hubs' notes have no place for that.
 
-**Test.** The seed, and in `ShareHandOverTest`, `norDoesItWaitForThatHubOverAFileOfWhichOnlyHubsThatStayHaveShares` and the test after it.
+**Way out.** Start the hub, or force it out.
 
-**Cost.** Such a file cannot be read while the hub is down, though the change is called done.
+**Test.** `ShareHandOverTest.norDoesItWaitForThatHubOverAFileOfWhichOnlyHubsThatStayHaveShares`, which is expected to fail.

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.crypto.SigningKey;
@@ -74,17 +73,6 @@ final class ShareHandOver {
         .anyMatch(quorum ->
             silentOf(Stream.of(quorum), heard).size()
                 >= lackedShares + (quorum.epoch() < excusedEpoch ? 0 : quorum.crashes()));
-  }
-
-  /**
-   * Whether a forced change need not wait for such a file, since all who may have a share of it
-   * stay. They mend it when those that are down return.
-   */
-  boolean doesWithout(Set<Integer> holders, int firstEpoch, Set<Integer> heard) {
-    return holdingSince(firstEpoch).anyMatch(quorum -> quorum.epoch() < excusedEpoch)
-        && context.serves(context.self)
-        && holders.stream().allMatch(context::serves)
-        && areOnlyDown(silentSince(firstEpoch, heard), this::mayRun);
   }
 
   /** The hubs that were not heard, of those that may have a share of such a file. */
@@ -232,17 +220,12 @@ final class ShareHandOver {
       return List.of();
     }
     List<Integer> rest = left.stream().filter(hub -> !isGivenUp(quorum, hub)).toList();
-    return quorum.epoch() < excusedEpoch && areOnlyDown(rest, this::mayBeInReach)
-        ? List.of()
-        : rest;
-  }
-
-  /**
-   * After a declared loss too, f of the hubs that stay may be down. Nobody is told to stop those.
-   */
-  private boolean areOnlyDown(List<Integer> hubs, IntPredicate runs) {
-    return hubs.size() <= context.roster.quorum().crashes()
-        && hubs.stream().allMatch(hub -> context.serves(hub) && !runs.test(hub));
+    // After a declared loss too, f of the hubs that stay may be down. Nobody is told to stop those.
+    boolean onlyDown =
+        quorum.epoch() < excusedEpoch
+            && rest.size() <= context.roster.quorum().crashes()
+            && rest.stream().allMatch(hub -> context.serves(hub) && !mayBeInReach(hub));
+    return onlyDown ? List.of() : rest;
   }
 
   /** Once retired hubs are gone only the notes can tell, so those must outlast the fault budget. */

@@ -163,11 +163,9 @@ final class ShareSweep {
     if (name.hash().equals(ShareCensus.EMPTY_FILE)) {
       return;
     }
-    boolean seemsLeftOver = lacked > 0 && !own.isUnreadable(name);
-    if (seemsLeftOver && handOver.doesWithout(holders.of(name), firstEpoch, holders.certain())) {
-      return;
-    }
-    if (!seemsLeftOver || handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
+    if (lacked <= 0
+        || own.isUnreadable(name)
+        || handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
       lapIsClean = false;
       context.host.callRetiredHubs();
       return;
