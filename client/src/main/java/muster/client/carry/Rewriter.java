@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Copier;
 import muster.client.outbox.Outbox;
 import muster.client.sheet.Importer;
 import muster.client.unit.LogVisitor;
@@ -109,7 +110,7 @@ public final class Rewriter {
     CarriedLog log = new CarriedLog(disk, old, savedEnd.unit(), from, notes);
     return misleading
         .spared(forked ? log.allWithRows() : log.all(), notes)
-        .map(CarriedLog.Original::copy);
+        .map(new Copier()::copy);
   }
 
   private static void require(@Nullable String obstacle, String lack) throws IOException {

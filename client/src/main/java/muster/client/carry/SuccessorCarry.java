@@ -15,6 +15,7 @@ import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.CarriedLog.Original;
+import muster.client.outbox.Copier;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.unit.RowHashes;
@@ -99,9 +100,10 @@ public final class SuccessorCarry {
             "Nothing was written. Name the copy of the folder that wrote the records which stand.");
       }
       RowHashes hashes = new RowHashes(old.disk(), cutOff.size(), folder.key(), folder.roster());
+      Copier copier = new Copier();
       Iterator<FieldRecord> copies =
           originals(outbox, successor, cutOff)
-              .map(original -> copyOf(original, cutOff, folder.roster()))
+              .map(original -> copyOf(original, copier, cutOff, folder.roster()))
               .map(hashes::hideIn)
               .iterator();
       return out.append(skipCarried(successor, copies), copies);
@@ -136,9 +138,9 @@ public final class SuccessorCarry {
   }
 
   /** Until release 0.4 a copy cannot name its original, so no other record may name that. */
-  private static FieldRecord copyOf(Original original, Entry cutOff, Roster roster) {
+  private static FieldRecord copyOf(Original original, Copier copier, Entry cutOff, Roster roster) {
     if (roster.allows(ReleaseLevel.V0_4)) {
-      return original.copy();
+      return copier.copy(original);
     }
     if (original.record().supersedes().stream()
         .anyMatch(id -> id.unit() == cutOff.unit() && id.position() >= cutOff.size())) {

@@ -55,10 +55,6 @@ public final class CarriedLog {
 
   /** A record, and its id in the old log. */
   public record Original(RecordId id, FieldRecord record) {
-    public FieldRecord copy() {
-      return record.withoutTags().copyOf(id);
-    }
-
     /** What it shares with all its copies. */
     public RecordId identity() {
       return Objects.requireNonNullElse(record.details().origin(), id);

@@ -35,6 +35,7 @@ public final class UnprovenRecords {
   public static List<FieldRecord> copies(Disk disk, long unit) throws IOException {
     List<FieldRecord> copies = new ArrayList<>();
     List<CarriedLog.Original> unsaved = new ArrayList<>();
+    Copier copier = new Copier();
     Peaks end = Peaks.EMPTY;
     for (long start : Segment.filledStarts(disk)) {
       try (Segment segment = Segment.open(disk, start)) {
@@ -47,7 +48,7 @@ public final class UnprovenRecords {
           break;
         }
         if (!first.log().equals(end)) {
-          unsaved.forEach(original -> copies.add(original.copy()));
+          unsaved.forEach(original -> copies.add(copier.copy(original)));
           unsaved.clear();
         }
         end = replay(segment, first, unit, unsaved);

@@ -3,13 +3,12 @@ package muster.client.unit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import muster.api.secret.Exposure;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RefusedException;
+import muster.client.outbox.Copier;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
@@ -198,14 +197,14 @@ public final class LateProtection {
         new Protector(
             folder.key(), from, outbox, attachments.staged(), attachments::isLost, otherBranches);
     List<NotedRecords> noted = new ArrayList<>();
-    Map<RecordId, RecordId> origins = new HashMap<>();
+    Copier copier = new Copier();
     QuotaUse.forgetBeyond(from, folder);
     try {
       outbox.replaceFrom(
           from,
           (record, id) ->
               noteFiles(
-                  protector.protectCopy(hashes.hideIn(copyOf(record, id, origins)), roster),
+                  protector.protectCopy(hashes.hideIn(copier.copy(record, id)), roster),
                   id,
                   noted));
     } catch (IOException | RuntimeException e) {
@@ -219,18 +218,6 @@ public final class LateProtection {
       throw e;
     }
     attachments.forgetReplaced(outbox);
-  }
-
-  /** A record that is a copy already keeps its origin, so others must name it by that. */
-  private static FieldRecord copyOf(
-      FieldRecord record, RecordId id, Map<RecordId, RecordId> origins) {
-    RecordId origin = record.details().origin();
-    if (origin != null) {
-      origins.put(id, origin);
-    }
-    return record
-        .listing(record.supersedes().stream().map(old -> origins.getOrDefault(old, old)).toList())
-        .copyOf(id);
   }
 
   private FieldRecord noteFiles(FieldRecord copy, RecordId id, List<NotedRecords> noted) {

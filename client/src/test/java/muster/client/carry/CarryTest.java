@@ -126,6 +126,27 @@ class CarryTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatNoHubHadStaysSuperseded(boolean bySuccessor) throws IOException {
+    MemoryUnit atSavedEnd = depot.backup();
+    FieldRecord report =
+        FieldRecord.of("road", "R1", Op.SET, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
+    depot.append(null, List.of(report.copyOf(new RecordId(depot.log().entry().unit(), 0, Hash.ZERO))));
+    RecordId copy = depot.log().idAt(0);
+    depot.queue("{'kind':'note','key':'n','op':'log','value':1,'supersedes':['" + copy + "']}");
+
+    if (bySuccessor) {
+      succeed(depot, 0);
+    } else {
+      atSavedEnd.save(ADD.formatted(1));
+      writeAgain(depot, atSavedEnd);
+    }
+
+    assertThat(cluster.hub.view().answer(new Query.Values(Keys.all("road"), Page.FIRST)).results())
+        .isEmpty();
+  }
+
   @Test
   void aRetryOfARecordThatStandsIsLeftOutThoughOnlyAHubHasTheFirst() throws IOException {
     MemoryUnit restored = depot.backup();
