@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class DenialWatch implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration STORE_EVERY = Duration.ofMinutes(5);
-  private static final int FILE_VERSION = 1;
+  private static final int FILE_VERSION = 2;
 
   /** The questions of two of a unit's threads may come in either order. */
   private static final BinaryOperator<AskDenials> FURTHER =

@@ -47,8 +47,8 @@ class DenialTallyTwinTest {
         Holdings held = under(at.roster(), logs.holdings(at));
         IndexTest.catchUp(index, held);
         tally = logs.random.nextBoolean() ? tally : restarted(tally);
-        compare(finished(tally, held), index, held, false);
-        compare(finished(new DenialTally(), held), index, held, true);
+        compare(finished(tally, held), index, held);
+        compare(finished(new DenialTally(), held), index, held);
       }
     }
     assertThat(denied).isGreaterThan(1000);
@@ -84,10 +84,7 @@ class DenialTallyTwinTest {
     return tally;
   }
 
-  /**
-   * A tally that is not fresh has missed the targets that came after the record that lists them.
-   */
-  private void compare(DenialTally tally, Index index, Holdings held, boolean fresh) {
+  private void compare(DenialTally tally, Index index, Holdings held) {
     for (Entry entry : held.frontier().entries()) {
       if (entry.size() == 0 || held.roster().grants(entry.unit()) == null) {
         continue;
@@ -113,7 +110,7 @@ class DenialTallyTwinTest {
               index.read(
                   held.frontier(), held.roster(), source -> DeniedSupersedes.in(answer, source)));
       for (Report row : rows) {
-        if (fresh && row.status().stands()) {
+        if (row.status().stands()) {
           boolean listed = positions(told.supersedesDenied()).contains(row.id().position());
           assertThat(listed).isEqualTo(marked.containsKey(row.id()));
           supersedesDenied += listed ? 1 : 0;

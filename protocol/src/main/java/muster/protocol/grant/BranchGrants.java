@@ -1,7 +1,10 @@
 package muster.protocol.grant;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -22,6 +25,9 @@ final class BranchGrants {
 
   /** A grant that covers the branch's first {@code size} records. */
   private record Covering(WriteGrant grant, long size) {}
+
+  /** An id that the record at a position supersedes, and that this hub did not hold. */
+  record Awaited(long position, long bytes, RecordId id) {}
 
   private final Holdings held;
   private final Branch branch;
@@ -49,7 +55,7 @@ final class BranchGrants {
    * Reads on toward that size from what was judged before, which must be a shorter prefix of the
    * branch.
    */
-  Denials judgeMore(Denials before, long size) {
+  Denials judgeMore(Denials before, long size, Consumer<Awaited> awaited) {
     long position = before.log().size();
     long bytes = before.bytes();
     LogPositions denied = before.denied();
@@ -58,7 +64,7 @@ final class BranchGrants {
       bytes += QuotaCharge.of(branch.unit(), record);
       if (!isGranted(position, bytes, grant -> grant.allows(branch.unit(), record))) {
         denied = denied.plus(position);
-      } else if (!maySupersede(position, bytes, record.supersedes())) {
+      } else if (!maySupersede(position, bytes, record.supersedes(), awaited)) {
         supersedesDenied = supersedesDenied.plus(position);
       }
       position++;
@@ -76,12 +82,27 @@ final class BranchGrants {
     return false;
   }
 
-  private boolean maySupersede(long position, long bytes, List<RecordId> ids) {
+  /** Drops those that have come and may be superseded. It is true if one has come that may not. */
+  boolean findsDenied(Collection<Awaited> awaited) {
+    for (Iterator<Awaited> all = awaited.iterator(); all.hasNext(); ) {
+      Awaited one = all.next();
+      if (find(one.id) != null) {
+        if (!maySupersede(one.position, one.bytes, List.of(one.id), _ -> {})) {
+          return true;
+        }
+        all.remove();
+      }
+    }
+    return false;
+  }
+
+  private boolean maySupersede(long position, long bytes, List<RecordId> ids, Consumer<Awaited> awaited) {
     for (RecordId id : ids) {
       FieldRecord target = find(id);
       boolean own = id.unit() == branch.unit();
-      if (target != null
-          && !isGranted(
+      if (target == null) {
+        awaited.accept(new Awaited(position, bytes, id));
+      } else if (!isGranted(
               position,
               bytes,
               grant -> grant.allowsEnding(target.op(), target.kind(), target.key(), own))) {

@@ -12,6 +12,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.roster.Grants;
+import muster.protocol.grant.BranchGrants.Awaited;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Denials} of every limited unit at one hub. It reads each record of those units once,
- * and a unit's log again when its grants change. Only {@link #found} is thread-safe.
+ * and a unit's log again when its grants change, or when a record comes late that it was not granted to supersede. Only {@link #found} is thread-safe.
  */
 public final class DenialTally {
-  private record Judged(Hash rules, Denials denials) {}
+  /** A thief can list any number of ids that never come. */
+  private static final int MAX_AWAITED = 4_096;
+
+  private record Judged(Hash rules, Denials denials, List<Awaited> awaited) {}
 
   /** By unit, one for each branch. */
   private final Map<Long, List<Judged>> judged = new HashMap<>();
@@ -46,7 +50,14 @@ public final class DenialTally {
       unfinished.clear();
       unfinished.set(0, held.count());
     } else {
-      unfinished.or(held.changedSince(seen));
+      BitSet changed = held.changedSince(seen);
+      unfinished.or(changed);
+      judged.forEach((unit, branches) -> {
+        int ordinal = held.ordinalOf(unit);
+        if (ordinal >= 0 && !changed.isEmpty() && branches.stream().anyMatch(one -> !one.awaited.isEmpty())) {
+          unfinished.set(ordinal);
+        }
+      });
     }
     seen = held;
   }
@@ -79,12 +90,19 @@ public final class DenialTally {
     boolean more = false;
     for (Branch branch : held.branches(unit)) {
       BranchGrants judge = new BranchGrants(held, branch, grants);
-      Denials denials = known(branch, judge.rules());
-      if (denials.log().size() < branch.size()) {
-        denials = judge.judgeMore(denials, branch.size());
+      Judged before = known(branch, judge.rules());
+      Denials denials = before.denials;
+      List<Awaited> awaited = new ArrayList<>(before.awaited);
+      if (judge.findsDenied(awaited)) {
+        denials = Denials.ofEmptyLog(unit);
+        awaited.clear();
       }
+      if (denials.log().size() < branch.size()) {
+        denials = judge.judgeMore(denials, branch.size(), awaited::add);
+      }
+      awaited.subList(0, Math.max(0, awaited.size() - MAX_AWAITED)).clear();
       more |= denials.log().size() < branch.size();
-      now.add(new Judged(judge.rules(), denials));
+      now.add(new Judged(judge.rules(), denials, awaited));
     }
     judged.put(unit, now);
     // A count that fell during a second reading, and rose again, would raise a false alert.
@@ -101,7 +119,7 @@ public final class DenialTally {
     if (grants == null || branch == null) {
       return null;
     }
-    Denials denials = known(branch, new BranchGrants(held, branch, grants).rules());
+    Denials denials = known(branch, new BranchGrants(held, branch, grants).rules()).denials;
     return denials.log().size() < log.size() ? null : denials;
   }
 
@@ -117,7 +135,7 @@ public final class DenialTally {
     BranchGrants judge = new BranchGrants(held, branch, grants);
     Denials denials = Denials.ofEmptyLog(log.unit());
     while (denials.log().size() < log.size()) {
-      denials = judge.judgeMore(denials, log.size());
+      denials = judge.judgeMore(denials, log.size(), _ -> {});
     }
     return denials;
   }
@@ -127,16 +145,17 @@ public final class DenialTally {
     return judged.isEmpty();
   }
 
+  /** A branch that awaits a record is left out, so that the next run reads it again. */
   public void write(Encoder out) {
     out.list(
-        judged.values().stream().flatMap(List::stream).toList(),
+        judged.values().stream().flatMap(List::stream).filter(one -> one.awaited.isEmpty()).toList(),
         (one, to) -> one.denials.write(to.hash(one.rules)));
   }
 
   /** Takes up what an earlier run wrote. Whatever of it no longer holds is judged again. */
   public void resume(Decoder in) {
     for (Judged one :
-        in.list(Integer.MAX_VALUE, from -> new Judged(Hash.read(from), Denials.read(from)))) {
+        in.list(Integer.MAX_VALUE, from -> new Judged(Hash.read(from), Denials.read(from), List.of()))) {
       judged.computeIfAbsent(one.denials.log().unit(), _ -> new ArrayList<>()).add(one);
     }
     judged.forEach(this::publish);
@@ -150,12 +169,11 @@ public final class DenialTally {
         .ifPresentOrElse(most -> found.put(unit, most), () -> found.remove(unit));
   }
 
-  private Denials known(Branch branch, Hash rules) {
+  private Judged known(Branch branch, Hash rules) {
     return judged.getOrDefault(branch.unit(), List.of()).stream()
         .filter(one -> one.rules.equals(rules))
-        .map(Judged::denials)
-        .filter(denials -> branch.holds(denials.log().size(), denials.log().root()))
-        .max(Comparator.comparingLong(denials -> denials.log().size()))
-        .orElseGet(() -> Denials.ofEmptyLog(branch.unit()));
+        .filter(one -> branch.holds(one.denials.log().size(), one.denials.log().root()))
+        .max(Comparator.comparingLong(one -> one.denials.log().size()))
+        .orElseGet(() -> new Judged(rules, Denials.ofEmptyLog(branch.unit()), List.of()));
   }
 }
