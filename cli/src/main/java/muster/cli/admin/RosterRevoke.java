@@ -2,6 +2,7 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import muster.api.Names;
 import muster.cli.CommandFailure;
@@ -76,8 +77,8 @@ final class RosterRevoke extends SigningCommand {
                   Math.max(0, keep - LISTED_AROUND),
                   Math.min(keep, Long.MAX_VALUE - LISTED_AROUND) + LISTED_AROUND));
     }
-    UnitInfo successor = own.unitNamed(unit.name());
-    if (unit.cutOff() != null && successor != null && !successor.equals(unit)) {
+    UnitInfo successor = lastSuccessor(own, unit);
+    if (unit.cutOff() != null && successor != null) {
       CarriedSheets.requireWhole(
           records, keep, unit.cutOff().size(), ListedUnit.find(sources, own.cluster(), successor));
     }
@@ -87,6 +88,14 @@ final class RosterRevoke extends SigningCommand {
       notes.addAll(warnUnlessSaved(CutOffCopies.of(cutOff, sources, own)));
     }
     return new Draft(own, List.of(new RosterChange.Revoke(cutOff)), notes);
+  }
+
+  /** It may have been renamed since. */
+  private static @Nullable UnitInfo lastSuccessor(Roster roster, UnitInfo unit) {
+    return roster.units().stream()
+        .filter(later -> roster.predecessors(later.id()).contains(unit.id()))
+        .max(Comparator.comparingInt(later -> roster.predecessors(later.id()).size()))
+        .orElse(null);
   }
 
   private List<String> warnUnlessSaved(CutOffCopies copies) {

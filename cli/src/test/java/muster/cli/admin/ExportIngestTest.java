@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Copier;
 import muster.client.outbox.Outbox;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
@@ -332,6 +333,30 @@ class ExportIngestTest extends OnAFreshCluster {
   }
 
   @Test
+  void aCutOffIsNotLoweredPastRowsWithoutTheRecordsOfARenamedSuccessor() throws Exception {
+    site.start("h1");
+    Path ledger = Files.writeString(root.resolve("ledger.csv"), "item,n\nwater,5\n");
+    muster(
+            "import",
+            site.dir("u0"),
+            ledger,
+            "--kind=supply",
+            "--op=add",
+            "--key=item",
+            "--value=n",
+            "--wait=300s")
+        .exitedWith(0);
+    site.total("h0");
+    Path seen = root.resolve("seen");
+    muster("query", site.dir("h0"), "--unit=u0", "--fresh=60s", "-o", seen).exitedWith(0);
+    successor("new", 2);
+    site.sign("set", "u0", "--name=depot").exitedWith(0);
+
+    assertThat(site.sign("revoke", "u0@1", "--keep=0", "--seen", seen).exitedWith(2).err())
+        .contains("a later unit may have carried");
+  }
+
+  @Test
   void aRestoredUnitIsCarriedPastWhatItSkippedAndItsRetriesAreLeftOut() throws Exception {
     site.start("h1");
     site.add("u0", "60s", 1).exitedWith(0);
@@ -424,8 +449,7 @@ class ExportIngestTest extends OnAFreshCluster {
     try (Unit unit = Unit.open(successor);
         Outbox outbox = Outbox.open(old.disk(), old.self().id(), Long.MAX_VALUE)) {
       CarriedLog log = new CarriedLog(old.disk(), outbox, old.self().id(), 0, _ -> {});
-      unit.appendCarried(
-          unit.entry(), log.all().limit(1).map(CarriedLog.Original::copy).iterator());
+      unit.appendCarried(unit.entry(), log.all().limit(1).map(new Copier()::copy).iterator());
       assertThat(unit.flush(Duration.ofSeconds(60)).unsaved()).isZero();
     }
     if (writes) {

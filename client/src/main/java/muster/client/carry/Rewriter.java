@@ -108,9 +108,7 @@ public final class Rewriter {
     misleading.compareWith(saved);
 
     CarriedLog log = new CarriedLog(disk, old, savedEnd.unit(), from, notes);
-    return misleading
-        .spared(forked ? log.allWithRows() : log.all(), notes)
-        .map(new Copier()::copy);
+    return misleading.spared(forked ? log.allWithRows() : log.all(), notes).map(new Copier()::copy);
   }
 
   private static void require(@Nullable String obstacle, String lack) throws IOException {

@@ -132,7 +132,8 @@ class CarryTest {
     MemoryUnit atSavedEnd = depot.backup();
     FieldRecord report =
         FieldRecord.of("road", "R1", Op.SET, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
-    depot.append(null, List.of(report.copyOf(new RecordId(depot.log().entry().unit(), 0, Hash.ZERO))));
+    depot.append(
+        null, List.of(report.copyOf(new RecordId(depot.log().entry().unit(), 0, Hash.ZERO))));
     RecordId copy = depot.log().idAt(0);
     depot.queue("{'kind':'note','key':'n','op':'log','value':1,'supersedes':['" + copy + "']}");
 

@@ -96,16 +96,17 @@ final class BranchGrants {
     return false;
   }
 
-  private boolean maySupersede(long position, long bytes, List<RecordId> ids, Consumer<Awaited> awaited) {
+  private boolean maySupersede(
+      long position, long bytes, List<RecordId> ids, Consumer<Awaited> awaited) {
     for (RecordId id : ids) {
       FieldRecord target = find(id);
       boolean own = id.unit() == branch.unit();
       if (target == null) {
         awaited.accept(new Awaited(position, bytes, id));
       } else if (!isGranted(
-              position,
-              bytes,
-              grant -> grant.allowsEnding(target.op(), target.kind(), target.key(), own))) {
+          position,
+          bytes,
+          grant -> grant.allowsEnding(target.op(), target.kind(), target.key(), own))) {
         return false;
       }
     }

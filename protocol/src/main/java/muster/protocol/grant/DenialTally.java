@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Denials} of every limited unit at one hub. It reads each record of those units once,
- * and a unit's log again when its grants change, or when a record comes late that it was not granted to supersede. Only {@link #found} is thread-safe.
+ * and a unit's log again when its grants change, or when a record comes late that it was not
+ * granted to supersede. Only {@link #found} is thread-safe.
  */
 public final class DenialTally {
   /** A thief can list any number of ids that never come. */
@@ -54,7 +55,9 @@ public final class DenialTally {
       unfinished.or(changed);
       judged.forEach((unit, branches) -> {
         int ordinal = held.ordinalOf(unit);
-        if (ordinal >= 0 && !changed.isEmpty() && branches.stream().anyMatch(one -> !one.awaited.isEmpty())) {
+        if (ordinal >= 0
+            && !changed.isEmpty()
+            && branches.stream().anyMatch(one -> !one.awaited.isEmpty())) {
           unfinished.set(ordinal);
         }
       });
@@ -148,14 +151,19 @@ public final class DenialTally {
   /** A branch that awaits a record is left out, so that the next run reads it again. */
   public void write(Encoder out) {
     out.list(
-        judged.values().stream().flatMap(List::stream).filter(one -> one.awaited.isEmpty()).toList(),
+        judged.values().stream()
+            .flatMap(List::stream)
+            .filter(one -> one.awaited.isEmpty())
+            .toList(),
         (one, to) -> one.denials.write(to.hash(one.rules)));
   }
 
   /** Takes up what an earlier run wrote. Whatever of it no longer holds is judged again. */
   public void resume(Decoder in) {
     for (Judged one :
-        in.list(Integer.MAX_VALUE, from -> new Judged(Hash.read(from), Denials.read(from), List.of()))) {
+        in.list(
+            Integer.MAX_VALUE,
+            from -> new Judged(Hash.read(from), Denials.read(from), List.of()))) {
       judged.computeIfAbsent(one.denials.log().unit(), _ -> new ArrayList<>()).add(one);
     }
     judged.forEach(this::publish);
