@@ -22,4 +22,4 @@ Only the last version's rows and that list make a row certainly unchanged. A row
 **Tests.** `ImportedReportsTest.theNewerOfARowAndAReportWinsWhateverWasSkipped` plays 60 random stories, and failed before the fix. The two cases after it have the rows that cannot be told.
 
 **Cost.** A sheet record grows by about 90 bytes for each skipped row, up to 500. Past that, the next version is refused until the unlisted stale rows are mended.
-A protected kind lists none, and late encryption takes the list out. Release 0.4.0 passes over the new field.
+A protected kind lists [no hashes of values](protected-sheet-cannot-skip-twice.md), and late encryption takes the list out. Release 0.4.0 passes over the new field.

@@ -137,10 +137,8 @@ final class OlderRows implements Closeable {
     boolean isWithdrawn = asSaved && isWithdrawn(row);
     if ((isOlder || isWithdrawn || isOvertakenUnseen(row)) && treatment == Treatment.SKIP) {
       skipped++;
-      if (asSaved && !rows.hidesValues() && skippedRows.size() < SkippedRow.MOST_LISTED) {
-        skippedRows.add(
-            SkippedRow.of(
-                row, Math.min(rows.timeOf(row), unchanged.of(row).sinceMillis()), isWithdrawn));
+      if (asSaved && skippedRows.size() < SkippedRow.MOST_LISTED) {
+        list(row, isWithdrawn);
       }
     } else {
       taken.accept(row);
@@ -179,6 +177,17 @@ final class OlderRows implements Closeable {
   @Override
   public void close() throws IOException {
     reports.close();
+  }
+
+  private void list(TableRow row, boolean isWithdrawn) {
+    UnchangedRows.Age age = unchanged.of(row);
+    SkippedRow left =
+        SkippedRow.of(row, Math.min(rows.timeOf(row), age.sinceMillis()), isWithdrawn);
+    if (!rows.hidesValues()) {
+      skippedRows.add(left);
+    } else if (age.certain() && age.sinceMillis() == left.sinceMillis()) {
+      skippedRows.add(left.withoutHash());
+    }
   }
 
   /** Whether the unit has reported otherwise since the file came to have this row. */

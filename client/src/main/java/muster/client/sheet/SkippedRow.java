@@ -15,8 +15,18 @@ import muster.proof.crypto.Hash;
 record SkippedRow(long key, long cells, long sinceMillis, boolean withdrawn) {
   static final int MOST_LISTED = 500;
 
+  /**
+   * For the cells of a protected row, whose hash would confirm a guess. They are those of the key's
+   * row that was written at {@code sinceMillis}.
+   */
+  static final long AS_WRITTEN = 0;
+
   static SkippedRow of(TableRow row, long sinceMillis, boolean withdrawn) {
     return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis, withdrawn);
+  }
+
+  SkippedRow withoutHash() {
+    return new SkippedRow(key, AS_WRITTEN, sinceMillis, withdrawn);
   }
 
   static long keyOf(TableRow row) {

@@ -143,7 +143,8 @@ final class UnchangedRows implements Closeable {
     }
     // A row that the last version left out, and does not list, is in an older one or in none.
     boolean leftSomeOut = last.about().leftOut() > skipped.size();
-    if (hub != null && (unseen[0] > 0 || leftSomeOut)) {
+    if (hub != null
+        && (unseen[0] > 0 || leftSomeOut || (lacksReasonsToSkip && rows.hidesValues()))) {
       hub.visitHistory(Keys.all(request.kind), report -> take.accept(report.toRecord()));
     }
     if (request.op == Op.SET && (leftSomeOut || (hub == null && unseen[0] > 0 && !confirms))) {
@@ -177,7 +178,7 @@ final class UnchangedRows implements Closeable {
   /** Whether the last version is known to have left out this very row. */
   boolean wasSkipped(TableRow row) {
     SkippedRow left = skippedAs(row);
-    return left != null && left.cells() == CheckedRows.fingerprintOf(row);
+    return left != null && of(row).equals(new Age(left.sinceMillis(), true));
   }
 
   /** No row has been in the file for longer than since this. */
@@ -192,8 +193,9 @@ final class UnchangedRows implements Closeable {
     }
     SkippedRow left = skippedAs(row);
     if (left != null) {
-      return left.cells() == CheckedRows.fingerprintOf(row)
-          ? new Age(left.sinceMillis(), true)
+      Long cells = cellsOf(left, row.key());
+      return cells == null || cells == CheckedRows.fingerprintOf(row)
+          ? new Age(left.sinceMillis(), cells != null)
           : Age.NEW;
     }
     if (earlier == null || !earlier.key().equals(row.key())) {
@@ -214,13 +216,26 @@ final class UnchangedRows implements Closeable {
   boolean isWithdrawn(TableRow row) {
     SkippedRow left = skippedAs(row);
     return (left != null && left.withdrawn())
-        ? left.cells() == CheckedRows.fingerprintOf(row)
+        ? !of(row).equals(Age.NEW)
         : withdrawn.hasSince(row.key(), of(row).sinceMillis());
   }
 
   @Override
   public void close() throws IOException {
     sorted.close();
+  }
+
+  /** Null if they are those of a written row that cannot be read. */
+  private @Nullable Long cellsOf(SkippedRow left, String key) {
+    if (left.cells() != SkippedRow.AS_WRITTEN) {
+      return left.cells();
+    }
+    return earlier != null
+            && earlier.key().equals(key)
+            && earlier.timeMillis() == left.sinceMillis()
+            && !earlier.has(UNREADABLE)
+        ? earlier.cells()
+        : null;
   }
 
   private @Nullable SkippedRow skippedAs(TableRow row) {

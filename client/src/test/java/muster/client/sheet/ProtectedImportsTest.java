@@ -161,6 +161,21 @@ class ProtectedImportsTest extends OnAnImportSite {
   }
 
   @Test
+  void aStaleRowIsSkippedAgainAndAgainWithNoHashOfItsValue() throws IOException {
+    protect();
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    u0.report("R12", "closed");
+    for (String state : List.of("slow", "mud", "dry")) {
+      assertThat(u0.load("R12,open~R13," + state, "set --sheet roads --older skip").skipped())
+          .isEqualTo(1);
+      assertThat(Description.of(u0.log.getLast()).skipped())
+          .extracting(SkippedRow::cells)
+          .containsExactly(SkippedRow.AS_WRITTEN);
+    }
+    assertThat(u0.load("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
+  }
+
+  @Test
   void aChangedRowReplacesALaterReportUnasked() throws IOException {
     protect();
     u0.load("R12,slow", "set --sheet roads");
