@@ -18,9 +18,9 @@ export const together = (grants) =>
 
 /** What a record uses up of a quota. */
 export function chargeFor({ quotaBytes, origin, id, protection, attachments, value }, version) {
-  if (version === 1 || !origin) return quotaBytes;
+  if (version === 1 || origin?.unit !== id.unit) return quotaBytes;
   const ofEncryption = protection ? 384 + 96 * (attachments?.count ?? 0) + Math.min(value.length, protection.length) : 0;
-  return Math.max(16, quotaBytes - (origin.unit === id.unit ? 50 : 0) - ofEncryption);
+  return Math.max(16, quotaBytes - 50 - ofEncryption);
 }
 
 /** But for the quota. */

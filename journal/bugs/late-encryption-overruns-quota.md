@@ -1,5 +1,7 @@
 # Late encryption overruns a quota
 
+Status: fixed in part
+
 **Found by** a tester, with the script `late-encryption-overruns-quota`. It came with [late protection](../protecting-late.md), and release 0.4.0 does not have it.
 
 **How it shows.** A backlog filled about half of a unit's quota, and began with a record of a kind that was then protected. Hubs denied its last 327 records, among them a road closure. `flush` said so, and exited with 1.
@@ -20,6 +22,6 @@
 
 **Cost.** A thief who marks records as such copies has up to about 430 bytes of each for 16. A quota never kept those off the disks. A reader of 0.4.0 still sees the backlog's end as denied.
 
-**Carried records.** The first fix missed a record that was carried from another unit and then encrypted late. It keeps that unit's origin, so it paid for its encryption after it had been admitted.
-Hubs cannot tell it from one that `carry` encrypted, so encryption is now free for every copy. The transcript `a copy of another unit's record pays nothing for its encryption` shows it.
-A reader of 0.4.0 charges those copies in full too.
+**What is left.** A record that was carried from another unit and is then encrypted late keeps that origin, and pays for its encryption after it was admitted.
+`flush` reports the denials, and a higher quota makes the records count. `AwayUnitTest.soDoesWhatItCarriedFromAnotherUnit` is expected to fail.
+Making encryption free for every copy [was tried and undone](old-quota-count-rejects-honest-denial.md). A fix needs a mark on the record that 0.4.0 never wrote.

@@ -43,6 +43,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.roster.WriteGrant;
 import muster.proof.merge.Retries;
 import muster.proof.roster.Roster;
 import org.junit.jupiter.api.BeforeEach;
@@ -667,6 +668,32 @@ class AwayUnitTest extends OnAFreshCluster {
 
     assertThat(site.total("h1")).isEqualTo(101);
     flushed.exitedWith(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-encryption-overruns-quota.md",
+      withExceptions = AssertionError.class)
+  void soDoesWhatItCarriedFromAnotherUnit() throws IOException {
+    long other = UnitFolder.read(site.dir("u1"), UnitOptions.defaults()).self().id();
+    List<FieldRecord> carried = new ArrayList<>();
+    for (int position = 0; position < 15; position++) {
+      FieldRecord original = record(REPORT.replace("r1", "r" + position));
+      RecordId origin = new RecordId(other, position, original.leafHash());
+      carried.add(original.with(Details.NONE.withOrigin(origin)));
+    }
+    long quotaBytes = carried.stream().mapToLong(WriteGrant::bytesOf).sum() + 200;
+    site.sign("set", "u0", "--quota=" + quotaBytes, "--keep=0").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--erasable");
+    try (Unit unit = away()) {
+      unit.append(carried);
+      unit.append(record(WATER.formatted(1)));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s");
+
+    assertThat(site.total("h1")).isEqualTo(2);
   }
 
   @Test

@@ -22,11 +22,10 @@ public final class QuotaCharge {
   public static long of(long writer, FieldRecord record) {
     Details details = record.details();
     RecordId origin = details.origin();
-    if (origin == null) {
+    if (origin == null || origin.unit() != writer) {
       return WriteGrant.bytesOf(record);
     }
-    // A record that was carried from another unit had its origin when it was admitted.
-    long freeBytes = origin.unit() == writer ? ORIGIN_BYTES : 0;
+    long freeBytes = ORIGIN_BYTES;
     RecordProtection protection = details.protection();
     if (protection != null) {
       freeBytes += ENCRYPTION_BYTES + (long) ENCRYPTED_FILE_BYTES * details.attachments().size();
