@@ -163,7 +163,7 @@ public final class Cancellation {
   /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
   static boolean isAmong(Answer listed) {
     return listed.results().stream()
-        .map(row -> row instanceof Result.Doubt doubt ? doubt.subject() : row)
+        .map(Cancellation::subjectOf)
         .anyMatch(row ->
             row instanceof Report entry
                 && entry.status().stands()
@@ -344,6 +344,10 @@ public final class Cancellation {
             .map(UnitInfo::id)
             .filter(unit -> unit == writer || roster.predecessors(unit).contains(writer))
             .toList();
+    boolean wasRestored =
+        decision.status() == Report.Status.REPEAT
+            || holders.stream()
+                .anyMatch(unit -> read.proof().frontier().entriesOf(unit).size() > 1);
     List<Report> takes = new ArrayList<>();
     for (String text : Objects.requireNonNull(parsed(decision)).take()) {
       Keys keys = Take.parse(text).item().keys();
@@ -355,22 +359,41 @@ public final class Cancellation {
               row -> takes.add((Report) row));
         }
       }
-      // Only a history lists one that is denied or excluded, or that a restored unit made under a
-      // spelling whose decision is a repeat.
       boolean noneStands = takes.size() == before;
-      read.visit(
-          Question.historyOf(keys.kind(), keys.text()).where(SUBTRACTIONS),
-          row -> {
-            if (row instanceof Report take
-                && subtracts.test(take.nameOrRequestId())
-                && (take.status().stands()
-                    ? holders.contains(take.id().unit())
-                    : noneStands && take.id().unit() == writer)) {
-              takes.add(take);
-            }
-          });
+      Predicate<Report> isMissed =
+          take ->
+              keys.contains(take.series())
+                  && subtracts.test(take.nameOrRequestId())
+                  && (take.status().stands()
+                      ? holders.contains(take.id().unit())
+                      : noneStands && take.id().unit() == writer)
+                  && !takes.contains(take);
+      // Only a history lists one that is denied or excluded, or that a restored unit made under a
+      // spelling whose decision is a repeat. It grows with the sum, so it needs a sign of those.
+      Question doubts = Question.of(new Question.DoubtsOn(keys.kind(), keys.text()));
+      if (noneStands || wasRestored || !reports(read, doubts, isMissed).isEmpty()) {
+        Question history = Question.historyOf(keys.kind(), keys.text()).where(SUBTRACTIONS);
+        takes.addAll(reports(read, history, isMissed));
+      }
     }
     return takes.stream().distinct().toList();
+  }
+
+  private static List<Report> reports(CheckedRead read, Question question, Predicate<Report> wanted)
+      throws IOException {
+    List<Report> found = new ArrayList<>();
+    read.visit(
+        question,
+        row -> {
+          if (subjectOf(row) instanceof Report report && wanted.test(report)) {
+            found.add(report);
+          }
+        });
+    return found;
+  }
+
+  private static Result subjectOf(Result row) {
+    return row instanceof Result.Doubt doubt ? doubt.subject() : row;
   }
 
   /** Throws unless these are records of the ref and of one unit. The outbox vouches for its own. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CancellationTest {
   private static final Keys WATER = Keys.one("supply", "water");
@@ -193,6 +196,77 @@ class CancellationTest {
         }
       }
     }
+  }
+
+  @Test
+  void alsoForAnotherAmountAfterItHasMovedUpItsLog() throws IOException {
+    takeTwiceOnOneBranch(12);
+
+    depot.cancel("Truck-2");
+
+    requireSums(400, 493);
+  }
+
+  @Test
+  void forTheSameAmountTheSumIsThenInDoubtUntilASecondCancellation() throws IOException {
+    takeTwiceOnOneBranch(10);
+
+    depot.cancel("Truck-2");
+    depot.flush();
+    assertThat(cluster.hub.view().doubts(WATER)).containsExactly(Cause.ENTERED_TWICE);
+
+    depot.cancel("Truck-2");
+    requireSums(400, 493);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/respelt-take-after-restore-cannot-be-cancelled.md",
+      withExceptions = AssertionError.class)
+  void oneCancellationIsEnoughThere() throws IOException {
+    takeTwiceOnOneBranch(10);
+
+    depot.cancel("Truck-2");
+
+    requireSums(400, 493);
+  }
+
+  @Test
+  void itIsUnderTheLaterSpelling() throws IOException {
+    takeTwiceOnOneBranch(10);
+
+    depot.cancel("truck-2");
+
+    requireSums(400, 493);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"T2", "Truck-2"})
+  void anOrdinaryCancellationReadsNoOtherTakeOfTheSum(String ref) throws IOException {
+    desk.takes(ref, WATER, 10);
+    desk.flush();
+    List<String> listed = new ArrayList<>();
+    cluster.hub.lie((_, answer) -> {
+      answer.results().stream()
+          .filter(row -> row instanceof Report && row.series().kind().equals(WATER.kind()))
+          .forEach(row -> listed.add(((Report) row).content().valueText()));
+      return answer;
+    });
+
+    depot.cancel(ref);
+
+    assertThat(listed).containsOnly("-10");
+    requireSums(400, 493);
+  }
+
+  private void takeTwiceOnOneBranch(int again) throws IOException {
+    MemoryUnit unit = cluster.enrol("unit");
+    MemoryUnit restored = unit.backup();
+    unit.takes("Truck-2", WATER, 10);
+    unit.flush();
+    restored.flush();
+    overrideWithNoHub(restored, "truck-2", "supply:water=" + again);
+    restored.flush();
   }
 
   private static void overrideWithNoHub(MemoryUnit unit, String ref, String take)
