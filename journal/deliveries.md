@@ -6,7 +6,7 @@ Each looked one step or eight steps from one record, so [one more edit](bugs/twi
 Version 2 of [the queries](../docs/queries.md#deliveries) now groups a sum's adds into deliveries, by supersession and by equal names and amounts, at any distance. Two rules replace the three:
 
 - A 0 under a mended number gives way only to another delivery.
-- An amount is in doubt while some unit's last word on its delivery has only other names.
+- An amount is in doubt while some writer's last word on its delivery has only other names.
 
 | Idea | Result |
 |---|---|

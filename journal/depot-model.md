@@ -44,3 +44,5 @@ Of 20,000 hostile days from seed 100,000, none had a sum that was wrong with no 
 
 From seed 200,000, with [pending records](pending-records.md) in the rules, 19,999 of 20,000 hostile days passed. The other has [a wrong sum](bugs/stale-ledger-outlasts-later-import.md). All of 20,000 clean days passed.
 The model has no grants and no lying hub, and that run came before the ids of takes were folded.
+
+With that sum mended, and the first rule on [deliveries](deliveries.md), 4,000 hostile days from seed 300,000 and 3,000 clean days from seed 400,000 all passed. That is short of the 20,000 of each that were wanted.

@@ -2,7 +2,7 @@
 import { groupBy } from './order.mjs';
 
 const isNamedAdd = ({ op, name }) => op === 'add' && name;
-const unitOf = ({ origin, id }) => (origin ?? id).unit;
+const writerOf = ({ origin, id, writer }) => `${(origin ?? id).unit} ${writer ?? ''}`;
 const positionOf = ({ origin, id }) => (origin ?? id).position;
 const successorsOf = (add) => (add.op === 'add' && add.status === 'void' ? add.superseders.filter((by) => isNamedAdd(by) && by.series === add.series) : []);
 
@@ -15,21 +15,30 @@ export function deliveriesOf({ standing }) {
     path.slice(0, -1).forEach((node) => parents.set(node, path.at(-1)));
     return path.at(-1);
   };
-  standing.forEach((add) => successorsOf(add).forEach((by) => rootOf(by) !== rootOf(add) && parents.set(rootOf(by), rootOf(add))));
+  const join = (add, other) => rootOf(other) !== rootOf(add) && parents.set(rootOf(other), rootOf(add));
+  standing.forEach((add) => successorsOf(add).forEach((by) => join(add, by)));
+  for (const all of groupBy(standing, ({ reading, formVersion }) => reading && formVersion).values()) {
+    if (all.some(({ reading }) => reading !== all[0].reading)) all.forEach((add) => join(all[0], add));
+  }
   return rootOf;
 }
 
 export function disputedDeliveries({ series, sum }) {
   const deliveryOf = deliveriesOf(series);
   const forwarding = new Set(series.standing.flatMap((add) => {
-    const renamers = new Set(successorsOf(add).filter(({ amount, name }) => amount !== 0n && name !== add.name).map(unitOf));
-    return successorsOf(add).filter((by) => by.amount === 0n && renamers.has(unitOf(by)));
+    const renamers = new Set(successorsOf(add).filter(({ amount, name }) => amount !== 0n && name !== add.name).map(writerOf));
+    return successorsOf(add).filter((by) => by.amount === 0n && renamers.has(writerOf(by)));
   }));
   const amounts = groupBy(series.standing.filter((add) => isNamedAdd(add) && add.amount !== 0n), deliveryOf);
   const isOutdated = (add) =>
-    add.amount === 0n && amounts.get(deliveryOf(add))?.some((other) => unitOf(other) === unitOf(add) && positionOf(other) > positionOf(add));
+    add.amount === 0n && amounts.get(deliveryOf(add))?.some((other) => writerOf(other) === writerOf(add) && positionOf(other) > positionOf(add));
   const telling = groupBy(series.standing.filter((add) => isNamedAdd(add) && (add.status === 'counted' || add.namesake) && !forwarding.has(add) && !isOutdated(add)), deliveryOf);
-  const units = (adds) => new Set(adds.map(unitOf)).size;
-  const isDisputed = (add, all = telling.get(deliveryOf(add))) => units(all.filter(({ name }) => name === add.name)) < units(all);
+  const writers = (adds) => new Set(adds.map(writerOf)).size;
+  const isDisputed = (add) => {
+    const told = telling.get(deliveryOf(add));
+    const standsByItself = told.some(({ name, amount, supersedes, reading }) => name === add.name && amount === add.amount && supersedes.length === 0 && !reading);
+    const all = told.filter(({ amount }) => amount !== 0n || !standsByItself);
+    return writers(all.filter(({ name }) => name === add.name)) < writers(all);
+  };
   return sum.added.filter((add) => add.name && add.amount !== 0n && isDisputed(add));
 }

@@ -4,7 +4,6 @@ import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { deliveriesOf, disputedDeliveries } from './deliveries.mjs';
 import { cancelOut } from './earlier.mjs';
 import { foldName, looksLike } from './fold.mjs';
-import { readTwice } from './forms.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { isByAnotherFact, seriesName, unended } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
@@ -299,7 +298,7 @@ const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', either(enteredTwice, speltOtherwise, readTwice, fromVersion2(disputedDeliveries))],
+  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(disputedDeliveries))],
   ['rival_versions', rivalVersions],
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],

@@ -2,7 +2,6 @@ package muster.hub.index;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -14,30 +13,33 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import muster.proof.merge.FormLine;
 import muster.proof.merge.Report.Status;
 
 /** The standing adds of a sum that are versions of one delivery, under any name. */
 final class DeliveryVersions {
   private record FirstOf(RecordAddress add) {}
 
+  private record Namesakes(FactLabel name) {}
+
+  private record Dispute(AddsAfterCount onTop, RecordAddress first) {}
+
   private final Verdicts verdicts;
   private final Map<RecordAddress, Posting> adds = new HashMap<>();
   private final Deque<Posting> unvisited = new ArrayDeque<>();
 
-  /** The standing adds of each name that has come up, less the amounts that have. */
-  private final Map<String, Map<BigInteger, List<Posting>>> namesakes = new HashMap<>();
+  /** The lists of twins and of readings that have been taken whole. */
+  private final Set<List<Posting>> taken = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** The adds of 0 whose unit has given the amount another name in this sum. */
+  /** The adds of 0 whose writer has given the amount another name in this sum. */
   private final Set<RecordAddress> forwarding = new HashSet<>();
 
-  DeliveryVersions(Posting add, Verdicts verdicts) {
+  private DeliveryVersions(Posting add, Verdicts verdicts) {
     this.verdicts = verdicts;
     take(add);
     while (!unvisited.isEmpty()) {
@@ -49,17 +51,26 @@ final class DeliveryVersions {
   static RecordAddress firstOf(Posting add, Verdicts verdicts) {
     List<RecordAddress> all = new ArrayList<>();
     FirstOf asked = new FirstOf(add.address());
-    Optional<RecordAddress> first =
+    RecordAddress first =
         verdicts
             .tracer()
-            .remembering(
+            .keeping(
                 asked,
                 own -> {
                   all.addAll(new DeliveryVersions(add, own).adds.keySet());
-                  return Optional.of(Collections.min(all, own.source().idOrder()));
+                  return Collections.min(all, own.source().idOrder());
                 });
-    verdicts.tracer().rememberAlike(asked, all.stream().map(FirstOf::new).toList());
-    return first.orElseThrow();
+    verdicts.tracer().keepAlike(asked, all.stream().map(FirstOf::new).toList());
+    return first;
+  }
+
+  /** The added records of its delivery, of which some writer still tells but not by their names. */
+  static List<RecordAddress> disputedWith(Posting add, AddsAfterCount onTop, Verdicts verdicts) {
+    return verdicts
+        .tracer()
+        .keeping(
+            new Dispute(onTop, firstOf(add, verdicts)),
+            own -> new DeliveryVersions(add, own).disputed(onTop));
   }
 
   /** The named adds of its sum that supersede it, if it is void. */
@@ -73,64 +84,79 @@ final class DeliveryVersions {
         .toList();
   }
 
-  /** The added records whose name is not that by which some unit still tells of the delivery. */
-  List<RecordAddress> disputed(AddsAfterCount onTop) {
-    Map<Long, Long> lastAmounts =
+  private List<RecordAddress> disputed(AddsAfterCount onTop) {
+    Map<String, Long> lastAmounts =
         adds.values().stream()
             .filter(one -> one.has(Trait.NAMED) && !one.has(Trait.ZERO))
-            .collect(toMap(this::unitOf, this::positionOf, Math::max));
+            .collect(toMap(this::writerOf, this::positionOf, Math::max));
     List<Posting> live =
         adds.values().stream()
             .filter(one -> !forwarding.contains(one.address()))
             .filter(one ->
                 !one.has(Trait.ZERO)
-                    || positionOf(one) >= lastAmounts.getOrDefault(unitOf(one), 0L))
+                    || positionOf(one) >= lastAmounts.getOrDefault(writerOf(one), 0L))
             .filter(one -> verdicts.statusByItself(one) == Status.COUNTED)
             .toList();
-    Map<String, Set<Long>> tellers =
-        live.stream().collect(groupingBy(verdicts::nameOf, mapping(this::unitOf, toSet())));
-    long units = live.stream().map(this::unitOf).distinct().count();
-    return live.stream()
-        .filter(one -> tellers.getOrDefault(verdicts.nameOf(one), Set.of()).size() < units)
-        .filter(one -> !one.has(Trait.ZERO) && onTop.includes(one, verdicts))
+    List<Posting> amounts = live.stream().filter(one -> !one.has(Trait.ZERO)).toList();
+    Set<String> entered =
+        amounts.stream()
+            .filter(one -> verdicts.source().read(one.address()).supersedes().isEmpty())
+            .filter(one -> !FormLine.isReading(verdicts.source().read(one.address())))
+            .map(this::loadOf)
+            .collect(toSet());
+    Predicate<Posting> byAmounts = disputedBy(amounts);
+    Predicate<Posting> byAny = disputedBy(live);
+    return amounts.stream()
+        .filter(one -> (entered.contains(loadOf(one)) ? byAmounts : byAny).test(one))
+        .filter(one -> onTop.includes(one, verdicts))
         .map(Posting::address)
         .toList();
+  }
+
+  private Predicate<Posting> disputedBy(List<Posting> telling) {
+    Map<String, Set<String>> tellers =
+        telling.stream().collect(groupingBy(verdicts::nameOf, mapping(this::writerOf, toSet())));
+    long all = telling.stream().map(this::writerOf).distinct().count();
+    return one -> tellers.getOrDefault(verdicts.nameOf(one), Set.of()).size() < all;
   }
 
   private void visit(Posting add) {
     String name = verdicts.nameOf(add);
     List<Posting> successors = successorsOf(add, verdicts);
     successors.forEach(this::take);
-    Set<Long> renamers =
+    Set<String> renamers =
         successors.stream()
             .filter(by -> !by.has(Trait.ZERO) && !verdicts.nameOf(by).equals(name))
-            .map(this::unitOf)
+            .map(this::writerOf)
             .collect(toSet());
     successors.stream()
-        .filter(by -> by.has(Trait.ZERO) && renamers.contains(unitOf(by)))
+        .filter(by -> by.has(Trait.ZERO) && renamers.contains(writerOf(by)))
         .forEach(by -> forwarding.add(by.address()));
     if (name.isEmpty()) {
       return;
     }
     List<Posting> earlier = new ArrayList<>();
-    var _ = FactsAtCount.supersedesAny(add, verdicts, visitingAll(earlier::add));
+    var _ = FactsAtCount.supersedesAny(add, verdicts, LinkResolver.visitingAll(earlier::add));
     earlier.stream().filter(one -> verdicts.statusByItself(one) == Status.VOID).forEach(this::take);
+    takeAll(FormReader.readTwiceWith(add, verdicts));
     if (!add.has(Trait.ZERO)) {
-      List<Posting> twins =
-          namesakes.computeIfAbsent(name, _ -> byAmount(add.series(), name)).remove(add.amount());
-      Objects.requireNonNullElse(twins, List.<Posting>of()).forEach(this::take);
+      takeAll(byAmount(add.series(), name).getOrDefault(add.amount(), List.of()));
     }
   }
 
   private Map<BigInteger, List<Posting>> byAmount(byte[] series, String name) {
-    List<Posting> all = new ArrayList<>();
-    var _ =
-        verdicts
-            .tracer()
-            .anyWith(series, FactLabel.ofName(series, name), false, visitingAll(all::add));
-    return all.stream()
-        .filter(verdicts::stands)
-        .collect(groupingBy(Posting::amount, HashMap::new, toList()));
+    FactLabel label = FactLabel.ofName(series, name);
+    return verdicts
+        .tracer()
+        .keeping(
+            new Namesakes(label),
+            own -> own.standingWith(series, label).stream().collect(groupingBy(Posting::amount)));
+  }
+
+  private void takeAll(List<Posting> some) {
+    if (taken.add(some)) {
+      some.forEach(this::take);
+    }
   }
 
   private void take(Posting add) {
@@ -139,19 +165,15 @@ final class DeliveryVersions {
     }
   }
 
-  private long unitOf(Posting add) {
-    return verdicts.identityOf(add).unit();
+  private String writerOf(Posting add) {
+    return FormLine.writerOf(verdicts.identityOf(add), verdicts.source().read(add.address()));
+  }
+
+  private String loadOf(Posting add) {
+    return add.amount() + " " + verdicts.nameOf(add);
   }
 
   private long positionOf(Posting add) {
     return verdicts.identityOf(add).position();
-  }
-
-  /** A test that nothing passes, so a search shows it every record. */
-  private static Predicate<Posting> visitingAll(Consumer<Posting> visitor) {
-    return one -> {
-      visitor.accept(one);
-      return false;
-    };
   }
 }

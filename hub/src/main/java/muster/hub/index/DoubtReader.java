@@ -201,15 +201,22 @@ final class DoubtReader {
   }
 
   private void findDisputedDeliveries(AddsAfterCount onTop) {
-    var renamed = new SumRecordDoubts.Renamed(onTop, source.relations().hasOrigins(series.key()));
+    noteDisputed(
+        new SumRecordDoubts.Renamed(onTop, source.relations().hasOrigins(series.key())), onTop);
+    if (isPossible(Cause.ENTERED_TWICE)) {
+      noteDisputed(new SumRecordDoubts.ReadTwice(onTop), onTop);
+    }
+  }
+
+  private void noteDisputed(Selection versions, AddsAfterCount onTop) {
     selector
-        .first(renamed, Slot.of(null), Integer.MAX_VALUE)
+        .first(versions, Slot.of(null), Integer.MAX_VALUE)
         .addresses()
         .map(add -> DeliveryVersions.firstOf(source.postingAt(add), source.verdicts()))
         .distinct()
         .flatMap(first ->
-            new DeliveryVersions(source.postingAt(first), source.verdicts())
-                .disputed(onTop).stream())
+            DeliveryVersions.disputedWith(source.postingAt(first), onTop, source.verdicts())
+                .stream())
         .forEach(one -> note(Cause.ENTERED_TWICE, one));
   }
 

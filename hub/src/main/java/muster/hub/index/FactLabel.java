@@ -41,9 +41,9 @@ record FactLabel(Bytes bytes) {
     return of(start(series, REF).text(taken.ref()));
   }
 
-  /** That of the old and new readings of a phone's form. */
+  /** That of the old and new readings of one version of a phone's form. */
   static FactLabel ofForm(byte[] series, FormLine reading) {
-    return of(start(series, FORM).text(reading.form()));
+    return of(start(series, FORM).text(reading.version()));
   }
 
   static FactLabel ofLine(byte[] series, FormLine reading) {

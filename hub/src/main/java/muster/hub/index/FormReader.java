@@ -1,20 +1,18 @@
 package muster.hub.index;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import muster.proof.merge.FormLine;
 import muster.proof.merge.QueryVersion;
-import muster.proof.merge.Report.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the {@link FormLine}s of a sum that gateways of two releases named differently. */
 final class FormReader {
   private enum Search {
     NEW_READING,
-    COVERED_OLD_READING,
-    LATER_NAMESAKE,
-    OTHER_SORT
+    COVERED_OLD_READING
   }
 
   /** {@code terms} has whatever else the search depends on. */
@@ -48,42 +46,27 @@ final class FormReader {
                 isReadAgain(other, own) && !own.isSpareCopy(other) && covers.has(other, own));
   }
 
-  /** Whether another unit's reading of the other sort is live beside it. */
-  static boolean isReadTwice(Posting add, Verdicts verdicts) {
-    record Reader(boolean old, long unit) {}
-    FormLine line = unpairedLineOf(add, verdicts);
-    if (line == null) {
-      return false;
-    }
-    Reader reader = new Reader(line.old(), verdicts.identityOf(add).unit());
-    return anyStanding(
-        add,
-        new Asked(Search.OTHER_SORT, FactLabel.ofForm(add.series(), line), reader),
-        verdicts,
-        (other, own) ->
-            Stream.ofNullable(unpairedLineOf(other, own))
-                .anyMatch(its ->
-                    its.old() != reader.old()
-                        && own.identityOf(other).unit() != reader.unit()
-                        && own.statusByItself(other) == Status.COUNTED));
-  }
-
-  /** Null unless it is a new reading, or an old one under a name that no later gateway gave. */
-  private static @Nullable FormLine unpairedLineOf(Posting add, Verdicts verdicts) {
+  /** The standing readings of its version, if it is one and they are of both sorts. */
+  static List<Posting> readTwiceWith(Posting add, Verdicts verdicts) {
     FormLine line = flaggedLineOf(add, verdicts);
-    if (line == null || !line.isOldReading()) {
-      return line != null && line.isNewReading() ? line : null;
+    if (line == null || !line.isReading()) {
+      return List.of();
     }
-    FactLabel name = FactLabel.ofName(add.series(), verdicts.nameOf(add));
-    boolean paired =
-        anyStanding(
-            add,
-            new Asked(Search.LATER_NAMESAKE, name, line.form()),
-            verdicts,
-            (other, own) ->
-                Stream.ofNullable(flaggedLineOf(other, own))
-                    .anyMatch(its -> !its.old() && its.form().equals(line.form())));
-    return paired ? null : line;
+    FactLabel version = FactLabel.ofForm(add.series(), line);
+    return verdicts
+        .tracer()
+        .keeping(
+            version,
+            own -> {
+              List<Posting> all = own.standingWith(add.series(), version);
+              long sorts =
+                  all.stream()
+                      .flatMap(one -> Stream.ofNullable(flaggedLineOf(one, own)))
+                      .map(FormLine::old)
+                      .distinct()
+                      .count();
+              return sorts > 1 ? all : List.of();
+            });
   }
 
   /** One that is not flagged has nothing to be paired with. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class LinkResolver {
   /** What was found for a key earlier in the read, and what that rests on. */
   record Finding(Optional<RecordAddress> found, Dependencies.Frozen dependencies) {}
+
+  record Kept(Object found, Dependencies.Frozen dependencies) {}
 
   /** What grants ask of a record that may be superseded. */
   record Target(Bytes series, Op op, long writer, boolean pending) {}
@@ -76,12 +79,37 @@ final class LinkResolver {
     return finding.found();
   }
 
-  /** Has what {@link #remembering} has just found for a key stand for others too. */
-  void rememberAlike(Object key, List<?> others) {
-    Finding finding = source.findings().get(key);
-    if (finding != null) {
-      others.forEach(other -> source.findings().get(other, () -> finding));
+  /**
+   * The same for a search so large that it must never be made twice. Its result stays until the
+   * read ends.
+   */
+  @SuppressWarnings("unchecked") // Each sort of key has one sort of result.
+  <T> T keeping(Object key, Function<Verdicts, T> search) {
+    Kept kept = source.kept().get(key);
+    if (kept == null) {
+      Dependencies own = new Dependencies();
+      T found = search.apply(new Verdicts(source, scope, own));
+      kept = new Kept(found, own.at(scope));
+      source.kept().put(key, kept);
     }
+    if (dependencies != null) {
+      dependencies.addAll(kept.dependencies());
+    }
+    return (T) kept.found();
+  }
+
+  /** Has what {@link #keeping} has found for a key stand for others too. */
+  void keepAlike(Object key, List<?> others) {
+    Kept kept = Objects.requireNonNull(source.kept().get(key));
+    others.forEach(other -> source.kept().put(other, kept));
+  }
+
+  /** A test that nothing passes, so a search shows it every record. */
+  static Predicate<Posting> visitingAll(Consumer<Posting> visitor) {
+    return one -> {
+      visitor.accept(one);
+      return false;
+    };
   }
 
   /** What {@link #remembering} has found for a key, if it still knows. */

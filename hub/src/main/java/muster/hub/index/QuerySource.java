@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
@@ -42,6 +43,7 @@ final class QuerySource implements AutoCloseable {
       new BoundedCache<>(KEPT_FINDINGS);
   private final BoundedCache<Dependencies.Condition, Boolean> conditions =
       new BoundedCache<>(KEPT_FINDINGS);
+  private final Map<Object, LinkResolver.Kept> kept = new ConcurrentHashMap<>();
   private final BoundedCache<Object, LinkResolver.Finding> findings =
       new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
@@ -84,6 +86,10 @@ final class QuerySource implements AutoCloseable {
 
   BoundedCache<Object, LinkResolver.Finding> findings() {
     return findings;
+  }
+
+  Map<Object, LinkResolver.Kept> kept() {
+    return kept;
   }
 
   /** The {@link LastAffected#now} from before it looked at the store. */

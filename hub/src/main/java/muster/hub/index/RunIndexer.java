@@ -131,7 +131,7 @@ final class RunIndexer {
 
   private void noteReading(ReadRun.Item item, long position, byte[] posting) {
     FormLine line = FormLine.of(item.record());
-    if (line != null && (line.isOldReading() || line.isNewReading())) {
+    if (line != null && line.isReading()) {
       byte[] series = item.series();
       join(FactLabel.ofLine(series, line), false, series, link(position, posting));
       if (!join(FactLabel.ofForm(series, line), false, series, link(position, posting)).isEmpty()) {

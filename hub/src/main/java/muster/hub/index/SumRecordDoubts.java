@@ -35,8 +35,7 @@ final class SumRecordDoubts {
           record.has(Trait.OLD_TAKE)
               ? isRetaken(record, verdicts)
               : isEnteredAgain(record, verdicts) || isOfACancelledRef(record, verdicts);
-      return (twice || FormReader.isReadTwice(record, verdicts))
-          && onTop.includes(record, verdicts);
+      return twice && onTop.includes(record, verdicts);
     }
 
     private static boolean mayBeEnteredTwice(Group group, Verdicts verdicts) {
@@ -295,8 +294,6 @@ final class SumRecordDoubts {
 
   /** For {@link Cause#ENTERED_TWICE}: the renamed adds whose deliveries are disputed. */
   record Renamed(AddsAfterCount onTop, boolean hasCopies) implements Selection {
-    private record Dispute(AddsAfterCount onTop, RecordAddress first) {}
-
     @Override
     public byte[] flagsOf(byte[] series) {
       return hasCopies ? series : IndexKeys.supersededIn(series);
@@ -311,12 +308,24 @@ final class SumRecordDoubts {
     public boolean includes(Posting add, Verdicts verdicts) {
       return DeliveryVersions.successorsOf(add, verdicts).stream()
               .anyMatch(by -> !verdicts.nameOf(by).equals(verdicts.nameOf(add)))
-          && verdicts
-              .tracer()
-              .remembering(
-                  new Dispute(onTop, DeliveryVersions.firstOf(add, verdicts)),
-                  own -> new DeliveryVersions(add, own).disputed(onTop).stream().findAny())
-              .isPresent();
+          && !DeliveryVersions.disputedWith(add, onTop, verdicts).isEmpty();
+    }
+  }
+
+  /** The same for the readings of forms that went to gateways of two releases. */
+  record ReadTwice(AddsAfterCount onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.NAMED) && all.group().has(Trait.HAS_ID)
+          ? Rule.ONLY_IF_FLAGGED
+          : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      return !FormReader.readTwiceWith(add, verdicts).isEmpty()
+          && verdicts.stands(add)
+          && !DeliveryVersions.disputedWith(add, onTop, verdicts).isEmpty();
     }
   }
 }

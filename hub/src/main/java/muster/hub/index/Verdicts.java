@@ -182,6 +182,12 @@ final class Verdicts {
     return tracer.anyWithOrigin(series, origin, false, copy -> stands(copy) && test.test(copy));
   }
 
+  List<Posting> standingWith(byte[] series, FactLabel label) {
+    List<Posting> all = new ArrayList<>();
+    var _ = tracer.anyWith(series, label, false, LinkResolver.visitingAll(all::add));
+    return all.stream().filter(this::stands).toList();
+  }
+
   boolean isSuperseded(Posting record) {
     return isSuperseded(record, ByUnit.ANY);
   }

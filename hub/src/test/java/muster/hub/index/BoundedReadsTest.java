@@ -35,6 +35,7 @@ import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A read's work must not follow the length of a key's history. It is counted in what the read takes
@@ -274,6 +275,22 @@ class BoundedReadsTest {
   }
 
   /** Reading it all would take sixteen times the work. A deeper tree and chance may take four. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliveriesThatAreMendedFromOneNameCostInProportion(boolean amountsDiffer) {
+    IntFunction<FieldRecord> load =
+        i -> record(KEY.text(), Op.ADD, i, Integer.toString(amountsDiffer ? i + 1 : 1), null);
+    IntFunction<Long> work =
+        n -> {
+          Writer writer = new Writer(n);
+          writer.append(0, n, i -> named(load.apply(i), 0));
+          writer.append(0, n, i -> named(load.apply(i), i + 1).listing(List.of(writer.id(0, i))));
+          return writer.workOfEachRead().getFirst();
+        };
+
+    assertThat(work.apply(2_400)).isLessThan(20 * work.apply(300) + 20_000);
+  }
+
   private static void assertBounded(IntFunction<List<Long>> workAtLength) {
     List<Long> little = workAtLength.apply(SHORT);
     List<Long> much = workAtLength.apply(LONG);

@@ -30,7 +30,7 @@ public final class SumDoubtFinder {
     finder.findOtherSpellings();
     finder.findStillCounted();
     if (finder.sum.version() != QueryVersion.V1) {
-      finder.findOtherNames();
+      finder.findDisputedDeliveries();
       merged
           .added()
           .filter(RevivalFinder.inSum(finder.sum))
@@ -99,11 +99,10 @@ public final class SumDoubtFinder {
         .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
   }
 
-  /** Finds the deliveries and forms that two units may have entered under different names. */
-  private void findOtherNames() {
-    Stream.concat(
-            merged.added().filter(sum.deliveries().disputed()),
-            sum.readings().readTwice(sum.live(), merged::added))
+  private void findDisputedDeliveries() {
+    merged
+        .added()
+        .filter(sum.deliveries().disputed())
         .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
   }
 
