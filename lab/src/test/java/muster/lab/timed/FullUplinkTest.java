@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.cli.cluster.BudgetOptions;
 import muster.lab.history.History;
 import muster.lab.history.HistoryFile;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hub with a thin uplink keeps saving for units that can use no other. Time is virtual. */
 class FullUplinkTest {
@@ -81,6 +84,40 @@ class FullUplinkTest {
   }
 
   @Test
+  void aHubKeepsUpWithAUnitThatWasOnceRestoredFromABackup() throws IOException {
+    assertThat(saved(playAfterAFork(), 30, 40)).isGreaterThan(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forked-log-stops-saving-after-short-cut.md",
+      withExceptions = AssertionError.class)
+  void andWithThatUnitAfterAShortCut() throws IOException {
+    String cut =
+        """
+        {"at_s": 20, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 5}
+        """;
+
+    assertThat(saved(playAfterAFork(cut), 30, 40)).isGreaterThan(1_000);
+  }
+
+  @Test
+  void aHubKeepsSavingThroughItsPeersThinDownlinks() throws IOException {
+    assertSavesThroughThinDownlinks();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/thin-peer-downlinks-stop-saving.md",
+      withExceptions = AssertionError.class)
+  void andThroughThoseDownlinksAfterACut() throws IOException {
+    assertSavesThroughThinDownlinks(
+        """
+        {"at_s": 8, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 8}
+        """);
+  }
+
+  @Test
   void aQuietUnitsRecordIsSavedAheadOfABusyUnitsOverload() throws IOException {
     play(2, 100, 0.8, QUIET_REPORT);
 
@@ -110,6 +147,21 @@ class FullUplinkTest {
     assertThat(saved(run, 23, 58)).isGreaterThan(4_000);
   }
 
+  /** The downlinks carry about 360 records in 20 seconds, and the unit writes 1,200. */
+  private void assertSavesThroughThinDownlinks(String... events) throws IOException {
+    String changes =
+        """
+        {"duration_s": 160, "settle_s": 600,
+         "links": [{"on": "h0", "up_mbit": 2}, {"on": "h1-2", "down_mbit": 0.3}]}
+        """;
+    ObjectNode scenario =
+        scenario(2, 60, 2, events).setAll(json.readValue(changes, ObjectNode.class));
+    RunReport run = play(scenario);
+
+    assertThat(IntStream.rangeClosed(25, 140).mapToLong(from -> saved(run, from, from + 20)))
+        .allSatisfy(records -> assertThat(records).isGreaterThan(120));
+  }
+
   private static long saved(RunReport run, int fromSecond, int toSecond) {
     return run.series().subList(fromSecond, toSecond).stream()
         .mapToLong(RunReport.Second::saved)
@@ -129,6 +181,19 @@ class FullUplinkTest {
             .findFirst()
             .orElseThrow();
     assertThat(saved.atMillis() - REPORT_MILLIS).isLessThan(15_000);
+  }
+
+  /** The unit goes back to an old disk out of the hubs' reach, and is busy from second 12 on. */
+  private RunReport playAfterAFork(String... events) throws IOException {
+    String restore =
+        """
+        {"at_s": 3, "do": "partition", "sides": ["u0", "h*"], "for_s": 6},
+        {"at_s": 3, "do": "restart", "on": "u0", "disk": 1}
+        """;
+    ObjectNode scenario =
+        scenario(
+            1, 0, 2, Stream.concat(Stream.of(restore), Stream.of(events)).toArray(String[]::new));
+    return play(scenario.<ObjectNode>set("rate", json.readTree("[[0, 2], [11, 2], [12, 170]]")));
   }
 
   private RunReport play(int units, int perSecond, double uplinkMbit, String... events)
