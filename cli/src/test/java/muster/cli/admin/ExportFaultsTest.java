@@ -91,7 +91,7 @@ class ExportFaultsTest extends OnAFreshCluster {
   }
 
   @Test
-  void damageKeepsOutNoPhotoWhoseRecordTheHubHas() throws IOException {
+  void damageKeepsOutNoPhotoWhoseRecordTheHubHas() throws Exception {
     String photo = saveWithoutItsPhoto("rot-strikes-here");
     Path stick = root.resolve("stick");
     damage(stick, "rot-strikes-here", 40);
@@ -272,7 +272,7 @@ class ExportFaultsTest extends OnAFreshCluster {
   }
 
   @Test
-  void aSyncByProofBringsThePhotoThatTheLastOneLeftOut() throws IOException {
+  void aSyncByProofBringsThePhotoThatTheLastOneLeftOut() throws Exception {
     String late = saveWithoutItsPhoto("late");
     export(shelf.resolve("first")).exitedWith(3);
     Path proof = root.resolve("site.proof");
@@ -353,12 +353,22 @@ class ExportFaultsTest extends OnAFreshCluster {
     muster("fetch", site.dir("h0"), photo, "-o", root.resolve("fetched")).exitedWith(0);
   }
 
-  private String saveWithoutItsPhoto(String key) throws IOException {
+  private String saveWithoutItsPhoto(String key) throws Exception {
     site.stop("h0", "h1", "h2");
     String photo = append("u0", "0s", 3, key);
     Path stick = root.resolve("stick");
     muster("export", site.dir("u0"), "-o", stick).exitedWith(0);
     site.start("h0", "h1", "h2").total("h0");
+    // A hub's status shows new links late, and an export gives nothing up without them.
+    eventually(
+        () -> muster("status", site.dir("h0"), "--json").json().path("peers"),
+        peers ->
+            peers
+                    .valueStream()
+                    .allMatch(peer ->
+                        peer.path("reach").asText().equals("direct")
+                            && !peer.path("uncounted").asBoolean())
+                && peers.size() == 2);
     muster("ingest", site.dir("h0"), Files.copy(stick, root.resolve("alone"))).exitedWith(3);
     site.total("h0");
     return photo;
