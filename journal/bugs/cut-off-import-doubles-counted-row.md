@@ -1,6 +1,6 @@
 # The edited file of an import that was cut off adds a counted row again
 
-Status: fixed
+Status: fixed in part
 
 **Found by** an independent test of imports, once, as a lead.
 
@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `UndoneRows` treats an earlier holder's import that was cut off, and not carried, like one that was taken back. The count then puts the key in doubt, as it does under `--sheet`.
 
-**Test.** `ImportMishapsTest.aCountedRowThatACutOffHasTakenIsInDoubtInTheEditedFile`.
+**Test.** `ImportMishapsTest.aCountedRowThatACutOffHasTakenIsInDoubtInTheEditedFile`. `soIsItWithNoHub` is expected to fail.
 
 **Cost.** A successor reads the old logs once more for a new file of adds with no times. With no `--hub` it knows none of the old unit's imports, as the manual says, and the row counts with no doubt.

@@ -63,12 +63,21 @@ On ten cores, builds and tests shared the cores in most runs. `satellite-catch-u
   In `twelve-lost` at least one unit that failed was over 1,000 records behind when the partition began. We did not follow the quiet units of `split` from hub to hub.
 - With the fixes, none of the 30 starved hubs of `twelve-lost` cut its uplink below the first guess in the first 30 s. Before, three of the first four did, to as little as 86 kB/s.
 
+More runs had all 32 cores, which builds and tests shared. Build `ac3f03ee7` has the six fixes, and `bf51e0beb` adds [the one for full uplinks](short-cut-stops-saving-on-full-uplink.md).
+
+| Scenario | Build | Other work | Result |
+|---|---|---|---|
+| `twelve-lost` | `ac3f03ee7` | Little | Pass |
+| `crowd-small`, `split` | `ac3f03ee7` | Much | Pass, once each |
+| `twelve-lost` | `bf51e0beb` | 71% of the cores | 10 `refused_in_partition`. One hub lagged by 19 s |
+| `island-lost` | `bf51e0beb` | 83% of the cores | 66 `not_saved`, 7 `not_proved` |
+
 **What is left.**
 
 - **The last row is not explained.** From second 15 to 30 no hub lagged by more than 8 ms. Yet `u0` had about 55 records accepted every 1 to 4 s until second 25, and the quiet `u74` had none between seconds 23 and 36.
   Both units moved on at the same few moments, and their process got 0.5 of its two full cores. So its threads may have stalled, but nothing records that, nor a unit's pace or moves.
 - A unit's credit is 32 KiB and 0.8 s of its rate. At a hub that answers after 3 s, a busy unit sent only about 35 records for each answer.
-- No scenario has passed ten times in a row, and `crowd-small` has not been run with the fixes.
+- No scenario has passed ten times in a row.
 
 **In virtual time.** A busy unit wrote 150 records of 1 kB a second, and a quiet one wrote a few, on either side of a partition of five hubs. Each case had one seed.
 

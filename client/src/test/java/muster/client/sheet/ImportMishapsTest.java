@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports beside kills, restores, forks, carries and lost files. */
 class ImportMishapsTest extends OnAnImportSite {
@@ -409,6 +410,14 @@ class ImportMishapsTest extends OnAnImportSite {
 
     assertThat(site.doubts()).containsExactly("water");
     assertThat(site.values()).startsWith("oil=5 rice=50 ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cut-off-import-doubles-counted-row.md",
+      withExceptions = AssertionError.class)
+  void soIsItWithNoHub() throws IOException {
+    aCountedRowThatACutOffHasTakenIsInDoubtInTheEditedFile("add");
   }
 
   @Test
