@@ -62,6 +62,10 @@ record NotedRecord(
     return RecordId.parse(id).position();
   }
 
+  boolean supersedes(NotedRecord other) {
+    return supersedes.contains(other.id) || (other.origin != null && supersedes.contains(other.origin));
+  }
+
   /** The unit's log just after it. */
   Entry end() {
     RecordId parsed = RecordId.parse(id);

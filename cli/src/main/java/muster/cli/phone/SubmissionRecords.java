@@ -106,11 +106,11 @@ final class SubmissionRecords {
             false,
             new ArrayList<>()));
     if (slot.old() != null) {
-      drafts.getLast().supersedes.add(RecordId.parse(slot.old().id()));
+      supersede(drafts.getLast(), slot.old());
     }
     for (NotedRecord zero : carriedZeros) {
       if (!zero.equals(slot.old()) && wouldDispute(zero, drafts.getLast())) {
-        drafts.getLast().supersedes.add(RecordId.parse(zero.id()));
+        supersede(drafts.getLast(), zero);
       }
     }
     if (fact.op() == Op.ADD && (slot.old() == null || slot.old().addsNothing())) {
@@ -141,34 +141,46 @@ final class SubmissionRecords {
   }
 
   private void withdraw(Revision revision) {
-    List<RecordId> others = new ArrayList<>();
-    List<RecordId> denied = new ArrayList<>();
+    List<NotedRecord> others = new ArrayList<>();
+    List<NotedRecord> denied = new ArrayList<>();
     // An amount that stays on its key chooses its heir before one that moves there.
     Set<Target> gaining = newAmounts.stream().map(Draft::target).collect(Collectors.toSet());
     List<NotedRecord> dropped = new ArrayList<>(revision.dropped());
     dropped.sort(Comparator.comparing(old -> !gaining.contains(old.target())));
     for (NotedRecord old : dropped) {
-      RecordId id = RecordId.parse(old.id());
       if (revision.isDenied(old)) {
-        denied.add(id);
+        denied.add(old);
       } else if (old.target().op() == Op.ADD) {
         linkToHeir(old);
         // An amount is withdrawn only from its own key.
         Details named = Details.NONE.withName(old.name());
-        drafts.add(
-            new Draft(
-                old.target(), old.timeMillis(), "0", named, false, new ArrayList<>(List.of(id))));
+        drafts.add(new Draft(old.target(), old.timeMillis(), "0", named, false, new ArrayList<>()));
+        supersede(drafts.getLast(), old);
       } else {
-        others.add(id);
+        others.add(old);
       }
     }
     if (!others.isEmpty()) {
-      bearerFor(revision).supersedes.addAll(others);
+      Draft bearer = bearerFor(revision);
+      others.forEach(old -> supersede(bearer, old));
     }
     if (!denied.isEmpty()) {
       // A wider grant would make them count. Until then, whatever lists them is denied in part.
       Fact any = sent.form().facts().getLast();
-      carry(any, any.target().ofCarrier(), List.of()).supersedes.addAll(denied);
+      Draft bearer = carry(any, any.target().ofCarrier(), List.of());
+      denied.forEach(old -> supersede(bearer, old));
+    }
+  }
+
+  /** A copy is also listed by its origin, which is all that is left of its id at the next carry. */
+  private void supersede(Draft draft, NotedRecord old) {
+    draft.supersedes.add(RecordId.parse(old.id()));
+    if (old.origin() != null) {
+      RecordId origin = RecordId.parse(old.origin());
+      if (origin.unit() == log.id()
+          || (isGranted(draft.target, true) && isGranted(old.target(), true))) {
+        draft.supersedes.add(origin);
+      }
     }
   }
 
@@ -186,7 +198,7 @@ final class SubmissionRecords {
                 .thenComparing(draft -> draft.timeMillis != old.timeMillis())
                 .thenComparing(draft -> !NotedRecord.hashOf(draft.value).equals(old.valueSha256())))
         .ifPresent(heir -> {
-          heir.supersedes.add(RecordId.parse(old.id()));
+          supersede(heir, old);
           newAmounts.remove(heir);
         });
   }

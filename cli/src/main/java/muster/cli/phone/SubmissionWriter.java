@@ -16,7 +16,6 @@ import muster.cli.phone.SubmissionNote.Step;
 import muster.client.attach.AttachmentFolder;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
 import muster.proof.merge.FormLine;
 
 /** Writes what is new in a filled form, however often and in whatever order its versions come. */
@@ -151,19 +150,20 @@ final class SubmissionWriter {
   }
 
   /** A version does not rest on a record that only withdraws what does not count. */
-  private boolean isPrecaution(NotedRecord record) {
+  private boolean isPrecaution(NotedRecord record, List<NotedRecord> written) {
     return !record.statesFact()
         && record.files() == 0
-        && record.supersedes().stream().allMatch(id -> log.isDenied(RecordId.parse(id).position()));
+        && written.stream().filter(record::supersedes).allMatch(old -> log.isDenied(old.position()));
   }
 
   private Queued queued(SubmissionNote note, SentVersion sent, Revision revision) {
     Set<NotedRecord> before = Set.copyOf(sent.note().writtenBy(0, sent.number()));
     List<NotedRecord> standing = note.standing(sent.number());
     List<NotedRecord> own = note.writtenBy(sent.number(), sent.number());
+    List<NotedRecord> written = note.writtenBy(0, sent.number());
     return new Queued(
         standing.stream()
-            .filter(record -> record.isMark() ? own.contains(record) : !isPrecaution(record))
+            .filter(record -> record.isMark() ? own.contains(record) : !isPrecaution(record, written))
             .map(NotedRecord::position)
             .toList(),
         standing.stream()

@@ -13,11 +13,12 @@ import java.time.InstantSource;
 import java.util.Map;
 import muster.proof.roster.Roster;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Assertions;
 
 /** The real {@link Submissions} with its real files, over a {@link ModelUnit}. */
 final class ModelGateway {
-  final ModelUnit unit;
-  final Path folder;
+  ModelUnit unit;
+  Path folder;
 
   private final CurrentForms forms;
   private final InstantSource clock;
@@ -27,11 +28,16 @@ final class ModelGateway {
 
   ModelGateway(Path parent, int index, Roster roster, CurrentForms forms, InstantSource clock)
       throws IOException {
+    this(parent, new ModelUnit((index + 1L) << 32, roster), forms, clock);
+  }
+
+  ModelGateway(Path parent, ModelUnit unit, CurrentForms forms, InstantSource clock)
+      throws IOException {
     this.forms = forms;
     this.clock = clock;
-    unit = new ModelUnit((index + 1L) << 32, roster);
-    folder = parent.resolve("u" + index);
-    copy = Files.createDirectories(parent.resolve("copy" + index));
+    this.unit = unit;
+    folder = parent.resolve("u" + unit.id());
+    copy = Files.createDirectories(parent.resolve("copy" + unit.id()));
     backup = unit.backUp();
     submissions = new Submissions(unit, forms, folder, clock);
   }
@@ -63,6 +69,16 @@ final class ModelGateway {
 
   void restart() throws IOException {
     submissions = new Submissions(unit, forms, folder, clock);
+  }
+
+  /** Moves to a new key and folder, with a copy of every record and no phones. */
+  void carryTo(ModelUnit successor) throws IOException {
+    Path old = folder;
+    folder = old.resolveSibling("u" + successor.id());
+    successor.carryFrom(unit);
+    unit = successor;
+    InheritedForms.pass(old, folder, _ -> {}, Assertions::fail);
+    restart();
   }
 
   void backUp() throws IOException {

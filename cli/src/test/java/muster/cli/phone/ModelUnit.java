@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
@@ -39,7 +40,11 @@ final class ModelUnit implements PhoneLog {
   }
 
   /** A record as the gateway gave it, and as the log has it. */
-  record Logged(FieldRecord plain, FieldRecord stored, RecordId id, Peaks after) {}
+  record Logged(FieldRecord plain, FieldRecord stored, RecordId id, Peaks after) {
+    RecordId identity() {
+      return Objects.requireNonNullElse(plain.details().origin(), id);
+    }
+  }
 
   record FileOf(long position, Hash plain) {}
 
@@ -149,8 +154,20 @@ final class ModelUnit implements PhoneLog {
             .toList();
     FieldRecord stored =
         rule == null ? record : encrypter.encrypt(record, rule, ciphertexts, List.of(), null);
+    append(record, stored);
+  }
+
+  /** For an empty log, so that each copy has its original's position. */
+  void carryFrom(ModelUnit old) {
+    old.log.forEach(each -> append(each.plain.copyOf(each.id), each.stored.copyOf(each.id)));
+    atHubs.addAll(old.atHubs);
+    unsent.addAll(old.unsent);
+    saveRecords();
+  }
+
+  private void append(FieldRecord plain, FieldRecord stored) {
     Peaks after = peaks().append(stored.leafHash());
-    log.add(new Logged(record, stored, new RecordId(id, log.size(), after.root()), after));
+    log.add(new Logged(plain, stored, new RecordId(id, log.size(), after.root()), after));
   }
 
   @Override

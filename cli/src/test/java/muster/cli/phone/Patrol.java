@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -20,6 +21,7 @@ import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.Genesis;
 import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.RosterChange.ProtectKind;
+import muster.proof.roster.UnitInfo;
 
 /** A version of a form that makes a record of each op, each with a file. */
 record Patrol(String id, String editOf, Map<String, String> answers) {
@@ -83,6 +85,17 @@ record Patrol(String id, String editOf, Map<String, String> answers) {
       }
     }
     return Roster.of(records);
+  }
+
+  /** Gives a new key that name. Its last holder is revoked, and keeps no record. */
+  static Roster enrol(Roster roster, String name) {
+    UnitInfo holder = roster.unitNamed(name);
+    Roster freed =
+        holder == null
+            ? roster
+            : roster.apply(new RosterChange.Revoke(Entry.empty(holder.id())).toRecord(0));
+    var unit = new RosterChange.NewUnit(name, "north", keyOf(name + roster.size()), List.of(0));
+    return freed.apply(new RosterChange.EnrolUnits(List.of(unit)).toRecord(0));
   }
 
   /** Answers are like {@code state=open}. */

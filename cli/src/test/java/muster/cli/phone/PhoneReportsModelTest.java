@@ -29,6 +29,11 @@ class PhoneReportsModelTest {
   }
 
   @Test
+  void anEditReplacesItsFormHoweverOftenThatWasCarried() {
+    play(FROM, STORIES / 2, Plot.NEW_KEYS, _ -> {});
+  }
+
+  @Test
   void eachPhonesLatestReportIsACandidateUntilItIsSettled() {
     play(FROM, STORIES, Plot.ORDERLY, _ -> {});
   }

@@ -1,6 +1,7 @@
 package muster.cli.phone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -64,6 +65,8 @@ final class PhoneStory {
   enum Plot {
     ANYTHING,
     NO_CLOCK_JUMPS,
+    /** Gateways also move to new keys, to which all their records are carried. */
+    NEW_KEYS,
     /** Shelves are counted too, teams move on, and mistyped waybill numbers turn out to be real. */
     STOCKTAKING,
     /**
@@ -137,6 +140,7 @@ final class PhoneStory {
   private final boolean isProtected;
   private final Plot plot;
   private final List<ModelGateway> gateways = new ArrayList<>();
+  private final List<ModelUnit> revoked = new ArrayList<>();
   private final ModelUnit office;
   private final List<Sending> sendings = new ArrayList<>();
   private final List<Unsent> unsent = new ArrayList<>();
@@ -145,21 +149,31 @@ final class PhoneStory {
   private final Set<String> reusedWaybills = new HashSet<>();
   private final List<String> told = new ArrayList<>();
   private final Map<List<?>, List<Result>> answers = new HashMap<>();
+  private Roster roster;
   private long now = 30_000_000;
 
   PhoneStory(int seed, Plot plot, Path folder, CurrentForms forms) throws IOException {
     random = new Random(seed);
     isProtected = seed % 2 == 1;
     this.plot = plot;
-    Roster roster = Patrol.roster(isProtected);
-    office = new ModelUnit(9L << 32, roster);
+    roster = Patrol.roster(isProtected);
     for (int i = 0; i < 2; i++) {
-      gateways.add(new ModelGateway(folder, i, roster, forms, () -> instant(now)));
-      for (int phone = 0; phone <= JUMPING; phone++) {
-        gateways.getLast().add(nameOf(phone));
-      }
-      gateways.getLast().backUp();
+      gateways.add(new ModelGateway(folder, enrol("u" + i), forms, () -> instant(now)));
+      setUp(gateways.getLast());
     }
+    office = enrol("office");
+  }
+
+  private ModelUnit enrol(String name) {
+    roster = Patrol.enrol(roster, name);
+    return new ModelUnit(requireNonNull(roster.unitNamed(name)).id(), roster);
+  }
+
+  private static void setUp(ModelGateway gateway) throws IOException {
+    for (int phone = 0; phone <= JUMPING; phone++) {
+      gateway.add(nameOf(phone));
+    }
+    gateway.backUp();
   }
 
   void step() throws IOException {
@@ -168,6 +182,8 @@ final class PhoneStory {
       stepInOrder();
     } else if (plot == Plot.STOCKTAKING && !sendings.isEmpty() && random.nextInt(4) == 0) {
       stepAtDepot();
+    } else if (plot == Plot.NEW_KEYS && random.nextInt(8) == 0) {
+      carry(gateways.get(random.nextInt(4) / 3));
     } else {
       stepFreely();
     }
@@ -480,6 +496,16 @@ final class PhoneStory {
         .forEach(each -> each.taken.removeIf(taken -> taken.logSize > gateway.unit.log.size()));
   }
 
+  private void carry(ModelGateway gateway) throws IOException {
+    String name = "u" + gateways.indexOf(gateway);
+    gateway.unit.saveRecords();
+    revoked.add(gateway.unit);
+    gateway.carryTo(enrol(name));
+    setUp(gateway);
+    answers.clear();
+    told.add("carry " + name);
+  }
+
   /** The office settles a road, or moves one of its reports to another. */
   private void end(String road, boolean settles) {
     List<RecordId> seen = candidates(road);
@@ -582,7 +608,8 @@ final class PhoneStory {
             .filter(record ->
                 !isCurrent
                     || of.gateway.unit.saved().stream()
-                        .noneMatch(later -> later.plain().supersedes().contains(record.id())))
+                        .flatMap(later -> later.plain().supersedes().stream())
+                        .noneMatch(id -> logged(id).identity().equals(record.identity())))
             .toList();
     sent.files()
         .forEach((name, bytes) ->
@@ -764,7 +791,7 @@ final class PhoneStory {
     List<List<Logged>> logs = units().map(part).filter(log -> !log.isEmpty()).toList();
     return answers.computeIfAbsent(
         List.of(query, logs.stream().map(log -> log.getLast().id()).toList()),
-        _ -> merge(query, office.roster(), logs));
+        _ -> merge(query, roster, logs));
   }
 
   static List<Result> merge(Query query, Roster roster, List<List<Logged>> logs) {
@@ -782,7 +809,7 @@ final class PhoneStory {
   }
 
   private Logged logged(RecordId id) {
-    return units()
+    return units().filter(unit -> unit.id() == id.unit())
         .flatMap(unit -> unit.log.stream())
         .filter(each -> each.id().equals(id))
         .findFirst()
@@ -790,7 +817,7 @@ final class PhoneStory {
   }
 
   private Stream<ModelUnit> units() {
-    return Stream.concat(gateways.stream().map(gateway -> gateway.unit), Stream.of(office));
+    return Stream.of(gateways.stream().map(gateway -> gateway.unit), revoked.stream(), Stream.of(office)).flatMap(units -> units);
   }
 
   private FieldRecord record(String kind, String key, Op op, String value, List<RecordId> ended) {
