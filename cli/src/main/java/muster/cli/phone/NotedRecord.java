@@ -63,7 +63,8 @@ record NotedRecord(
   }
 
   boolean supersedes(NotedRecord other) {
-    return supersedes.contains(other.id) || (other.origin != null && supersedes.contains(other.origin));
+    return supersedes.contains(other.id)
+        || (other.origin != null && supersedes.contains(other.origin));
   }
 
   /** The unit's log just after it. */
@@ -90,6 +91,10 @@ record NotedRecord(
 
   boolean addsNothing() {
     return target.op() == Op.ADD && hashOf("0").equals(valueSha256);
+  }
+
+  boolean statesZero() {
+    return addsNothing() && statesFact();
   }
 
   boolean statesFact() {

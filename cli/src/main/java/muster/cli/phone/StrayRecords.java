@@ -13,10 +13,15 @@ import muster.proof.log.Op;
  * before and after a restore, or a move to a new key. An edit that left them alone would not count.
  */
 record StrayRecords(Path folder) {
-  /** {@code number} says how many edits led to its version. */
-  record Stray(FormRules.Target target, String name, int number, String id) {
+  /**
+   * One of those records.
+   *
+   * @param number how many edits led to its version
+   * @param isZero whether it states an amount of 0
+   */
+  record Stray(FormRules.Target target, String name, int number, String id, boolean isZero) {
     static Stray of(int number, NotedRecord record) {
-      return new Stray(record.target(), record.name(), number, record.id());
+      return new Stray(record.target(), record.name(), number, record.id(), record.statesZero());
     }
 
     /** One form's reports on a key change together, whatever their names. */

@@ -61,7 +61,7 @@ final class SubmissionRecords {
     writtenBefore = own.stream().mapToInt(NotedRecord::index).reduce(own.size(), Math::max);
     carriedZeros =
         sent.note().standing(sent.number()).stream()
-            .filter(old -> old.origin() != null && old.addsNothing())
+            .filter(old -> old.origin() != null && old.statesZero())
             .toList();
   }
 
@@ -109,7 +109,7 @@ final class SubmissionRecords {
       supersede(drafts.getLast(), slot.old());
     }
     for (NotedRecord zero : carriedZeros) {
-      if (!zero.equals(slot.old()) && wouldDispute(zero, drafts.getLast())) {
+      if (!zero.equals(slot.old()) && wouldDispute(zero.target(), drafts.getLast())) {
         supersede(drafts.getLast(), zero);
       }
     }
@@ -243,24 +243,16 @@ final class SubmissionRecords {
         written.stream().filter(stray::standsBeside).map(old -> RecordId.parse(old.id())).toList();
     RecordId id = RecordId.parse(stray.id());
     drafts.stream()
-        .filter(
-            draft -> !Collections.disjoint(draft.supersedes, beside) || bringsBack(draft, stray))
+        .filter(draft ->
+            !Collections.disjoint(draft.supersedes, beside)
+                || (stray.isZero() && wouldDispute(stray.target(), draft)))
         .filter(draft -> id.unit() == log.id() || isGranted(draft.target, true))
         .forEach(draft -> draft.supersedes.add(id));
   }
 
-  private boolean bringsBack(Draft draft, StrayRecords.Stray stray) {
-    return draft.target.equals(stray.target())
-        && sent.note().writtenBy(stray.number(), stray.number()).stream()
-            .anyMatch(old -> stray.standsBeside(old) && wouldDispute(old, draft));
-  }
-
   /** An earlier key's 0 passes for another unit's word against an amount that has come back. */
-  private static boolean wouldDispute(NotedRecord old, Draft draft) {
-    return old.addsNothing()
-        && old.statesFact()
-        && draft.target.equals(old.target())
-        && !draft.value.equals("0");
+  private static boolean wouldDispute(Target ofZero, Draft draft) {
+    return draft.target.equals(ofZero) && !draft.value.equals("0");
   }
 
   /** The next edit names only this version, so a restored unit must find it in the log. */

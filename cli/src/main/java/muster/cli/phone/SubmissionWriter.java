@@ -153,7 +153,9 @@ final class SubmissionWriter {
   private boolean isPrecaution(NotedRecord record, List<NotedRecord> written) {
     return !record.statesFact()
         && record.files() == 0
-        && written.stream().filter(record::supersedes).allMatch(old -> log.isDenied(old.position()));
+        && written.stream()
+            .filter(record::supersedes)
+            .allMatch(old -> log.isDenied(old.position()));
   }
 
   private Queued queued(SubmissionNote note, SentVersion sent, Revision revision) {
@@ -163,7 +165,8 @@ final class SubmissionWriter {
     List<NotedRecord> written = note.writtenBy(0, sent.number());
     return new Queued(
         standing.stream()
-            .filter(record -> record.isMark() ? own.contains(record) : !isPrecaution(record, written))
+            .filter(
+                record -> record.isMark() ? own.contains(record) : !isPrecaution(record, written))
             .map(NotedRecord::position)
             .toList(),
         standing.stream()

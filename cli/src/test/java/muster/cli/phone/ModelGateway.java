@@ -71,11 +71,11 @@ final class ModelGateway {
     submissions = new Submissions(unit, forms, folder, clock);
   }
 
-  /** Moves to a new key and folder, with a copy of every record and no phones. */
-  void carryTo(ModelUnit successor) throws IOException {
+  /** Moves to a new key and folder, with no phones, and copies of all but the kept records. */
+  void carryTo(ModelUnit successor, int kept) throws IOException {
     Path old = folder;
     folder = old.resolveSibling("u" + successor.id());
-    successor.carryFrom(unit);
+    successor.carryFrom(unit, kept);
     unit = successor;
     InheritedForms.pass(old, folder, _ -> {}, Assertions::fail);
     restart();

@@ -28,6 +28,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ProtectKind;
 import muster.proof.tree.Peaks;
 
@@ -157,11 +158,19 @@ final class ModelUnit implements PhoneLog {
     append(record, stored);
   }
 
-  /** For an empty log, so that each copy has its original's position. */
-  void carryFrom(ModelUnit old) {
-    old.log.forEach(each -> append(each.plain.copyOf(each.id), each.stored.copyOf(each.id)));
-    atHubs.addAll(old.atHubs);
-    unsent.addAll(old.unsent);
+  /** Revokes it, and keeps that many of its records. */
+  FieldRecord revocation(int kept) {
+    return new RosterChange.Revoke(Entry.of(id, kept == 0 ? Peaks.EMPTY : at(kept - 1).after))
+        .toRecord(0);
+  }
+
+  /** Starts its log with copies of all but those that the old unit keeps. */
+  void carryFrom(ModelUnit old, int kept) {
+    for (Logged each : old.log.subList(kept, old.log.size())) {
+      append(each.plain.copyOf(each.id), each.stored.copyOf(each.id));
+    }
+    old.atHubs.forEach(file -> atHubs.add(new FileOf(file.position - kept, file.plain)));
+    old.unsent.forEach(file -> unsent.add(new FileOf(file.position - kept, file.plain)));
     saveRecords();
   }
 

@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
-import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -21,7 +20,6 @@ import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.Genesis;
 import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.RosterChange.ProtectKind;
-import muster.proof.roster.UnitInfo;
 
 /** A version of a form that makes a record of each op, each with a file. */
 record Patrol(String id, String editOf, Map<String, String> answers) {
@@ -87,15 +85,10 @@ record Patrol(String id, String editOf, Map<String, String> answers) {
     return Roster.of(records);
   }
 
-  /** Gives a new key that name. Its last holder is revoked, and keeps no record. */
+  /** Gives a new key that name. */
   static Roster enrol(Roster roster, String name) {
-    UnitInfo holder = roster.unitNamed(name);
-    Roster freed =
-        holder == null
-            ? roster
-            : roster.apply(new RosterChange.Revoke(Entry.empty(holder.id())).toRecord(0));
     var unit = new RosterChange.NewUnit(name, "north", keyOf(name + roster.size()), List.of(0));
-    return freed.apply(new RosterChange.EnrolUnits(List.of(unit)).toRecord(0));
+    return roster.apply(new RosterChange.EnrolUnits(List.of(unit)).toRecord(0));
   }
 
   /** Answers are like {@code state=open}. */

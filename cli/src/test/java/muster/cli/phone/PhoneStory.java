@@ -500,7 +500,8 @@ final class PhoneStory {
     String name = "u" + gateways.indexOf(gateway);
     gateway.unit.saveRecords();
     revoked.add(gateway.unit);
-    gateway.carryTo(enrol(name));
+    roster = roster.apply(gateway.unit.revocation(0));
+    gateway.carryTo(enrol(name), 0);
     setUp(gateway);
     answers.clear();
     told.add("carry " + name);
@@ -809,7 +810,8 @@ final class PhoneStory {
   }
 
   private Logged logged(RecordId id) {
-    return units().filter(unit -> unit.id() == id.unit())
+    return units()
+        .filter(unit -> unit.id() == id.unit())
         .flatMap(unit -> unit.log.stream())
         .filter(each -> each.id().equals(id))
         .findFirst()
@@ -817,7 +819,9 @@ final class PhoneStory {
   }
 
   private Stream<ModelUnit> units() {
-    return Stream.of(gateways.stream().map(gateway -> gateway.unit), revoked.stream(), Stream.of(office)).flatMap(units -> units);
+    return Stream.of(
+            gateways.stream().map(gateway -> gateway.unit), revoked.stream(), Stream.of(office))
+        .flatMap(units -> units);
   }
 
   private FieldRecord record(String kind, String key, Op op, String value, List<RecordId> ended) {

@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
 import javax.imageio.ImageIO;
 import muster.api.ApiJson;
+import muster.api.secret.Encrypter;
 import muster.cli.Main;
 import muster.cli.cluster.ByteSearch;
 import muster.cli.cluster.FreePorts;
@@ -53,6 +55,8 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
+import muster.proof.log.Details;
+import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.apache.commons.io.IOUtils;
@@ -63,6 +67,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Phones against real hubs, through {@code muster unit} in a process of its own with a small heap.
@@ -515,11 +520,7 @@ class PhonesTest {
 
   @Test
   void anEditThatChangesNothingContestsNothingAfterACarry() throws Exception {
-    FormFolder.create(temp.resolve("forms"));
-    Path rules = temp.resolve("forms/casualty.json");
-    Files.writeString(
-        rules, Files.readString(rules).replace("\"log\"", "\"set\", \"value\": \"{triage}\""));
-    start(0);
+    startWithTriageAsASet();
     Phone phone = phone(0, "a");
     String older = dated(2020, fill(phone, "casualty", "site=w", "tag=1", "triage=minor").xml());
     String newer = dated(2021, fill(phone, "casualty", "site=w", "tag=1", "triage=delayed").xml());
@@ -538,6 +539,42 @@ class PhonesTest {
     phone(0, "a").send(edit(unchanged).replace(">immediate<", ">minor<")).is(201, "Saved");
     assertThat(query("casualty", "w/1").at("/results/0/candidates").findValuesAsText("value"))
         .containsExactly("delayed", "minor");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/edit-repeats-report-that-040-encrypted.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneOfAReportThat040Encrypted() throws Exception {
+    startWithTriageAsASet();
+    Phone phone = phone(0, "a");
+    String older = dated(2020, fill(phone, "casualty", "site=w", "tag=1", "triage=minor").xml());
+    String newer = dated(2021, fill(phone, "casualty", "site=w", "tag=1", "triage=delayed").xml());
+    kill(0);
+    long millis = Instant.parse("2020-01-05T08:00:00Z").toEpochMilli();
+    var device =
+        new Device(new DeviceNumbers(temp.resolve("numbers")).of("a", false), millis, null);
+    String id = "phone/a/" + idOf(older) + "/1";
+    byte[] value = "\"minor\"".getBytes(UTF_8);
+    FieldRecord plain =
+        FieldRecord.of("casualty", "w/1", Op.SET, millis, id, List.of(), value, new byte[0])
+            .with(Details.NONE.withName(idOf(older)).withDevice(device));
+    try (Unit unit = Unit.open(cluster.folder.unit(0), UnitOptions.defaults())) {
+      var encrypter = new Encrypter(unit.folder().key());
+      var rule = Objects.requireNonNull(unit.roster().protection("casualty"));
+      FieldRecord stored =
+          encrypter.encrypt(plain, rule, List.of(), List.of(), encrypter.shortDigest(plain));
+      unit.appendCarried(unit.end(), List.of(stored).iterator());
+    }
+    start(0);
+    phone(0, "a").send(newer).is(201, "Saved");
+    kill(0);
+    moveToNewKey();
+    start(0);
+
+    phone(0, "a").send(dated(2022, edit(older))).is(201, "Saved");
+
+    assertThat(value("casualty", "w/1").asText()).isEqualTo("delayed");
   }
 
   @Test
@@ -839,6 +876,14 @@ class PhonesTest {
             change);
     muster(Stream.concat(words, Stream.of(options)).toArray()).exitedWith(0);
     muster("roster", "submit", cluster.folder.hub(0), change).exitedWith(0);
+  }
+
+  private void startWithTriageAsASet() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path rules = temp.resolve("forms/casualty.json");
+    Files.writeString(
+        rules, Files.readString(rules).replace("\"log\"", "\"set\", \"value\": \"{triage}\""));
+    start(0);
   }
 
   private void moveToNewKey() throws IOException {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases that {@link PhoneStory} does not draw. */
 class SubmissionsTest {
@@ -251,6 +252,14 @@ class SubmissionsTest {
     assertThat(PhoneStory.merge(sums, gateway.unit.roster(), List.of(gateway.unit.log)))
         .extracting(row -> ((Result.Sum) row).total().intValueExact())
         .containsExactly(sum);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waybill-with-line-00-counts-twice.md",
+      withExceptions = AssertionError.class)
+  void aWaybillWithLettersAndTheLine00CountsOnce() throws IOException {
+    zerosAreAWaybillOnlyAsTheBranchOrLineOfASerialNumber("WB-3", "00", 1);
   }
 
   @Test
