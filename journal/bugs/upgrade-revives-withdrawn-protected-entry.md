@@ -10,4 +10,4 @@
 
 **Test.** `launch/upgrade/protected.test.mjs`, "a protected entry keeps the name".
 
-**Cost.** A new entry takes the name of an old one with the same key and time in 1 of 65,536 pairs, as it did in 0.4.0. If the outbox has dropped the last version, the old names are found only with `--hub`.
+**Cost.** A new entry takes the name of an old one with the same key and time in 1 of 65,536 pairs, as it did in 0.4.0. If the outbox has dropped the last version, the import [asks for `--hub`](dropped-outbox-revives-withdrawn-protected-entry.md).

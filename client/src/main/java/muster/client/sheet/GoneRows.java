@@ -31,6 +31,15 @@ final class GoneRows {
     }
   }
 
+  /** Notes a row that can only have become one with its name. */
+  void addByName(TableRow row) {
+    if (byName.size() >= MAX_REMEMBERED) {
+      add(row, false);
+    } else {
+      byName.merge(row.name(), row.timeMillis(), Math::min);
+    }
+  }
+
   /** The oldest time of the rows that this may have been, or {@code Long.MAX_VALUE}. */
   long oldestMillisFor(TableRow row) {
     return Math.min(

@@ -50,9 +50,9 @@ final class NamesBeforeProtection {
           if (hub != null && (wasPlain || !isKept)) {
             hub.visitHistory(
                 Keys.all(logs.getLast().kind()), report -> take.accept(report.toRecord()));
-          } else if (wasPlain && !isKept) {
+          } else if (!isKept && (wasPlain || logs.getLast().end() > 0)) {
             throw new ImportRefusedException(
-                "This list was imported before its kind was protected, and the unit no longer keeps its last version. So an entry that was superseded could come back.",
+                "The unit no longer keeps the last version of this list, whose entries may have been named before the kind was protected, or by release 0.4.0. So an entry that was superseded could come back.",
                 "Give --hub, so that it reads the entries' names there.");
           }
         });

@@ -196,7 +196,9 @@ final class OlderRows implements Closeable {
       return false;
     }
     UnchangedRows.Age age = unchanged.of(row);
-    if (latest.timeMillis() <= age.sinceMillis()) {
+    // A new file replaces an earlier one's row at any unit.
+    if (latest.timeMillis() <= age.sinceMillis()
+        || (unchanged.mayBeInherited() && latest.tag() >= 0)) {
       return false;
     }
     if (!age.certain()) {
@@ -204,6 +206,7 @@ final class OlderRows implements Closeable {
           "%s: this unit has reported on \"%s\" since it may have imported the file, and cannot tell from the earlier rows whether %s is news."
               .formatted(rows.path(), row.key(), rows.at(row)),
           "If that row is true now, give --older keep. If not, correct it first, or take it out."
+              + (unchanged.mayBeInherited() ? " Its earlier key may have imported the file." : "")
               + (rows.hidesValues() ? "" : " With --hub, it looks for the earlier row there."));
     }
     return true;

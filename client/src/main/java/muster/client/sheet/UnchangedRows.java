@@ -46,6 +46,8 @@ final class UnchangedRows implements Closeable {
   private @Nullable TableRow earlier;
   private long oldestMillis = Long.MAX_VALUE;
 
+  private boolean mayBeInherited;
+
   /** Whether the outbox lacks some records since the last version. */
   private boolean lacksLaterReports;
 
@@ -93,6 +95,7 @@ final class UnchangedRows implements Closeable {
     List<KnownImport> versions = versionsBefore(request, plan, known);
     if (versions.isEmpty() && mayLackVersions && rows.description().reportsAsSaved()) {
       unreadableMillis = Long.MIN_VALUE;
+      mayBeInherited = true;
     }
     if (versions.isEmpty()) {
       return;
@@ -159,6 +162,13 @@ final class UnchangedRows implements Closeable {
   /** Whether the outbox lacks records that may be later reports on the file's rows. */
   boolean mayLackReports() {
     return lacksLaterReports || lacksReasonsToSkip;
+  }
+
+  /**
+   * Whether the file is new to this unit, but an earlier holder of its name may have imported it.
+   */
+  boolean mayBeInherited() {
+    return mayBeInherited;
   }
 
   boolean lacksLaterReports() {

@@ -59,7 +59,9 @@ final class UndoneRows {
         boolean isNext = !isFollowed(one, end, known);
         // Two names say that two sheets differ, unless one takes the other's place with its rows.
         boolean bothNamed = one.hasGivenName() && request.sheet != null;
-        if (before == null ? bothNamed && !isNext : !samePath && !sampled) {
+        if (before == null
+            ? bothNamed && !isNext
+            : !(sampled || (samePath && !bothNamed)) || !beganAfter(before.last(), end, known)) {
           continue;
         }
         boolean alike = sampled || (samePath && isNext && !bothNamed);
@@ -92,6 +94,11 @@ final class UndoneRows {
             next.kind().equals(undone.kind())
                 && next.about().path().equals(undone.about().path())
                 && next.timeMillis() >= undo.timeMillis());
+  }
+
+  private static boolean beganAfter(LastVersion sheet, KnownImport undo, KnownImports known) {
+    return known.versionsOf(sheet.kind(), sheet.sheet()).stream()
+        .allMatch(version -> version.timeMillis() >= undo.timeMillis());
   }
 
   /** The undo that took an import back, or itself if it was cut off, or else null. */
@@ -153,6 +160,10 @@ final class UndoneRows {
    */
   private void takeUnreturned(EarlierRows undone, EarlierRows last, RowSorts sorts)
       throws IOException {
+    if (undone.last().about().byName() && file.description().byName()) {
+      undone.forEach(gone::addByName);
+      return;
+    }
     Comparator<TableRow> byKey = Comparator.comparing(TableRow::key);
     Comparator<TableRow> byAmount = Comparator.comparing(TableRow::value);
     SortedRows rows = sorts.by(byKey);

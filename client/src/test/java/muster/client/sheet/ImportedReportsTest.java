@@ -150,6 +150,15 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
+  void aSuccessorsNewFileReplacesItsOwnImportUnasked() throws IOException {
+    u0.report("R1", "open");
+    SiteUnit heir = site.carry(u0, u0.log.size());
+    heir.load(site.table("monday.csv", "k,v~R12,open"), "set");
+    heir.load(site.table("tuesday.csv", "k,v~R12,closed"), "set");
+    assertThat(site.sureValues()).contains("R12=closed");
+  }
+
+  @Test
   void aReportThatTheOutboxHasDroppedIsLookedForAtTheHub() throws IOException {
     u0.load("R12,open~R13,open", "set --sheet roads");
     u0.report("R12", "closed");

@@ -176,6 +176,16 @@ class ProtectedImportsTest extends OnAnImportSite {
   }
 
   @Test
+  void entriesThatMayHaveTheNamesOfAnEarlierReleaseAreLookedForAtTheHub() throws IOException {
+    protect();
+    u0.load("C-1,Bob", "log --sheet list");
+    u0.trim();
+    TableFile next = site.sheet("C-1,Bob~C-2,Ann");
+    assertThat(u0.refusal(next, "log --sheet list")).contains("could come back");
+    assertThat(u0.load(next, "log --sheet list --hub").changed()).isTrue();
+  }
+
+  @Test
   void aChangedRowReplacesALaterReportUnasked() throws IOException {
     protect();
     u0.load("R12,slow", "set --sheet roads");

@@ -401,6 +401,24 @@ class UnnamedImportsTest extends OnAnImportSite {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoneListDoubtsNoNewWaybillOfALedgerFromItsPath(boolean ledgerIsOlder)
+      throws IOException {
+    String ledger = "add --name-by w --sheet ledger";
+    String rows = "w,k,v~WB-1,water,10";
+    if (ledgerIsOlder) {
+      u0.load(site.table("in.csv", rows), ledger);
+    }
+    TableFile wrong = site.table("in.csv", "w,k,v~X-1,water,1~X-2,water,2~X-3,water,3");
+    u0.load(wrong, "add --name-by w --sheet other");
+    u0.load(wrong, "add --name-by w --sheet other --undo");
+    u0.load(site.table("in.csv", rows), ledger);
+    u0.count("water", 10);
+    u0.load(site.table("in.csv", rows + "~WB-2,water,26"), ledger);
+    assertThat(site.sureValues()).isEqualTo("water=36");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"add", "add --sheet thursday"})
   void aLaterFileWithALikeRowIsNotSwallowedByACountOfOneThatWasTakenBack(String options)
       throws IOException {
