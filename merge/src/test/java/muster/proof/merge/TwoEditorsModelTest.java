@@ -13,6 +13,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A phone and an office change one delivery of water, as the gateway and the manual would. */
 class TwoEditorsModelTest {
   private static final int STORIES = Integer.getInteger("muster.seeds", 2000);
+  private static final String WITHDRAWN_SECOND_FORM =
+      "journal/bugs/withdrawn-second-form-doubts-mended-waybill.md";
 
   /** What an editor last wrote or read. */
   private record Version(String label, String key, String name, int amount) {
@@ -76,6 +78,65 @@ class TwoEditorsModelTest {
     assertThat(isInDoubt("rice")).isTrue();
   }
 
+  @Test
+  void aFormThatMendsItsNumberLeavesNoDoubt() {
+    mendNumber(write("A", "water", "w", 100, null, formId("f")));
+
+    assertOneLoadAndNoDoubt();
+  }
+
+  @Test
+  @ExpectedToFail(value = WITHDRAWN_SECOND_FORM, withExceptions = AssertionError.class)
+  void norDoesItOnceASecondFormIsSetToZero() {
+    Version first = write("A", "water", "w", 100, null, formId("f"));
+    Version second = write("A", "water", "w", 100, null, formId("g"));
+    write("A", "water", "w", 0, second, editId("g", 1));
+    mendNumber(first);
+
+    assertOneLoadAndNoDoubt();
+  }
+
+  @Test
+  @ExpectedToFail(value = WITHDRAWN_SECOND_FORM, withExceptions = AssertionError.class)
+  void norOnceASecondFormHasMoved() {
+    Version first = write("A", "water", "w", 100, null, formId("f"));
+    Version second = write("A", "water", "w", 100, null, formId("g"));
+    write("A", "rice", "w", 100, second, editId("g", 1));
+    write("A", "water", "w", 0, second, editId("g", 2));
+    mendNumber(first);
+
+    assertOneLoadAndNoDoubt();
+  }
+
+  @Test
+  @ExpectedToFail(value = WITHDRAWN_SECOND_FORM, withExceptions = AssertionError.class)
+  void norOnceAnOfficeAtItsUnitWithdrawsItsCorrection() {
+    Version first = write("A", "water", "w", 100, null, formId("f"));
+    Version correction = write("A", "water", "w", 90, first);
+    mendNumber(first);
+    write("A", "water", "w", 0, correction);
+
+    assertOneLoadAndNoDoubt();
+  }
+
+  private void mendNumber(Version ofFormF) {
+    write("A", "water", "x", 100, ofFormF, editId("f", 1));
+    write("A", "water", "w", 0, ofFormF, editId("f", 2));
+  }
+
+  private void assertOneLoadAndNoDoubt() {
+    assertThat(water()).as("sum").isEqualTo(100);
+    assertThat(transcript.play(List.of("doubts", "water"))).as("doubts").isEmpty();
+  }
+
+  private static String formId(String form) {
+    return "phone/p/%s/rabcdef/1".formatted(form);
+  }
+
+  private static String editId(String form, int place) {
+    return "phone/p/%s2/edit-1-of-%s/rabcdef/%d".formatted(form, FormLine.keyOf(form), place);
+  }
+
   private Random start(int seed) {
     lines.clear();
     transcript = new Transcript();
@@ -108,9 +169,15 @@ class TwoEditorsModelTest {
 
   private Version write(
       String unit, String key, String name, int amount, @Nullable Version superseded) {
+    return write(unit, key, name, amount, superseded, "");
+  }
+
+  private Version write(
+      String unit, String key, String name, int amount, @Nullable Version superseded, String id) {
     String label = "r" + lines.size();
     String link = superseded == null ? "" : " supersedes=" + superseded.label;
-    lines.add("%s: %s add %s %d name=%s%s".formatted(label, unit, key, amount, name, link));
+    String fields = link + (id.isEmpty() ? "" : " id=" + id);
+    lines.add("%s: %s add %s %d name=%s%s".formatted(label, unit, key, amount, name, fields));
     transcript.play(List.of(lines.getLast().split(" ", -1)));
     return new Version(label, key, name, amount);
   }
