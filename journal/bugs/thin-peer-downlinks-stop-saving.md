@@ -12,5 +12,13 @@ On real processes it showed in 4 of 5 runs with a cut of 8 s, and in 2 of 3 with
 `BacklogPush` declines pulls of a log that it is releasing, and goes back to what was dropped only once it has stalled.
 But it takes every send wait of over 1 s for a large record on its way, so it does not see the stall.
 
+A trace in virtual time showed a second cause. After the cut, the hub's estimate of its uplink is back at its first guess of 4 MB/s, and its send wait reads 0.
+So it releases about 1,000 records in 2 s, next to none of which arrive. It then sends them again as bulk, beside new records that save nothing.
+
+**Tried, and not kept.** A long send wait counted as progress only if the release had nothing on its way, or a bundle of over 512 kB.
+The script then passed in 2 of 2 runs, and so did the test below. But the first 19 s after the cut still saved only 13 records.
+By reading, it would also take another unit's large record, or one of 400 kB, for a stall, and send it all again. The other tests were not run with it.
+A better sign of a stall may be that the transport has dropped a bundle.
+
 **Test.** `FullUplinkTest.andThroughThoseDownlinksAfterACut`, in virtual time, is expected to fail. In the 19 s after the cut, 13 records are saved, and later none for 10 s.
 `aHubKeepsSavingThroughItsPeersThinDownlinks` leaves out the cut, and passes.
