@@ -7,8 +7,18 @@ Status: open
 **How it shows.** A unit was once restored from a backup, so its log has a fork, one record deep. It can use only one of three hubs, and keeps that hub's uplink of 1 Mbit/s full.
 From 15 to 55 s after a cut of 5 s, two runs on real processes saved 0 and 194 records, while the hub accepted about 2,900. With no restore, saving goes on.
 
-**Cause,** from reading the code. `BacklogPush` releases only logs with one branch. So a forked log's new runs are pushed beyond the peers' gap, and pulls get only what is left.
-`UnitService.arrivedOf` also asks for one branch, so the part that the peers have pulled gets no receipts. A fork never goes away, so this holds for that key for good.
+**Cause.** `BacklogPush` released only logs with one branch. So a forked log's new runs were pushed beyond the peers' gap, and pulls got only what was left.
+`UnitService.arrivedOf` also asked for one branch, so the part that the peers had pulled got no receipts. A fork never goes away, so this held for that key for good.
 
-**Test.** `FullUplinkTest.andWithThatUnitAfterAShortCut`, in virtual time, is expected to fail. From 5 to 15 s after the cut, 195 records are saved.
-`aHubKeepsUpWithAUnitThatWasOnceRestoredFromABackup` leaves out the cut, and saves 1,683 in those seconds.
+**Fix, in part.** Both go by sizes, and a size names a branch once no other branch is as long. So both now take a forked log of which the peers list more than its other branches have.
+A new run gives its room to the release only if it ends beyond those branches too. The script now passes, in 2 of 2 runs.
+
+**Cost.** As for other logs: while a hub sends such a backlog on a full uplink, it takes the unit's new records more slowly.
+
+**Still open.** The branch that the unit left may be the longer one, as after a restore from an old backup. Two clones that both keep writing are left out too.
+In virtual time, with 6,000 records left behind and 170 new ones a second on 2 Mbit/s, nothing is saved from second 30 until after the writing stops at second 60.
+That needs no cut, and was the same before the fix. It has not been traced, or tried on real processes.
+A release would have to name its branch, and read from the peers' entries how much of that branch they hold. That is untried.
+
+**Tests,** in `FullUplinkTest`, in virtual time. `andWithThatUnitAfterAShortCut` saved 195 records from 5 to 15 s after the cut, and now saves 2,053.
+`andWhileTheBranchThatItLeftIsTheLongerOne` is expected to fail.

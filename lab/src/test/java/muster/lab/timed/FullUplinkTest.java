@@ -89,9 +89,6 @@ class FullUplinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/forked-log-stops-saving-after-short-cut.md",
-      withExceptions = AssertionError.class)
   void andWithThatUnitAfterAShortCut() throws IOException {
     String cut =
         """
@@ -99,6 +96,21 @@ class FullUplinkTest {
         """;
 
     assertThat(saved(playAfterAFork(cut), 30, 40)).isGreaterThan(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forked-log-stops-saving-after-short-cut.md",
+      withExceptions = AssertionError.class)
+  void andWhileTheBranchThatItLeftIsTheLongerOne() throws IOException {
+    String events =
+        """
+        {"at_s": 0, "do": "link", "on": "h0", "up_mbit": 1000, "for_s": 9},
+        {"at_s": 1.2, "do": "burst", "on": "u0", "records": 6000},
+        {"at_s": 20, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 5}
+        """;
+
+    assertThat(saved(playAfterAFork(events), 30, 40)).isGreaterThan(1_000);
   }
 
   @Test

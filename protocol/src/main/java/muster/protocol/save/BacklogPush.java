@@ -22,6 +22,7 @@ import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
+import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.Lane;
@@ -199,7 +200,10 @@ public final class BacklogPush {
   /** Takes over a new run that was admitted for a push, if older records need its room more. */
   boolean defers(Run run) {
     LogRelease log = logs.get(UnitId.ordinal(run.unit()));
-    return log != null && !isResting() && log.defers(run, admission.isUplinkFull());
+    return log != null
+        && !isResting()
+        && Branch.isOneFrom(ledger.written(run.unit()), run.end())
+        && log.defers(run, admission.isUplinkFull());
   }
 
   /** A save is overdue. What its peers lack is pushed, if their pulls can get no room here. */
@@ -211,7 +215,7 @@ public final class BacklogPush {
         && isBulkStarvedSince(sinceMillis)
         && (log == null || !log.isForSave())
         && listedByEnough(ordinal) < Math.min(entry.size(), heldSize(ordinal))
-        && ledger.holdings().branchesAt(ordinal).size() == 1) {
+        && isPastForks(ordinal)) {
       logs.put(ordinal, LogRelease.forSave());
     }
   }
@@ -299,7 +303,7 @@ public final class BacklogPush {
     Holdings held = ledger.holdings();
     List<Integer> sole =
         IntStream.range(1, held.count())
-            .filter(ordinal -> held.branchesAt(ordinal).size() == 1 && soleRecords(ordinal) > 0)
+            .filter(ordinal -> soleRecords(ordinal) > 0 && isPastForks(ordinal))
             .boxed()
             .toList();
     if (sole.stream().mapToLong(this::soleRecords).sum() >= MIN_RECORDS) {
@@ -387,6 +391,13 @@ public final class BacklogPush {
       most = Math.max(most, received.sizeAt(ordinal));
     }
     return heldSize(ordinal) - most;
+  }
+
+  /**
+   * Whether sizes alone say what the peers lack, as only one branch goes on from what they list.
+   */
+  private boolean isPastForks(int ordinal) {
+    return Branch.isOneFrom(ledger.holdings().branchesAt(ordinal), listedByEnough(ordinal));
   }
 
   /** A log may be gone, if the authority has since chosen another branch of the roster. */

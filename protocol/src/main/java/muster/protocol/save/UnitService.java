@@ -251,10 +251,11 @@ public final class UnitService {
     if (session.firstListed == null) {
       session.firstListed = size;
     }
-    List<Branch> branches = ledger.written(session.unit);
-    boolean isPart = branches.size() == 1 && size < entry.size() && ledger.hasWritten(entry);
+    List<Branch> reaching =
+        ledger.written(session.unit).stream().filter(branch -> branch.size() >= size).toList();
+    boolean isPart = reaching.size() == 1 && size < entry.size() && ledger.hasWritten(entry);
     return isPart && size > session.firstListed
-        ? new BranchPrefix(branches.getFirst(), size).entry()
+        ? new BranchPrefix(reaching.getFirst(), size).entry()
         : null;
   }
 
