@@ -181,6 +181,52 @@ class ShareHandOverTest {
   }
 
   @Test
+  void norARetiredHubThatReturnsAfterTheHandOver() {
+    ShareCluster six = new ShareCluster(1, 6, 2, 0);
+    Attached file = six.attach(1_000);
+    Member returned = returnAfterAKeeperIsLost(six, 1L << 40);
+    Member last = six.hubs.getLast();
+
+    assertThat(six.runUntil(() -> last.node().awaitedHubs().isEmpty(), 120)).isTrue();
+    returned.destroy();
+    six.serving().subList(1, 3).forEach(Member::destroy);
+    assertThat(six.fetch(last, file)).isEqualTo(six.bytesOf(file));
+  }
+
+  @Test
+  void thatHubIsAwaitedAndKeepsItsShareUntilTheNewCodingIsSaved() {
+    ShareCluster six = new ShareCluster(1, 6, 2, 0);
+    six.attach(1_000);
+    Member returned = returnAfterAKeeperIsLost(six, 0);
+
+    assertThat(six.runUntil(() -> six.hubs.getLast().node().awaitedHubs().isEmpty(), 120))
+        .isFalse();
+    assertThat(returned.disk.shares).isNotEmpty();
+  }
+
+  /** Of the four hubs that take over, the old coding needs all, and a new one needs three. */
+  private static Member returnAfterAKeeperIsLost(ShareCluster six, long capacityOfOneKeeper) {
+    six.saveAll();
+    six.run(5);
+    six.changeHubs(4, List.of(0, 1, 2, 3, 4, 5), 2, 0);
+    assertThat(
+            six.runUntil(() -> six.hubs.stream().allMatch(hub -> hub.node().hasHandedOver()), 120))
+        .isTrue();
+    six.hubs.subList(0, 6).forEach(Member::crash);
+    six.serving().forEach(Member::start);
+    six.run(5);
+    six.serving().getFirst().destroy();
+    six.serving().get(1).capacityBytes = capacityOfOneKeeper;
+    six.serving().forEach(Member::callRetiredHubs);
+    Member returned = six.hubs.getFirst();
+    returned.start();
+    assertThat(six.runUntil(() -> six.hubs.getLast().node().awaitedHubs().contains(0), 30))
+        .as("the hub that returns is awaited")
+        .isTrue();
+    return returned;
+  }
+
+  @Test
   void aStalledOrUnlistableDiskHasHandedNothingOver() {
     cluster.changeHubs(3, FIRST, 1, 0, true);
     setCapacity(0);

@@ -64,6 +64,11 @@ final class ShareHandOver {
     return doneEpoch < context.roster.quorum().epoch();
   }
 
+  /** So it may be after the hand-over too, if such a hub returns with shares. */
+  boolean awaitsRetiredHub() {
+    return !awaited().stream().allMatch(context::serves);
+  }
+
   /**
    * Whether a file may have been saved in that epoch or since, although the hubs that were heard
    * are so many shares short of rebuilding it.

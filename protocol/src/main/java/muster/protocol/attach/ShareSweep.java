@@ -229,7 +229,7 @@ final class ShareSweep {
     long spareIfRecoded =
         holders.heard().stream().filter(context::serves).count()
             - Keepers.of(context.roster, epoch).receipts();
-    return handOver.isUnderWay()
+    return (handOver.isUnderWay() || handOver.awaitsRetiredHub())
         && spare < context.roster.quorum().liars()
         && spare < spareIfRecoded
         && spareIfRecoded >= 0;
