@@ -2,6 +2,7 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * disagreement.
  */
 final class WithdrawnRows {
+  /** For more rows than this, one read of their kind's history takes fewer round trips. */
+  private static final int MOST_ASKED_SINGLY = 100;
+
   private final Map<String, Long> latestMillis = new HashMap<>();
 
   /** What the outbox's records supersede, and from which key. */
@@ -70,9 +74,11 @@ final class WithdrawnRows {
             superseded.add(report);
           }
         });
-    for (Report row : superseded) {
-      if (!isOverruled(row, hub)) {
-        note(row.toRecord());
+    if (superseded.size() > MOST_ASKED_SINGLY) {
+      noteUnlessOverruled(superseded, Keys.all(last.kind()), hub);
+    } else {
+      for (Report row : superseded) {
+        noteUnlessOverruled(List.of(row), keyOf(row.toRecord()), hub);
       }
     }
   }
@@ -89,19 +95,35 @@ final class WithdrawnRows {
     return by != null && !by.equals(keyOf(row));
   }
 
-  private static boolean isOverruled(Report row, SavedRecords hub) throws IOException {
-    Set<RecordId> ownIds = new HashSet<>(List.of(row.identity()));
-    Set<RecordId> overruled = new HashSet<>();
+  /** A row is overruled if a record on its own key supersedes it, or a copy of it. */
+  private void noteUnlessOverruled(List<Report> rows, Keys among, SavedRecords hub)
+      throws IOException {
+    Map<RecordId, Set<RecordId>> idsOfRows = new HashMap<>();
+    Map<String, Set<RecordId>> overruled = new HashMap<>();
+    for (Report row : rows) {
+      idsOfRows.put(row.identity(), new HashSet<>(List.of(row.identity())));
+      overruled.put(row.toRecord().key(), new HashSet<>());
+    }
     hub.visitHistory(
-        keyOf(row.toRecord()),
+        among,
         report -> {
-          if (report.identity().equals(row.identity())) {
-            ownIds.add(report.id());
-          } else if (report.status().stands()) {
-            overruled.addAll(report.supersedes());
+          Set<RecordId> ids = idsOfRows.get(report.identity());
+          if (ids != null) {
+            ids.add(report.id());
+          }
+          Set<RecordId> onKey = overruled.get(report.toRecord().key());
+          if (onKey != null && report.status().stands()) {
+            onKey.addAll(report.supersedes());
           }
         });
-    return ownIds.stream().anyMatch(overruled::contains);
+    for (Report row : rows) {
+      FieldRecord record = row.toRecord();
+      if (Collections.disjoint(
+          overruled.getOrDefault(record.key(), Set.of()),
+          idsOfRows.getOrDefault(row.identity(), Set.of()))) {
+        note(record);
+      }
+    }
   }
 
   private void note(FieldRecord row) {

@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class ImportSite implements SavedRecords {
   static final String KIND = "any";
 
+  int historyReads;
+
   final Path temp;
   final Seal seal;
   final Random random = new Random(1);
@@ -222,6 +224,7 @@ final class ImportSite implements SavedRecords {
 
   @Override
   public void visitHistory(Keys keys, Consumer<Report> visitor) {
+    historyReads++;
     answer(new Query.History(keys, Page.first(Page.MAX_LIMIT).withBlobs()))
         .forEach(row -> visitor.accept((Report) row));
   }

@@ -159,6 +159,22 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
+  void manySettledRowsAreToldFromAWithdrawnOneInAFewReads() throws IOException {
+    StringJoiner rows = new StringJoiner("~");
+    IntStream.range(0, 150).forEach(road -> rows.add("R" + road + ",open"));
+    u0.load(rows + "~S,open", "set --sheet roads");
+    for (int at = 0; at < 150; at++) {
+      String road = u0.log.get(at).key();
+      u1.report(road.equals("R7") ? "elsewhere" : road, "open", u0.idAt(at));
+    }
+    site.historyReads = 0;
+
+    assertThat(u0.load(rows + "~S,slow", "set --sheet roads --hub --older skip").skipped())
+        .isEqualTo(1);
+    assertThat(site.historyReads).isLessThan(5);
+  }
+
+  @Test
   void aReportThatTheOutboxHasDroppedIsLookedForAtTheHub() throws IOException {
     u0.load("R12,open~R13,open", "set --sheet roads");
     u0.report("R12", "closed");
