@@ -82,7 +82,7 @@ class TwoEditorsModelTest {
   void aFormThatMendsItsNumberLeavesNoDoubt() {
     mendNumber(write("A", "water", "w", 100, null, formId("f")));
 
-    assertOneLoadAndNoDoubt();
+    assertSumAndNoDoubt(100);
   }
 
   @Test
@@ -93,7 +93,7 @@ class TwoEditorsModelTest {
     write("A", "water", "w", 0, second, editId("g", 1));
     mendNumber(first);
 
-    assertOneLoadAndNoDoubt();
+    assertSumAndNoDoubt(100);
   }
 
   @Test
@@ -105,7 +105,7 @@ class TwoEditorsModelTest {
     write("A", "water", "w", 0, second, editId("g", 2));
     mendNumber(first);
 
-    assertOneLoadAndNoDoubt();
+    assertSumAndNoDoubt(100);
   }
 
   @Test
@@ -116,16 +116,44 @@ class TwoEditorsModelTest {
     mendNumber(first);
     write("A", "water", "w", 0, correction);
 
-    assertOneLoadAndNoDoubt();
+    assertSumAndNoDoubt(100);
   }
 
-  private void mendNumber(Version ofFormF) {
-    write("A", "water", "x", 100, ofFormF, editId("f", 1));
+  @Test
+  void gatewaysOfTwoReleasesAgreeOnAnEditOfAMendedForm() {
+    mendAtTwoGatewaysThenCorrect("phone/p/f3/1");
+
+    assertSumAndNoDoubt(90);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgraded-gateway-disputes-its-own-form.md",
+      withExceptions = AssertionError.class)
+  void soDoTheyOnceTheOldOneIsUpgraded() {
+    mendAtTwoGatewaysThenCorrect(secondEditId());
+
+    assertSumAndNoDoubt(90);
+  }
+
+  /** B starts at 0.4.0, whose ids name no rules, and whose mended amount supersedes nothing. */
+  private void mendAtTwoGatewaysThenCorrect(String correctionIdAtB) {
+    Version mendedAtA = mendNumber(write("A", "water", "w", 100, null, formId("f")));
+    Version firstAtB = write("B", "water", "w", 100, null, "phone/p/f/1");
+    Version mendedAtB = write("B", "water", "x", 100, null, "phone/p/f2/1");
+    write("B", "water", "w", 0, firstAtB, "phone/p/f2/2");
+    write("A", "water", "x", 90, mendedAtA, secondEditId());
+    write("B", "water", "x", 90, mendedAtB, correctionIdAtB);
+  }
+
+  private Version mendNumber(Version ofFormF) {
+    Version mended = write("A", "water", "x", 100, ofFormF, editId("f", 1));
     write("A", "water", "w", 0, ofFormF, editId("f", 2));
+    return mended;
   }
 
-  private void assertOneLoadAndNoDoubt() {
-    assertThat(water()).as("sum").isEqualTo(100);
+  private void assertSumAndNoDoubt(int sum) {
+    assertThat(water()).as("sum").isEqualTo(sum);
     assertThat(transcript.play(List.of("doubts", "water"))).as("doubts").isEmpty();
   }
 
@@ -135,6 +163,10 @@ class TwoEditorsModelTest {
 
   private static String editId(String form, int place) {
     return "phone/p/%s2/edit-1-of-%s/rabcdef/%d".formatted(form, FormLine.keyOf(form), place);
+  }
+
+  private static String secondEditId() {
+    return "phone/p/f3/edit-2-of-%s/rabcdef/1".formatted(FormLine.keyOf("f"));
   }
 
   private Random start(int seed) {
