@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import muster.lab.LabMain;
 import muster.lab.sim.Simulation.Extra;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final long SEEDS = 200;
@@ -85,6 +86,14 @@ class SimulationTest {
     run(LongStream.of(ONCE_FAILED));
     run(LongStream.of(5014492, 5015099, 5015313, 5015519, 5015620), Extra.ERASING, Extra.GRANTING);
     run(LongStream.of(9300468), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hand-over-waits-after-old-disks.md",
+      withExceptions = AssertionError.class)
+  void aHandOverOfSharesEndsAfterBothNewHubsHadOldDisks() {
+    run(LongStream.of(9420571), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
   }
 
   @Test
