@@ -33,7 +33,7 @@ These ran with `--erasing --granting --attaching`. The aim was 20,000 on the las
 
 ## What the last fixes taught
 
-Most new bugs were in the importer's rules for undone and skipped rows, and in the merge's rule for deliveries that two writers change. Each was fixed and tested three times over,
+Most new bugs were in the importer's rules for undone and skipped rows, and in the merge's rule for deliveries that two writers change. Each went through two or three rounds of fixing and testing,
 and each test found a fault that the fix before had made: first a wrong sum, then mostly a needless doubt or refusal. The random stories had checked only that no sum is wrong in silence.
 They should also demand that nothing unrelated is put in doubt.
 
