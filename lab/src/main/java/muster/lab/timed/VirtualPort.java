@@ -1,7 +1,6 @@
 package muster.lab.timed;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +33,6 @@ final class VirtualPort implements NetworkCard.Socket {
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Waiting(byte[] datagram, long readyNanos) {}
-
   final Computer computer;
   final Owner owner;
   final Map<Integer, VirtualConnection> conduits = new LinkedHashMap<>();
@@ -46,8 +42,7 @@ final class VirtualPort implements NetworkCard.Socket {
 
   private final Processor.Worker thread;
   private final Alarm alarm;
-  private final ArrayDeque<Waiting> socket = new ArrayDeque<>();
-  private long socketBytes;
+  private final ReceiveBuffer socket = new ReceiveBuffer(BUFFER_BYTES);
   private long restNanos = Long.MIN_VALUE;
   private long dueNanos = EventQueue.NEVER;
   private boolean working;
@@ -67,11 +62,8 @@ final class VirtualPort implements NetworkCard.Socket {
 
   @Override
   public void arriving(Computer from, byte[] datagram, long readyNanos) {
-    if (socketBytes < BUFFER_BYTES || socket.element().readyNanos >= computer.nanos()) {
-      socket.add(new Waiting(datagram, readyNanos));
-      socketBytes += datagram.length;
-      wake(readyNanos);
-    }
+    socket.add(datagram, readyNanos, computer.nanos());
+    wake(readyNanos);
   }
 
   /** Something has been queued, so the transport is to be polled in the next round. */
@@ -108,10 +100,8 @@ final class VirtualPort implements NetworkCard.Socket {
     int reads = 0;
     while (reads < MAX_READS_IN_A_ROUND
         && heldBytes <= MAX_HELD_BYTES
-        && !socket.isEmpty()
-        && socket.element().readyNanos <= computer.nanos()) {
-      ByteBuffer packet = ByteBuffer.wrap(socket.remove().datagram);
-      socketBytes -= packet.limit();
+        && socket.readyNanos() <= computer.nanos()) {
+      ByteBuffer packet = ByteBuffer.wrap(socket.take(computer.nanos()));
       reads++;
       VirtualConnection conduit = conduits.get(Packet.circuitId(packet));
       if (conduit != null) {
@@ -130,9 +120,6 @@ final class VirtualPort implements NetworkCard.Socket {
     working = false;
     restNanos = computer.nanos() + (skipsRest ? 0 : pauseNanos);
     skipsRest = false;
-    wake(
-        Math.max(
-            computer.nanos(),
-            socket.isEmpty() ? dueNanos : Math.min(dueNanos, socket.element().readyNanos)));
+    wake(Math.max(computer.nanos(), Math.min(dueNanos, socket.readyNanos())));
   }
 }
