@@ -38,6 +38,13 @@ const CHANGES = [
   ['setGrants', (r) => ({ units: r.list(MAX_UNITS, () => r.unit()), present: grant(r), ended: r.list(256, endedGrant), used: r.raw(16) })],
 ];
 
+const LEVELS = ['0.3', '0.4', '0.5'];
+
+function levelOfGenesis({ key, value }) {
+  if (value.toString('latin1') !== '0.4') return '0.3';
+  return key.toString('latin1') === '0.5' ? '0.5' : '0.4';
+}
+
 /** Each change makes all its checks before it alters anything, so an invalid one has no effect. */
 export class Roster {
   leaves = [];
@@ -54,7 +61,7 @@ export class Roster {
   constructor(records) {
     for (const record of records) {
       this.leaves.push(record.leaf);
-      this.release ??= record.value.toString('latin1') === '0.4' ? '0.4' : '0.3';
+      this.release ??= levelOfGenesis(record);
       this.hasSecondCutOffRule ||= record.value.toString('latin1') === '2';
       this.hasSecondForkRule ||= record.value.toString('latin1') === '3';
       try {
@@ -169,12 +176,12 @@ export class Roster {
   }
 
   setRelease(level) {
-    demand(level === 4, 'the release level is unknown, or no higher');
-    this.release = '0.4';
+    demand(LEVELS[LEVELS.indexOf(this.release) + 1] === `0.${level}`, 'the release level is not the next');
+    this.release = `0.${level}`;
   }
 
   setGrants({ units, present, ended }) {
-    demand(this.release === '0.4', 'grants need release 0.4');
+    demand(this.release !== '0.3', 'grants need release 0.4');
     demand(units.every((id) => this.units.has(id)), 'the unit is not enrolled');
     demand(units.every((id) => ended.every(({ cutOff }) => cutOff.unit === id && cutOff.size > 0n)), 'a cut-off has no record of its unit');
     for (const unit of units.map((id) => this.units.get(id))) {

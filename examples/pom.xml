@@ -23,7 +23,7 @@
     <dependency>
       <groupId>muster</groupId>
       <artifactId>client</artifactId>
-      <version>0.4.1</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 

@@ -42,7 +42,6 @@ import muster.hub.store.StoreLimits;
 import muster.hub.store.StoreThreads;
 import muster.hub.transfer.Introducer;
 import muster.hub.transfer.TransferRoutes;
-import muster.io.Release;
 import muster.io.address.AddressBook;
 import muster.io.folder.NodeFolder;
 import muster.io.os.RunningClock;
@@ -205,7 +204,6 @@ public final class Hub implements AutoCloseable {
         new AttachmentLoop.Wiring(
             network::toPeerFromAnyThread,
             network::toUnitFromAnyThread,
-            peer -> Release.VERSION.equals(network.versionOf(peer).version()),
             loop::post,
             parts.disk(),
             () -> store.status().diskBytes(),

@@ -44,11 +44,8 @@ public final class ForkResolution {
     this.tips = tips;
     this.carrying = kept;
     // Hubs may have stored records of a level that only another branch has turned on.
-    carry(new RosterChange.SetRelease(ReleaseLevel.highestOf(tips)));
-    // Hubs of 0.3 have been waited for only so long, and a forked cluster can show no more.
-    long fencedMillis = OldHubFence.reliedOnMillis(tips);
-    if (fencedMillis > 0 && fencedMillis < kept.maxAgeMillis()) {
-      carry(new RosterChange.SetMaxAge(fencedMillis));
+    for (ReleaseLevel level : ReleaseLevel.highestOf(tips).stepsFrom(kept.release())) {
+      carry(new RosterChange.SetRelease(level));
     }
     for (Roster tip : tips) {
       carry(tip.revokedTokens().beyond(carrying.revokedTokens()));

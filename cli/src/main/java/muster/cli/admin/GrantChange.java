@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
-import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.proof.log.Entry;
 import muster.proof.roster.Grants;
@@ -16,7 +15,6 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.proof.roster.WriteGrant;
-import muster.protocol.wire.PreviousRelease;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -124,11 +122,6 @@ final class GrantChange {
     GrantPreview preview = new GrantPreview(records, before, after);
     Grants signed = new Grants(next, after.ended(), preview.used());
     List<String> notes = new ArrayList<>(preview.lines());
-    if (narrows && runsPreviousRelease(unit, sources.hub())) {
-      notes.add(
-          "%s runs release %s, which says only \"saved\" of a record that hubs deny, and can take no stock under a grant. Upgrade it."
-              .formatted(unit.name(), PreviousRelease.LEVEL.text()));
-    }
     List<RosterChange> changes = new ArrayList<>();
     if (narrows && keep == null && signed.ended().isEmpty() && own.grants(unit.id()) == null) {
       // No cut-off shows that it was unlimited, and a go must heed what it wrote while away.
@@ -136,11 +129,6 @@ final class GrantChange {
     }
     changes.add(new RosterChange.SetGrants(List.of(unit.id()), signed));
     return new SigningCommand.Draft(own, changes, notes);
-  }
-
-  private static boolean runsPreviousRelease(UnitInfo unit, @Nullable Path hub) throws IOException {
-    return hub != null
-        && Hubs.use(hub, HubClient::status).onPreviousRelease().contains(unit.name());
   }
 
   /** A hub that is behind would cut off records that are saved. */

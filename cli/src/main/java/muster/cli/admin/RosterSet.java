@@ -53,7 +53,7 @@ final class RosterSet extends SigningCommand {
 
   @Option(
       names = "--release",
-      paramLabel = "0.4",
+      paramLabel = "0.5",
       description = "Turn on that release's formats, once every hub runs it. There is no way back.")
   private @Nullable String release;
 
@@ -79,7 +79,11 @@ final class RosterSet extends SigningCommand {
       changes.add(new RosterChange.SetMaxAge(InitCommand.maxAgeMillis(maxAge)));
     }
     if (release != null) {
-      changes.add(new RosterChange.SetRelease(level(release)));
+      ReleaseLevel wanted = level(release);
+      List<ReleaseLevel> steps = wanted.stepsFrom(own.release());
+      // The roster itself says why a level that is on already is refused.
+      (steps.isEmpty() ? List.of(wanted) : steps)
+          .forEach(level -> changes.add(new RosterChange.SetRelease(level)));
     }
     if (epoch.given()) {
       changes.addAll(epoch.changes(own, List.of(), List.of(), sources));

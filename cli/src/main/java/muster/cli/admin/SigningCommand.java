@@ -93,7 +93,6 @@ abstract class SigningCommand implements Callable<Integer> {
                 }));
       }
       if (!dryRun) {
-        OldHubFence.await(next, tips, hub, output);
         sign(authority, next);
       }
       report(draft.base(), next, notes);

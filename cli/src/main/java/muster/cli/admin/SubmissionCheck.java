@@ -13,9 +13,7 @@ import muster.client.read.HubStatus;
 import muster.hub.transfer.ChangeCheck;
 import muster.io.os.RunningClock;
 import muster.io.transfer.SignedRoster;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
-import muster.proof.roster.RosterChange;
 
 /** A change that would stop all saving never leaves this machine. */
 final class SubmissionCheck {
@@ -77,34 +75,6 @@ final class SubmissionCheck {
    */
   static void requireBeforeSigning(HubClient client, Roster change) throws IOException {
     requireEnoughHubs(client, heldAt(client), change, SIGNING_PATIENCE, "signed");
-  }
-
-  /** The hubs that run 0.4 and hold its level, which must be enough to save a record. */
-  static List<String> requireLevelSaved(HubClient client, Roster change) throws IOException {
-    int size = 1;
-    while (!(RosterChange.from(change.records().get(size - 1))
-        instanceof RosterChange.SetRelease)) {
-      size++;
-    }
-    List<Roster> held = heldAt(client);
-    int needed = check(client, held, change).presentQuorum().receipts();
-    long startNanos = RunningClock.PROCESS.nanos();
-    while (true) {
-      // In this order, since a hub can go back to 0.3 until it holds the level.
-      List<String> lacking = client.rosterCopies(change.at(size).entry()).waitingFor();
-      List<String> hubs = check(client, held, change).upgradedHubs(ReleaseLevel.V0_4);
-      hubs.removeAll(lacking);
-      if (hubs.size() >= needed) {
-        return hubs;
-      }
-      if (RunningClock.PROCESS.nanos() - startNanos >= SIGNING_PATIENCE.toNanos()) {
-        throw CommandFailure.failed(
-            "A hub of 0.3 would ignore this change, and can prove until %d hubs run 0.4 and have it turned on. Only %d are in reach, so it was not signed."
-                .formatted(needed, hubs.size()),
-            "Submit `muster roster set --release 0.4` first, and upgrade or start more hubs.");
-      }
-      LockSupport.parkNanos(POLL.toNanos());
-    }
   }
 
   /** What the operator should know before the change is submitted at that hub. */

@@ -59,11 +59,12 @@ class ForkResolutionTest {
     var genesis = new RosterChange.Genesis(newKey(), Hash.ZERO, 1, List.of(hub), 0, 0);
     Roster old = Roster.of(List.of(genesis.toRecord(0, ReleaseLevel.V0_3)));
     var turnOn = new RosterChange.SetRelease(ReleaseLevel.V0_4);
-    Roster upgraded = old.apply(turnOn.toRecord(0));
+    var next = new RosterChange.SetRelease(ReleaseLevel.V0_5);
+    Roster upgraded = old.apply(turnOn.toRecord(0)).apply(next.toRecord(0));
     Roster rival = old.apply(new RosterChange.SetMaxAge(2).toRecord(0));
 
     assertThat(new ForkResolution(rival, List.of(rival, upgraded)).carried())
-        .containsExactly(turnOn);
+        .containsExactly(turnOn, next);
     assertThat(new ForkResolution(upgraded, List.of(rival, upgraded)).carried()).isEmpty();
   }
 

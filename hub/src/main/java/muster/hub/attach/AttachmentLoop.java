@@ -31,9 +31,7 @@ import muster.io.disk.Disk;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
-import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.Erasures;
-import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
@@ -68,7 +66,6 @@ public final class AttachmentLoop implements AutoCloseable {
   public record Wiring(
       BiConsumer<Integer, Message> toHub,
       BiConsumer<Long, Message> toUnit,
-      Predicate<VerifyingKey> runsThisRelease,
       Consumer<Event> post,
       Disk volume,
       LongSupplier recordBytes,
@@ -341,12 +338,6 @@ public final class AttachmentLoop implements AutoCloseable {
     @Override
     public boolean reaches(int hub) {
       return linked.contains(hub);
-    }
-
-    @Override
-    public boolean runsThisRelease(int hub) {
-      HubInfo peer = view().roster().hub(hub);
-      return peer != null && wiring.runsThisRelease().test(peer.key());
     }
 
     @Override

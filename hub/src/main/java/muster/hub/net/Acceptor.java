@@ -59,7 +59,7 @@ final class Acceptor implements TlsConnection.Owner {
       @Nullable Purpose purpose) {
     waiting.remove(connection);
     Roster roster = links.roster().get();
-    boolean outdated = purpose == null || purpose.isOutdatedBy(roster);
+    boolean outdated = Purpose.refuses(purpose, version, roster);
     if (roster != null && purpose != Purpose.JOIN && isEnrolled(key, roster)) {
       links.versions().put(key, new PeerVersion(version, outdated));
     }

@@ -69,7 +69,7 @@ final class Dialler implements TlsConnection.Owner {
       VerifyingKey key,
       @Nullable String version,
       @Nullable Purpose purpose) {
-    boolean outdated = purpose == null || purpose.isOutdatedBy(links.roster().get());
+    boolean outdated = Purpose.refuses(purpose, version, links.roster().get());
     links.versions().put(key, new PeerVersion(version, outdated));
     if (outdated) {
       connection.refuse(Purpose.OUTDATED);

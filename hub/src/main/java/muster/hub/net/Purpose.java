@@ -27,11 +27,16 @@ enum Purpose {
   /** The HTTP API takes the connection over, and times it. */
   READER(Tls.READER_PROTOCOL, 0, 0);
 
-  /** Those of versions 0.1 and 0.2 are agreed to only so that the node can be told to upgrade. */
+  /** Those of releases up to 0.3 are agreed to only so that the node can be told to upgrade. */
   static final List<String> PROTOCOLS =
       Stream.concat(
               Arrays.stream(values()).map(p -> p.protocol),
-              Stream.of("muster/1/live", "muster/1/unit", "muster/2/hub", "muster/2/unit"))
+              Stream.of(
+                  "muster/1/live",
+                  "muster/1/unit",
+                  "muster/2/hub",
+                  "muster/2/unit",
+                  "muster/3/hub"))
           .toList();
 
   static final List<String> HUB_PROTOCOLS = List.of(HUB.protocol, PREVIOUS_HUB.protocol);
@@ -54,6 +59,15 @@ enum Purpose {
   /** Whether a cluster with this roster no longer has such connections. */
   boolean isOutdatedBy(@Nullable Roster roster) {
     return this == PREVIOUS_HUB && roster != null && !PreviousRelease.takesPartAt(roster.release());
+  }
+
+  /** Whether a node that asks for this, and runs that version, is told to upgrade. */
+  static boolean refuses(
+      @Nullable Purpose purpose, @Nullable String version, @Nullable Roster roster) {
+    // A reader may be any program, which names no version.
+    return purpose == null
+        || purpose.isOutdatedBy(roster)
+        || (purpose != READER && PreviousRelease.isAfter(version));
   }
 
   boolean carries(Message message) {

@@ -11,7 +11,6 @@ import muster.client.read.HubStatus;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
-import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a signed change would stop saving or proving, if one hub published it now. */
@@ -76,7 +75,7 @@ public final class ChangeCheck {
     if (handOver.isPresent()) {
       return handOver.map(text -> new Lack(text, HAND_OVER_ADVICE));
     }
-    Optional<Lack> ofRelease = raisesRelease() ? tooFewUpgraded() : reopenedFence();
+    Optional<Lack> ofRelease = raisesRelease() ? tooFewUpgraded() : Optional.empty();
     return ofRelease.isPresent() ? ofRelease : tooFewLeft();
   }
 
@@ -119,23 +118,6 @@ public final class ChangeCheck {
                 "Upgrade or start the other hubs first. `muster status HUB` shows what each runs."));
   }
 
-  /** With too few upgraded hubs left to save, old ones and liars could prove among themselves. */
-  private Optional<Lack> reopenedFence() {
-    Quorum before = presentQuorum();
-    Quorum after = change.quorum();
-    if (before.equals(after) || !reliesOnFence()) {
-      return Optional.empty();
-    }
-    List<String> others = staying();
-    others.removeAll(upgradedHubs(ReleaseLevel.V0_4));
-    return after.hubs().size() - others.size() >= after.receipts()
-        ? Optional.empty()
-        : Optional.of(
-            new Lack(
-                "This change leaves too few hubs that are seen to work on release 0.4.",
-                "Upgrade, start or retire " + Words.some(others) + " first."));
-  }
-
   private boolean raisesRelease() {
     return !ReleaseLevel.highestOf(held).includes(change.release());
   }
@@ -145,7 +127,7 @@ public final class ChangeCheck {
   }
 
   /** Those that save and prove now, and would go on at that level. */
-  public List<String> upgradedHubs(ReleaseLevel level) {
+  private List<String> upgradedHubs(ReleaseLevel level) {
     List<String> hubs = new ArrayList<>();
     if (!status.uncounted() && worksAt(status.version(), level)) {
       hubs.add(status.hub());
@@ -226,14 +208,5 @@ public final class ChangeCheck {
         : List.of(
             "Not seen to work on release %s: %s. A hub counts as down until it does."
                 .formatted(change.release().text(), Words.some(others)));
-  }
-
-  /** Whether the cluster began before 0.4, and has a change that a hub of 0.3 would ignore. */
-  private boolean reliesOnFence() {
-    return !change.at(1).allows(ReleaseLevel.V0_4)
-        && change.records().stream()
-            .skip(1)
-            .map(RosterChange::from)
-            .anyMatch(RosterChange::needsFence);
   }
 }

@@ -57,7 +57,6 @@ class AttachmentLoopTest {
           new AttachmentLoop.Wiring(
               (_, _) -> {},
               (_, _) -> {},
-              _ -> true,
               _ -> {},
               FolderDisk.at(folder),
               () -> 0,

@@ -18,13 +18,7 @@ class ReleaseFenceTest {
 
   @Test
   void anOldHubIsEchoedUntilTheLevelIsOnAndThenNever() {
-    stage.world.network.tamper((from, frame) ->
-        List.of(
-            from.equals(stage.hub(1)) && Wire.decode(frame) instanceof Report report
-                ? Wire.encode(asThePreviousReleaseCounts(report))
-                : frame));
-    stage.hub(1).restart();
-    stage.until(() -> PreviousRelease.made(newestOfHubOne()));
+    hubOneCountsWithout(1L << 34);
     stage.throughout(this::hubZeroEchoesHubOne);
 
     turnTheLevelOn();
@@ -36,6 +30,14 @@ class ReleaseFenceTest {
   }
 
   @Test
+  void aHubThatWouldIgnoreGrantsIsNeverEchoed() {
+    hubOneCountsWithout(PreviousRelease.COUNTER_MARK);
+
+    stage.until(() -> !hubZeroEchoesHubOne());
+    stage.throughout(() -> !hubZeroEchoesHubOne());
+  }
+
+  @Test
   void hubsOfThisReleaseSaveAndProveThroughout() {
     turnTheLevelOn();
 
@@ -43,6 +45,16 @@ class ReleaseFenceTest {
     stage.add(stage.unit(0), 5);
     stage.awaitSaved(stage.unit(0));
     assertThat(stage.view(1).roster().release()).isEqualTo(ReleaseLevel.NEWEST);
+  }
+
+  private void hubOneCountsWithout(long marks) {
+    stage.world.network.tamper((from, frame) ->
+        List.of(
+            from.equals(stage.hub(1)) && Wire.decode(frame) instanceof Report report
+                ? Wire.encode(without(marks, report))
+                : frame));
+    stage.hub(1).restart();
+    stage.until(() -> PreviousRelease.made(newestOfHubOne()));
   }
 
   private void turnTheLevelOn() {
@@ -59,12 +71,12 @@ class ReleaseFenceTest {
     return !own.echoRoot().equals(Inventory.echoTree(List.of(own.previous(), Hash.ZERO)).root());
   }
 
-  private Report asThePreviousReleaseCounts(Report report) {
+  private Report without(long marks, Report report) {
     Inventory real = report.inventory();
     Inventory.Fields fields =
         new Inventory.Fields(
             real.hub(),
-            real.counter() & ~PreviousRelease.COUNTER_MARK,
+            real.counter() & ~marks,
             real.boot(),
             real.diskMark(),
             real.nonce(),
@@ -76,7 +88,7 @@ class ReleaseFenceTest {
             real.echoRoot());
     return new Report(
         Inventory.sign(stage.world.cluster, stage.hub(1).key(), fields),
-        report.base() & ~PreviousRelease.COUNTER_MARK,
+        report.base() & ~marks,
         report.growth(),
         report.spelled(),
         report.echo());

@@ -24,8 +24,8 @@ import muster.proof.roster.RosterChange.SetRelease;
 import muster.proof.roster.RosterChange.SetUnit;
 
 /**
- * The bytes of a {@link RosterChange}. A hub of 0.3 passes over a type that it does not know, so
- * one that bears on answers must be named in {@link RosterChange#needsFence}.
+ * The bytes of a {@link RosterChange}. A hub passes over a type that it does not know, so a new one
+ * that bears on answers must not be signed while a hub of the previous release can still prove.
  */
 final class ChangeFormat {
   private static final int VERSION = 1;

@@ -260,6 +260,9 @@ final class Membership {
     MalformedException.require(
         !release.includes(level),
         "the cluster is at release " + release.text() + " already, and never goes back");
+    // A program of 0.4 passes over a later level, and would then ignore grants too.
+    MalformedException.require(
+        level.stepsFrom(release).size() == 1, "the levels before " + level.text() + " come first");
     release = level;
   }
 

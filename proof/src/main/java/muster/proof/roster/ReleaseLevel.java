@@ -3,6 +3,7 @@ package muster.proof.roster;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -16,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 public enum ReleaseLevel {
   /** Version 1 records. Also every roster of 0.1 and 0.2. */
   V0_3(3, 1),
-  /** Version 2 records. Hubs of 0.3 have no part in the cluster. */
-  V0_4(4, 2);
+  /** Version 2 records, grants, protected kinds and erasing. */
+  V0_4(4, 2),
+  /** New messages between hubs. Hubs of 0.4 have no part in the cluster, though its units do. */
+  V0_5(5, 2);
 
   /** The level of this release, at which new clusters start. */
-  public static final ReleaseLevel NEWEST = V0_4;
+  public static final ReleaseLevel NEWEST = V0_5;
 
   private final int code;
   private final int newestRecordVersion;
@@ -63,6 +66,13 @@ public enum ReleaseLevel {
   /** Whether this is that level or a later one. */
   public boolean includes(ReleaseLevel other) {
     return code >= other.code;
+  }
+
+  /** The levels after that one and up to this, in the order in which they are turned on. */
+  public List<ReleaseLevel> stepsFrom(ReleaseLevel present) {
+    return Arrays.stream(values())
+        .filter(level -> includes(level) && !present.includes(level))
+        .toList();
   }
 
   /** Whether a cluster at this level may hold that record. */

@@ -2,7 +2,6 @@ package muster.proof.roster;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -46,14 +45,24 @@ public sealed interface RosterChange {
       return toRecord(timeMillis, ReleaseLevel.NEWEST);
     }
 
-    /** The level is the record's value, since a unit of 0.3 must be able to parse the blob. */
+    /**
+     * The value says whether level 0.4 is on, which is all that programs of 0.4 read. A later level
+     * is the record's key.
+     */
     public FieldRecord toRecord(long timeMillis, ReleaseLevel level) {
-      return record(this, timeMillis, level == ReleaseLevel.V0_3 ? "null" : level.text());
+      return record(
+          this,
+          timeMillis,
+          level.includes(ReleaseLevel.V0_5) ? level.text() : "",
+          level.includes(ReleaseLevel.V0_4) ? ReleaseLevel.V0_4.text() : "null");
     }
 
     /** The level at which that first record starts its cluster. */
     static ReleaseLevel levelOf(FieldRecord genesis) {
-      return Objects.requireNonNullElse(ReleaseLevel.named(genesis.valueText()), ReleaseLevel.V0_3);
+      if (!genesis.valueText().equals(ReleaseLevel.V0_4.text())) {
+        return ReleaseLevel.V0_3;
+      }
+      return genesis.key().equals(ReleaseLevel.V0_5.text()) ? ReleaseLevel.V0_5 : ReleaseLevel.V0_4;
     }
   }
 
@@ -86,13 +95,13 @@ public sealed interface RosterChange {
     public static final int MAX_ENTRIES = 16_384;
   }
 
-  /** Turns on a release's formats. It begins no epoch, and units of 0.3 pass over it. */
+  /**
+   * Turns on a release's formats. It begins no epoch, and programs of earlier releases pass over
+   * it.
+   */
   record SetRelease(ReleaseLevel level) implements RosterChange {}
 
-  /**
-   * Withdraws the cluster tokens with these ids, and all that are of an earlier generation. It
-   * needs no release level, since a hub of 0.3 accepts no such token.
-   */
+  /** Withdraws the cluster tokens with these ids, and all that are of an earlier generation. */
   record RevokeTokens(List<Long> ids, long generation) implements RosterChange {
     /** As many as fit in one record. */
     public static final int MAX_IDS = 65_536;
@@ -152,11 +161,6 @@ public sealed interface RosterChange {
   /** Replaces all the grants of some units. Only one unit at a time can have ended ones. */
   record SetGrants(List<Long> units, Grants grants) implements RosterChange {}
 
-  /** Whether a hub of 0.3, which passes over it, must be unable to prove before it is signed. */
-  default boolean needsFence() {
-    return this instanceof SetGrants || this instanceof ProtectKind || this instanceof Erase;
-  }
-
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {
     MalformedException.require(record.kind().equals(KIND), "the record is no roster change");
@@ -187,13 +191,14 @@ public sealed interface RosterChange {
           case ResolveFork _ -> SECOND_FORK_RULE;
           default -> "null";
         };
-    return record(this, timeMillis, rule);
+    return record(this, timeMillis, "", rule);
   }
 
-  private static FieldRecord record(RosterChange change, long timeMillis, String valueText) {
+  private static FieldRecord record(
+      RosterChange change, long timeMillis, String key, String valueText) {
     Encoder blob = new Encoder();
     change.write(blob);
     byte[] value = valueText.getBytes(StandardCharsets.UTF_8);
-    return FieldRecord.of(KIND, "", Op.LOG, timeMillis, "", List.of(), value, blob.toByteArray());
+    return FieldRecord.of(KIND, key, Op.LOG, timeMillis, "", List.of(), value, blob.toByteArray());
   }
 }

@@ -41,6 +41,19 @@ class ReleaseLevelTest {
     assertThat(upgraded.quorum()).isEqualTo(old.quorum());
   }
 
+  /** A program of 0.4 knows only that level, and without it would pass over every grant. */
+  @Test
+  void noRosterHasALaterLevelWithoutSayingThatOfThePreviousRelease() {
+    SetRelease newest = new SetRelease(ReleaseLevel.V0_5);
+
+    assertThat(GENESIS.toRecord(0).valueText()).isEqualTo("0.4");
+    assertThat(old.objection(newest)).contains("come first");
+    assertThat(old.apply(TURN_ON.toRecord(1)).apply(newest.toRecord(2)).release())
+        .isEqualTo(ReleaseLevel.V0_5);
+    assertThat(Roster.of(List.of(GENESIS.toRecord(0, ReleaseLevel.V0_4))).release())
+        .isEqualTo(ReleaseLevel.V0_4);
+  }
+
   @Test
   void theLevelNeverGoesBack() {
     Roster upgraded = old.apply(TURN_ON.toRecord(1));

@@ -12,11 +12,6 @@ public interface AttachmentHost {
   /** Whether there is a direct link with another hub. */
   boolean reaches(int hub);
 
-  /** Whether a hub in reach surely knows every message that this one does. */
-  default boolean runsThisRelease(int hub) {
-    return true;
-  }
-
   /** Whether this hub has the record, and it names the file. */
   boolean holds(Attached attached);
 

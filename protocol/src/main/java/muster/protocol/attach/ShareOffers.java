@@ -52,12 +52,10 @@ final class ShareOffers {
 
   /** Tells whether the hub says that it has the share. */
   void offer(int hub, Coding coding, Reason reason, Consumer<Boolean> then) {
-    // A hub of 0.4.0 knows only offers of new files, and never says that it is over a limit.
-    boolean knowsRepairs = hub == context.self || context.host.runsThisRelease(hub);
     ask(
         hub,
         coding,
-        reason.isRepair() && knowsRepairs ? Purpose.REPAIR : Purpose.NEW,
+        reason.isRepair() ? Purpose.REPAIR : Purpose.NEW,
         then,
         () -> {
           fullByUnit.computeIfAbsent(coding.attached().unit(), _ -> new TreeSet<>()).add(hub);

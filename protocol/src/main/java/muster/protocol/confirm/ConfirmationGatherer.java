@@ -23,7 +23,6 @@ import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.ConfirmMessage.Confirm;
 import muster.protocol.wire.ConfirmMessage.Confirmed;
 import muster.protocol.wire.ConfirmMessage.Unconfirmed;
-import muster.protocol.wire.PreviousRelease;
 
 /**
  * Asks other hubs to confirm this hub's answers. It starts with twice as many as it needs, so that
@@ -221,10 +220,7 @@ public final class ConfirmationGatherer {
     }
 
     boolean canConfirm(int hub) {
-      List<WitnessLog> heard = witnesses.get();
-      ReceivedInventory newest = hub < heard.size() ? heard.get(hub).newest() : null;
-      return wanted.roster().quorum().contains(hub)
-          && (newest == null || !PreviousRelease.made(newest.inventory()));
+      return wanted.roster().quorum().contains(hub);
     }
 
     /** Only ranks peers, so it need not be right. */

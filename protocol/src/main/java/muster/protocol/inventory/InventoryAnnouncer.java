@@ -206,7 +206,7 @@ public final class InventoryAnnouncer {
             prompted * reportBytes + (long) asked * REQUEST_BYTES),
         batching.reportingMillis(answered, answered * reportBytes));
     if (round) {
-      inventorySchedule.made(free * reportBytes, !PreviousRelease.takesPartAt(ledger.release()));
+      inventorySchedule.made(free * reportBytes);
     }
   }
 
@@ -288,14 +288,12 @@ public final class InventoryAnnouncer {
   }
 
   /**
-   * Only an echo lets a hub date an inventory. So one of the previous release, which cannot follow
-   * the roster past the new level, finds no fresh witnesses, whoever passes inventories on to it.
+   * Only an echo lets a hub date an inventory. So one that is too old to follow the roster finds no
+   * fresh witnesses, whoever passes inventories on to it.
    */
   private @Nullable ReceivedInventory toEcho(WitnessLog log) {
     ReceivedInventory newest = log.newest();
-    return newest != null
-            && PreviousRelease.made(newest.inventory())
-            && !PreviousRelease.takesPartAt(ledger.release())
+    return newest != null && PreviousRelease.isOutdated(newest.inventory(), ledger.release())
         ? null
         : newest;
   }

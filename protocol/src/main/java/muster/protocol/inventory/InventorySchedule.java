@@ -18,7 +18,7 @@ final class InventorySchedule {
   private static final int USUAL_WAIT_MILLIS = 15;
 
   /**
-   * Once peers can ask for reports, rounds get this many times less CPU, up to a limit. They keep
+   * Since peers can ask for reports, rounds get this many times less CPU, up to a limit. They keep
    * their share of a thin uplink.
    */
   private static final int SLOWER_ROUNDS = 4;
@@ -83,13 +83,13 @@ final class InventorySchedule {
     return turn.millis() - reportedAtMillis < intervalMillis;
   }
 
-  void made(long roundBytes, boolean peersCanAsk) {
+  void made(long roundBytes) {
     this.roundBytes = roundBytes;
     madeAtMillis = turn.millis();
     Batching batching = monitor.batching();
     long leastMillis = Math.min(IDLE_MILLIS, batching.inventoryMillis(roundBytes));
     long costMillis = (long) batching.reportingMillis(batching.peers(), 0);
-    long slowedMillis = peersCanAsk ? Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * costMillis) : 0;
+    long slowedMillis = Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * costMillis);
     intervalMillis = Math.max(leastMillis, slowedMillis);
   }
 }

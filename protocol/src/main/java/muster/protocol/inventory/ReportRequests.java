@@ -7,9 +7,7 @@ import java.util.function.ToLongFunction;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
-import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.PeerMessage;
-import muster.protocol.wire.PreviousRelease;
 import muster.transport.flow.TokenBucket;
 
 /**
@@ -90,9 +88,7 @@ public final class ReportRequests {
     if (turn.millis() < askAtMillis || !peer.greeted()) {
       return false;
     }
-    ReceivedInventory newest = witnesses.of(peer.hub()).newest();
-    return newest != null
-        && !PreviousRelease.made(newest.inventory())
+    return witnesses.of(peer.hub()).newest() != null
         && unanswered.getOrDefault(peer.hub(), 0) < MAX_UNANSWERED;
   }
 

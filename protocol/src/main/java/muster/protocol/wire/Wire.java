@@ -48,8 +48,8 @@ import muster.protocol.wire.UnitMessage.Hello;
  * No message has tag 40, with which a compressed frame begins, or one from 128 on, as a packet has.
  */
 public final class Wire {
-  /** The ALPN name of a link between hubs. Tags from 43 on are new in it, and are not for units. */
-  public static final String HUB_PROTOCOL = "muster/4/hub";
+  /** The ALPN name of a link between hubs. */
+  public static final String HUB_PROTOCOL = "muster/5/hub";
 
   /** The most record bytes to put in one message. One more record may pass it. */
   public static final int MAX_RUN_BYTES = 1 << 20;

@@ -2,20 +2,39 @@ package muster.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PreviousReleaseTest {
+  /** The tags that 0.4.1 reads. */
+  private static final String KNOWN_TAGS =
+      "1?[0-9]|2[01789]|3[02-9]|4[1239]|5[0-36]|6[24-9]|7[0-9]|8[0-3]|11[0-7]";
+
   @Test
   void aNewMessageIsKeptFromItEvenInsideOneThatItWouldOnlyPassOn() {
-    Message known = new PeerMessage.Resync(true);
-    Message unknown = new ConfirmMessage.Unconfirmed(1, false);
-
-    assertThat(List.of(known, routed(known))).allMatch(PreviousRelease::understands);
-    assertThat(List.of(unknown, routed(unknown))).noneMatch(PreviousRelease::understands);
+    for (Message message : Examples.all()) {
+      if (!(message instanceof PeerMessage.Routed)) {
+        boolean known = Integer.toString(Wire.tag(message)).matches(KNOWN_TAGS);
+        assertThat(List.of(message, routed(message)))
+            .allMatch(each -> PreviousRelease.understands(each) == known);
+      }
+    }
   }
 
-  /** Units of 0.3 share the protocol of this release's, and end a link at what they cannot read. */
+  @Test
+  void onlyItAndLaterReleasesAreLinked() {
+    assertThat(Arrays.asList(null, "0.2.0", "0.3.0", "0.4.0"))
+        .allMatch(PreviousRelease::isAfter)
+        .noneMatch(PreviousRelease::hasVersion);
+    assertThat(List.of("0.4.1", "0.5.0", "0.10.0")).noneMatch(PreviousRelease::isAfter);
+    assertThat(List.of("0.4", "0.4.1", "0.5.0").stream().filter(PreviousRelease::hasVersion))
+        .containsExactly("0.4", "0.4.1");
+  }
+
+  /**
+   * Units of 0.4.1 share the protocol of this release's, and end a link at what they cannot read.
+   */
   @Test
   void unitsAreSentNothingNew() {
     assertThat(Examples.all())

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the tools sign for a cluster that began at 0.3. Of its three hubs, two save. */
-class OldHubFenceTest {
+class TurningOnALevelTest {
   private final List<Hub> running = new ArrayList<>();
   @TempDir Path root;
   private ClusterFolder folder;
@@ -31,10 +31,7 @@ class OldHubFenceTest {
     var addresses = ClusterPlan.loopback(3, FreePorts.consecutive(3));
     folder =
         ClusterFolder.create(
-            root.resolve("c"),
-            ClusterPlan.of(addresses, 1, 1, 0)
-                .withRelease(ReleaseLevel.V0_3)
-                .withMaxAgeMillis(3_000));
+            root.resolve("c"), ClusterPlan.of(addresses, 1, 1, 0).withRelease(ReleaseLevel.V0_3));
     for (int i = 0; i < 2; i++) {
       running.add(Hub.start(HubFolder.open(folder.hub(i))));
     }
@@ -46,27 +43,16 @@ class OldHubFenceTest {
   }
 
   @Test
-  void nothingThatAnOldHubIgnoresIsSignedWhileOneCouldProve() throws Exception {
+  void everyLevelUpToTheOneThatIsAskedForIsTurnedOn() throws Exception {
     String hub = "--hub=" + folder.hub(0);
-    sign("set", "--release=0.4").exitedWith(0);
+    assertThat(sign("kind", "casualty", "--erasable").exitedWith(2).err()).contains("release 0.4");
 
-    assertThat(sign("set", "u0", "--writes=road", "--keep=0").exitedWith(2).err())
-        .contains("Give --hub");
-    assertThat(sign("kind", "casualty", "--erasable", hub).exitedWith(1).err())
-        .contains("Only 0 are in reach");
-
+    RunningCluster.eventually(() -> sign("set", "--release=0.5", hub), ran -> ran.exitCode() == 0);
     muster("roster", "submit", folder.hub(0), root.resolve("change"), "--wait=60s").exitedWith(0);
-    assertThat(sign("kind", "casualty", "--erasable", hub).exitedWith(0).err())
-        .contains("h2", "Waiting");
-    sign("set", "u0", "--writes=road", "--keep=0").exitedWith(0);
-    sign("set", "--max-age=2s").exitedWith(0);
-    sign("set", "--max-age=4s").exitedWith(2);
-    assertThat(sign("set", "--max-age=1h", hub).exitedWith(1).err()).contains("h2");
 
-    assertThat(sign("set", "--crashes=2", hub).exitedWith(1).err()).contains("retire h2 first");
-
-    running.add(Hub.start(HubFolder.open(folder.hub(2))));
-    RunningCluster.eventually(() -> sign("set", "--max-age=1h", hub), ran -> ran.exitCode() == 0);
+    assertThat(muster("status", folder.hub(0), "--json").out()).contains("\"release\":\"0.5\"");
+    sign("kind", "casualty", "--erasable").exitedWith(0);
+    assertThat(sign("set", "--release=0.4").exitedWith(2).err()).contains("never goes back");
   }
 
   @Test
@@ -75,7 +61,7 @@ class OldHubFenceTest {
         () -> muster("status", folder.hub(0)).out(),
         text ->
             text.contains(
-                "Upgrade   h2: not heard since this hub started, so perhaps still on 0.3"));
+                "Upgrade   h2: not heard since this hub started, so perhaps still on 0.4"));
 
     running.add(Hub.start(HubFolder.open(folder.hub(2))));
 
