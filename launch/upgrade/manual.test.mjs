@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
-import { FROM, NEW, OLD, Site } from './site.mjs';
+import { NEW, OLD, Site } from './site.mjs';
 import { TRUST, append, hub, road, unit } from './steps.mjs';
 
 const OLD_SOURCE = process.env.OLD_SOURCE ?? assert.fail("Set OLD_SOURCE to that release's source tree.");
@@ -111,7 +111,7 @@ async function followTheManual(t, release) {
   return { site, steps };
 }
 
-test(`the manual of ${FROM}`, async (t) => {
+test("the previous release's manual", async (t) => {
   const before = await followTheManual(t, OLD);
   const { site, steps } = await followTheManual(t, NEW);
 

@@ -34,8 +34,7 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   };
 
   await restart(NEW, hubs[0], 'SIGTERM');
-  // The new hub asks its peers to confirm, which none of them would understand.
-  for (const at of [0, 1]) site.run(NEW, `decide ${unit(4)} --hub=${hubs[at]} --fresh=60s --require=road:R12:state=open --ref=MIXED-${at}`);
+  for (const at of [0, 1]) site.run(OLD, `decide ${unit(4)} --hub=${hubs[at]} --fresh=60s --require=road:R12:state=open --ref=MIXED-${at}`);
   await restart(NEW, hubs[1], 'SIGKILL');
   await restart(OLD, hubs[1], 'SIGKILL');
   await restart(NEW, hubs[1], 'SIGTERM');
@@ -71,7 +70,7 @@ test('hubs go to this release one at a time, with kills, while saving and provin
     assert.ok(history.reads.some((read) => read.hub === each && read.status === 'complete'), `${each} was never read`);
     assert.doesNotMatch(site.read(`${each}.log`), /malformed/);
     const { lost, suspects, forks, release } = await site.status(each);
-    assert.deepEqual({ lost, suspects, forks, release }, { lost: false, suspects: [], forks: [], release: '0.4' });
+    assert.deepEqual({ lost, suspects, forks, release }, { lost: false, suspects: [], forks: [], release: '0.5' });
   }
   assert.equal(waterAt(site, NEW, hubs[3]), 5);
   await site.allJson(NEW, proofs.map((file, i) => `verify ${file} ${TRUST} --audit=${hubs[i % hubs.length]} --full`));

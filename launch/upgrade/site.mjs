@@ -1,4 +1,4 @@
-// A cluster of real processes in a temporary folder, whose nodes may run either of two releases.
+// A cluster of real processes in a temporary folder, whose nodes may run any release.
 import assert from 'node:assert/strict';
 import { execFile, spawn, spawnSync } from 'node:child_process';
 import { once } from 'node:events';
@@ -9,8 +9,8 @@ import { promisify } from 'node:util';
 import { HANG_GUARD } from '../../checker/test/hang.mjs';
 import { freePorts } from '../../checker/test/ports.mjs';
 
-export const OLD = process.env.OLD_MUSTER ?? assert.fail('Set OLD_MUSTER to the bin/muster of an earlier release.');
-export const [FROM] = spawnSync(OLD, ['--version'], { encoding: 'utf8' }).stdout.match(/[\d.]+/);
+/** The bin/muster of an earlier release. Only live upgrades and `record.mjs` need one. */
+export const OLD = process.env.OLD_MUSTER;
 export const NEW = realpathSync(new URL('../../.build/current/bin/muster', import.meta.url));
 
 const PATIENCE_MILLIS = 120_000;
@@ -30,13 +30,20 @@ export class Site {
   folder = mkdtempSync(`${tmpdir()}/muster-upgrade-`);
   #running = new Map();
 
-  /** Made by that release, with no node running. The test's end removes it. */
+  /** An empty folder. The test's end removes it. */
+  constructor(test, port) {
+    test.after(() => this.#remove());
+    this.port = port;
+  }
+
+  /** Made by that release, with no node running. */
   static async create(test, options, release = OLD) {
-    const site = new Site();
-    test.after(() => site.#remove());
-    const port = await freePorts(8);
-    site.run(release, `init c ${options} --base-port=${port}`);
-    return Object.assign(site, { port });
+    return new Site(test, await freePorts(8)).init(release, options);
+  }
+
+  init(release, options) {
+    this.run(release, `init c ${options} --base-port=${this.port}`);
+    return this;
   }
 
   /** Runs a command whose words have no spaces, and demands one of the exit codes. */
@@ -125,8 +132,12 @@ export class Site {
     await this.start(NEW, role, node);
   }
 
+  async stopAll(signal) {
+    await Promise.all([...this.#running.keys()].map((node) => this.stop(node, signal)));
+  }
+
   async #remove() {
-    await Promise.all([...this.#running.keys()].map((node) => this.stop(node, 'SIGKILL')));
+    await this.stopAll('SIGKILL');
     rmSync(this.folder, { recursive: true });
   }
 }
