@@ -1,6 +1,6 @@
 # A file of a few bytes is served only after every record is read
 
-Status: open
+Status: fixed
 
 **Found by** a tester's script, `short-file-needs-every-record`. Release 0.4.0 does not have it.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** [The fix for short files that collide](tiny-protected-files-collide.md) looks for every record that lists the hash, and nothing indexes those. It was kept, since the old bug gave another file's bytes.
 
-**To try.** Have the query index note short files.
+**Fix.** The search is gone, since [it could not give the right answer anyway](tiny-protected-files-collide.md#the-search-was-the-wrong-mechanism). An index of short files would have had the same blind spot.
 
-**Test.** None in the repository.
+**Test.** `ShortFilesTest`, in which the refusal comes with only one record that lists the hash.

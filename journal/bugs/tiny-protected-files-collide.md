@@ -1,5 +1,7 @@
 # A tiny protected file could be fetched as another
 
+Status: fixed
+
 **Found by** a tester on real processes, with erasable files of one byte.
 
 **How it showed.** `GET /v1/attachments/HASH?open=true` gave other bytes than the record had: 6 of 80 such files.
@@ -18,3 +20,11 @@ Asking only which shares exist was rejected too: it misses an erased file, and o
 
 **Cost.** Where a kind is protected, the first request for a file of under 8 bytes makes a hub read all its records once, in each run.
 A hub can compare only the records that it has, so name the record when you fetch at another hub than the one that listed it. A client of 0.4.0 cannot, and picks as before.
+
+## The search was the wrong mechanism
+
+The script `tiny-protected-files-collide` showed what that last cost means. A reader listed a record at one hub and fetched its file by hash at another, which had only an older record with the same ciphertext. It got Y for N.
+No search of a hub's records can rule out one that it lacks, so the hash of a short file never says which is meant. The search is gone. Where a kind is protected, such a fetch must name its record, unless the request or the token is limited to plain kinds.
+That also ends [the read of every record](short-file-needs-every-record.md).
+
+`ShortFilesTest` now expects the refusal while the hub has a single record with that hash, where it used to expect the file.

@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param index its place among that record's attachments, from 0
  */
 public record ListedIn(RecordId record, @Nullable Integer index) {
+  /** From this size on, even a million files are unlikely to have two equal ciphertexts. */
+  private static final int DISTINCT_BYTES = 8;
+
+  /** A ciphertext is as long as its file, so a short one can equal another, or a plain file. */
+  public static boolean mayShareItsHash(long fileBytes) {
+    return fileBytes > 0 && fileBytes < DISTINCT_BYTES;
+  }
+
   /** Reads {@code RECORD_ID} or {@code RECORD_ID/INDEX}. */
   public static ListedIn parse(String text) {
     String[] parts = text.split("/", 2);
@@ -25,7 +33,7 @@ public record ListedIn(RecordId record, @Nullable Integer index) {
   public static ApiException isNeeded() {
     return new ApiException(
         HttpURLConnection.HTTP_CONFLICT,
-        "Several short files have that hash. Give --record or record= with the record's id, followed by /N if it lists the hash twice. N is the file's place in it, from 0.");
+        "Several short files may have that hash. Give --record or record= with the record's id, followed by /N if it lists the hash twice. N is the file's place in it, from 0.");
   }
 
   public String text() {

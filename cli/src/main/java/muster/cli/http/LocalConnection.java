@@ -27,6 +27,7 @@ public final class LocalConnection extends SimpleChannelInboundHandler<HttpObjec
   private static final int MAX_WAITING_PARTS = 32;
 
   private static final long IDLE_SECONDS = 30;
+  private static final long LINGER_SECONDS = 2;
 
   private sealed interface Inbound {}
 
@@ -83,6 +84,14 @@ public final class LocalConnection extends SimpleChannelInboundHandler<HttpObjec
     }
   }
 
+  /**
+   * For a request that could not be read, whose rest is thrown away. To close while that still
+   * comes would reset the connection, and the app would never see the reply.
+   */
+  void awaitHangUp() throws IOException {
+    var _ = take(LINGER_SECONDS);
+  }
+
   public boolean isClosed() {
     return !channel.isOpen();
   }
@@ -98,14 +107,13 @@ public final class LocalConnection extends SimpleChannelInboundHandler<HttpObjec
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (message.decoderResult().isFailure()) {
-      endInput();
-      return;
-    }
+    boolean isSound = message.decoderResult().isSuccess();
     if (message instanceof HttpRequest request) {
       parts.add(new RequestHead(request));
+    } else if (!isSound) {
+      endInput();
     }
-    if (message instanceof HttpContent content) {
+    if (isSound && message instanceof HttpContent content) {
       var bytes = new ByteArrayInputStream(ByteBufUtil.getBytes(content.content()));
       parts.add(new BodyPart(bytes, content instanceof LastHttpContent));
     }

@@ -18,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.BindException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
@@ -50,6 +51,8 @@ public final class UnitServer implements Closeable {
     boolean hasToken(HttpRequest request);
 
     void answer(HttpRequest request, LocalConnection app) throws IOException;
+
+    void refuse(LocalConnection app, int status, String reason) throws IOException;
 
     void fail(LocalConnection app, Exception cause) throws IOException;
   }
@@ -123,6 +126,14 @@ public final class UnitServer implements Closeable {
   private void serve(LocalConnection app) {
     try {
       for (HttpRequest request; (request = app.nextRequest()) != null; ) {
+        if (request.decoderResult().isFailure()) {
+          routes.refuse(
+              app,
+              HttpURLConnection.HTTP_BAD_REQUEST,
+              "This is not HTTP, or its URL or headers are over 16 KiB, or it has over 128 headers.");
+          app.awaitHangUp();
+          return;
+        }
         answer(request, app);
         // Closing with input unread resets the connection, and the app would never see the reply.
         app.body().transferTo(OutputStream.nullOutputStream());

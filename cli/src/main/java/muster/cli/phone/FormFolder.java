@@ -126,8 +126,9 @@ record FormFolder(List<Form> offered, List<Form> old, List<String> problems) {
       reading = sibling(file, ".json");
       require(Files.exists(reading), "it is missing, and must say which records the form makes");
       FormRules rules = new FormRules(blank, Files.readAllBytes(reading));
+      byte[] served = XForm.withoutServer(xml);
       return new Form(
-          file, blank, rules, ServedFile.of(() -> new ByteArrayInputStream(xml)), media);
+          file, blank, rules, ServedFile.of(() -> new ByteArrayInputStream(served)), media);
     } catch (MalformedException e) {
       throw new MalformedException(reading + ": " + e.getMessage());
     }

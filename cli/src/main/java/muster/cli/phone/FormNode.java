@@ -35,6 +35,10 @@ final class FormNode {
   private final @Nullable FormNode parent;
   private final String path;
   private final String text;
+
+  /** A phone takes even a space for a required answer. */
+  private final boolean isTyped;
+
   private final Map<String, List<FormNode>> children = new LinkedHashMap<>();
 
   FormNode(XForm form, Element filled) {
@@ -46,7 +50,9 @@ final class FormNode {
     this.parent = parent;
     this.path = path;
     List<Element> inner = Xml.children(element);
-    text = inner.isEmpty() ? element.getTextContent().strip() : "";
+    String typed = inner.isEmpty() ? element.getTextContent() : "";
+    text = typed.strip();
+    isTyped = !typed.isEmpty();
     for (Element child : inner) {
       String below = path + "/" + child.getLocalName();
       if (form.types().containsKey(below)) {
@@ -121,7 +127,8 @@ final class FormNode {
               .max(Comparator.comparingInt(String::length))
               .orElse("");
       require(
-          find(repeat).stream().noneMatch(turn -> turn.text(required).isEmpty()),
+          find(repeat).stream()
+              .allMatch(turn -> turn.find(required).stream().anyMatch(answer -> answer.isTyped)),
           "\"" + required.substring(1) + "\" is blank, and the form requires an answer");
     }
   }

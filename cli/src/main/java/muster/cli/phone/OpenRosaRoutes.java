@@ -75,6 +75,11 @@ record OpenRosaRoutes(
   }
 
   @Override
+  public void refuse(LocalConnection app, int status, String reason) throws IOException {
+    tell(app, status, reason);
+  }
+
+  @Override
   public void fail(LocalConnection app, Exception problem) throws IOException {
     Submissions.Outcome outcome = outcomeOf(problem);
     tell(app, outcome.status(), outcome.message());

@@ -23,7 +23,6 @@ import muster.client.unit.WriteOutcome;
 import muster.client.unit.WriteState;
 import muster.proof.crypto.Hash;
 import org.apache.commons.io.file.PathUtils;
-import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
 /** Takes what a phone posts, and says whether the phone may let it go. */
@@ -77,25 +76,23 @@ final class Submissions {
       while (true) {
         Taken taken = inTurn(phone, post, lost);
         Queued queued = taken.queued;
-        if (queued == null) {
-          return new Outcome(202, "Send the remaining files.");
-        }
         WriteOutcome files = log.awaitOutcome(queued.fileHolders(), until(deadlineNanos));
         // The phone's copy of a lost file is at hand, so it is written again at once.
         if (!lost.addAll(files.lostFilesAt())) {
           WriteOutcome records = log.awaitOutcome(queued.records(), until(deadlineNanos));
-          Outcome outcome = outcomeOf(records.state(), files.state(), queued.missingFiles());
           if (queued.missingFiles() == 0) {
             taken.early.delete();
           }
-          return outcome;
+          return outcomeOf(
+              records.state(), files.state(), queued.missingFiles(), post.isIncomplete());
         }
       }
     }
   }
 
   /** The one place that lets a phone delete its form. */
-  private static Outcome outcomeOf(WriteState records, WriteState files, int missingFiles) {
+  private static Outcome outcomeOf(
+      WriteState records, WriteState files, int missingFiles, boolean isPart) {
     return switch (records) {
       case REVOKED -> new Outcome(403, "This unit has been revoked. Send the form to another.");
       case DENIED ->
@@ -110,17 +107,20 @@ final class Submissions {
           new Outcome(
               503, "No hub has said yet whether this unit may report that. Send it again later.");
       case FILES_LOST, FILES_UNSAVED, SAVED -> {
-        if (missingFiles > 0) {
+        if (missingFiles > 0 && !isPart) {
           yield new Outcome(
               422,
               "The report is saved, but without %s that it names. Send it again."
                   .formatted(Words.count(missingFiles, "file")));
         }
-        yield files == WriteState.SAVED
-            ? new Outcome(201, "Saved.")
-            : new Outcome(
-                503,
-                "The report is saved, and the unit goes on sending its files. Send it again later.");
+        if (files != WriteState.SAVED) {
+          yield new Outcome(
+              503,
+              "The report is saved, and the unit goes on sending its files. Send it again later.");
+        }
+        yield isPart
+            ? new Outcome(202, "This part is saved. Send the remaining files.")
+            : new Outcome(201, "Saved.");
       }
     };
   }
@@ -129,8 +129,7 @@ final class Submissions {
     return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
   }
 
-  /** Nothing is queued while more POSTs are to come, since a record holds its files' hashes. */
-  private record Taken(@Nullable Queued queued, EarlyFiles early) {}
+  private record Taken(Queued queued, EarlyFiles early) {}
 
   private Taken inTurn(Devices.Login phone, PostedForm post, Set<Long> lost) throws IOException {
     Semaphore turn = turns.computeIfAbsent(phone.name(), _ -> new Semaphore(1, true));
@@ -152,9 +151,8 @@ final class Submissions {
     Map<String, Path> paths = early.with(post, form.fileNames());
     Map<String, ServedFile.Content> files = new HashMap<>();
     paths.forEach((name, path) -> files.put(name, () -> ScratchFiles.read(path)));
-    Queued queued =
-        post.isIncomplete() ? null : writer.write(form, files, lost, () -> devices.require(phone));
-    if (queued == null || queued.missingFiles() > 0) {
+    Queued queued = writer.write(form, files, lost, () -> devices.require(phone));
+    if (queued.missingFiles() > 0) {
       early.keep(paths);
     }
     return new Taken(queued, early);

@@ -15,6 +15,7 @@ import org.w3c.dom.Element;
  * What the gateway needs of a blank form, in order to read a filled one. A path is like {@code
  * /items/amount}, and that of the whole form is empty.
  *
+ * @param title never empty, since Collect throws away a whole list that has a form with no name
  * @param types the type at each path
  * @param required the questions that are always asked, and must always be answered
  * @param endTime the path at which the phone notes when the form was finished, if any
@@ -77,11 +78,25 @@ record XForm(
     return new XForm(
         data.getAttribute("id"),
         data.getAttribute("version"),
-        title,
+        title.isEmpty() ? data.getAttribute("id") : title,
         types,
         repeats,
         required,
         endTime);
+  }
+
+  /** The form with no server of its own, to which Collect would post in place of the unit. */
+  static byte[] withoutServer(byte[] bytes) {
+    Element html = Xml.parse(bytes);
+    List<Element> addressed =
+        Xml.at(html, "head/model/submission").stream()
+            .filter(each -> each.hasAttribute("action"))
+            .toList();
+    for (Element submission : addressed) {
+      submission.removeAttribute("action");
+      submission.removeAttribute("method");
+    }
+    return addressed.isEmpty() ? bytes : Xml.bytes(html);
   }
 
   private static String pathOf(Element element) {

@@ -21,7 +21,6 @@ import muster.client.read.ListedIn;
 import muster.hub.read.EncryptedCopies;
 import muster.hub.read.ExportReads;
 import muster.hub.read.KeyReader;
-import muster.hub.read.ShortFiles;
 import muster.io.disk.TemporaryScratch;
 import muster.io.transfer.ExportChain;
 import muster.io.transfer.SignedRoster;
@@ -162,7 +161,7 @@ public final class Exports {
             ? null
             : ProtectedJson.fileIn(named, file, listed, keys.opener(reader));
       }
-      if (new ShortFiles().isAmbiguous(file, size, () -> held, _ -> true)) {
+      if (ListedIn.mayShareItsHash(size)) {
         throw ListedIn.isNeeded();
       }
       JsonNode record =

@@ -52,7 +52,7 @@ public final class FetchCommand implements Callable<Integer> {
       names = "--record",
       paramLabel = "ID[/N]",
       description =
-          "The record whose file is meant, and its place there from 0, if several short files have the hash.")
+          "The record whose file is meant, and its place there from 0. A file of under 8 bytes needs it if any kind is protected.")
   private @Nullable String record;
 
   @Mixin private ReaderOption reader;

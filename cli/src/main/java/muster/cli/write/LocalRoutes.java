@@ -394,7 +394,8 @@ final class LocalRoutes implements UnitServer.Routes {
     return parameters;
   }
 
-  private static void refuse(LocalConnection app, int status, String text) throws IOException {
+  @Override
+  public void refuse(LocalConnection app, int status, String text) throws IOException {
     app.send(refusal(status, text));
   }
 

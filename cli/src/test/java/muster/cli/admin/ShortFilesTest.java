@@ -37,7 +37,9 @@ class ShortFilesTest extends OnAFreshCluster {
     site.sign("kind", "casualty", "--erasable").exitedWith(0);
     site.submit("h0").exitedWith(0);
     String first = write("C-1", 1);
-    assertThat(fetched(site.dir("h0"))).containsExactly(1);
+    String unknown = first.replaceFirst("-0-", "-9-");
+    assertThat(refusal(site.dir("h0"))).contains("Several short files");
+    assertThat(refusal(site.dir("h0"), "--record=" + unknown)).contains("cannot be read here");
 
     String second = write("C-2", 2);
     String both = write("C-3", 3, 4);

@@ -163,6 +163,42 @@ class FormRulesTest {
   }
 
   @Test
+  void aSpacePassesForARequiredAnswerAsItDoesOnThePhone() throws IOException {
+    write(folder, FORM.replace("type=\"xsd:decimal\"", "required=\"true()\""), WHOLE);
+    String spaced = FILLED.replace("<s ", "<s version=\"2\" ").replace("<beds/>", "<beds> </beds>");
+    FormRules rules = FormFolder.read(folder).find("survey", null).rules();
+
+    assertThat(rules.facts(Xml.parse(spaced.getBytes(UTF_8))).getFirst().value())
+        .contains("\"room\":[{\"beds\":\"20.0\"},{}]");
+  }
+
+  @Test
+  void aFormWithNoTitleIsListedByItsId() throws IOException {
+    write(folder, FORM.replace("Survey", " "), WHOLE);
+
+    assertThat(FormFolder.read(folder).find("survey", null).blank().title()).isEqualTo("survey");
+  }
+
+  @Test
+  void aFormIsServedWithNoServerOfItsOwnAndIsOtherwiseTheSame() throws Exception {
+    FormFolder.create(folder);
+    Path file = folder.resolve("casualty.xml");
+    String[] answers = {"site=w", "tag=1", "triage=minor"};
+    List<String> shown = FilledForm.of(Files.readAllBytes(file), folder, answers).shown();
+    String server = "<submission action=\"https://127.0.0.1:9/submission\" method=\"post\" ";
+    Files.writeString(file, Files.readString(file).replace("<submission ", server));
+    assertThat(file).content().contains("127.0.0.1");
+
+    try (var in = FormFolder.read(folder).find("casualty", null).xml().content().open()) {
+      byte[] served = in.readAllBytes();
+      assertThat(new String(served, UTF_8))
+          .doesNotContain("127.0.0.1", "method=")
+          .contains("odk:client-editable=\"true\"");
+      assertThat(FilledForm.of(served, folder, answers).shown()).isEqualTo(shown);
+    }
+  }
+
+  @Test
   void aChangedFormIsReadAgainAndABrokenOneIsNamedOnceWhileTheLastServes() throws IOException {
     write(folder, FORM, WHOLE);
     List<String> log = new ArrayList<>();

@@ -611,6 +611,9 @@ class PhonesTest {
 
     phone.send(xml, first).is(202, "remaining");
     kill(0);
+    assertThat(value("casualty", "w/1"))
+        .singleElement()
+        .matches(entry -> opened(entry).equals(List.of(Hash.of(photo(1, 9000)))));
     start(0);
     phone.send(xml, last).is(422, "without 1 file");
     assertThat(value("casualty", "w/1")).hasSize(1);

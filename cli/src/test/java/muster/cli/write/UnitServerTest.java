@@ -95,6 +95,20 @@ class UnitServerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {17_000, 3_000_000})
+  void aUrlThatIsTooLongGetsAReply(int length) throws IOException {
+    try (Socket app = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.port())) {
+      app.getOutputStream()
+          .write(("GET /" + "a".repeat(length) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
+      app.shutdownOutput();
+
+      assertThat(new String(app.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400")
+          .contains("over 16 KiB");
+    }
+  }
+
   /** A killed import's rows may still be on their way in when the next import looks for them. */
   @Test
   void theEndOfTheLogIncludesAnAppendThatIsUnderWay() throws Exception {

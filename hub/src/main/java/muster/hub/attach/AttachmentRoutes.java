@@ -24,7 +24,6 @@ import muster.hub.api.Role;
 import muster.hub.api.Route;
 import muster.hub.read.EncryptedCopies;
 import muster.hub.read.KeyReader;
-import muster.hub.read.ShortFiles;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -48,7 +47,7 @@ import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** The API behind {@code fetch}, and behind {@code export} and {@code ingest} of attachments. */
-public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
+public record AttachmentRoutes(AttachmentLoop loop) {
   /** How long a status goes on counting shares beyond those that save the file. */
   private static final long COUNT_MILLIS = 250;
 
@@ -63,10 +62,6 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
       AttachmentNode.Found found = search.found();
       return copy != null || found == null ? copy : found.coding().attached();
     }
-  }
-
-  public AttachmentRoutes(AttachmentLoop loop) {
-    this(loop, new ShortFiles());
   }
 
   public List<Route> routes() {
@@ -144,16 +139,18 @@ public record AttachmentRoutes(AttachmentLoop loop, ShortFiles shortFiles) {
             : out -> hidden.decrypt(stored -> write(coding, stored), out));
   }
 
+  /** The record that its reader means may be one that this hub lacks, so no search could tell. */
   private boolean isAmbiguous(Request request, Located located) throws ApiException {
     Attached attached = located.attached();
     List<String> kinds = kindsOf(request);
     return located.listed == null
         && attached != null
-        && shortFiles.isAmbiguous(
-            request.lastSegmentAsHash(),
-            attached.file().size(),
-            () -> loop.view().holdings(),
-            kind -> kinds == null || kinds.contains(kind));
+        && ListedIn.mayShareItsHash(attached.file().size())
+        && loop.view().holdings().rosterBranches().stream()
+            .anyMatch(roster ->
+                kinds == null
+                    ? !roster.protections().isEmpty()
+                    : kinds.stream().anyMatch(kind -> roster.protection(kind) != null));
   }
 
   private @Nullable JsonNode protectedRecordOf(Request request, Located located)
