@@ -2,7 +2,9 @@ package muster.testkit;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ public final class PowerCutDisk implements Disk {
   private final Disk below;
   private final Space space = new Space();
   private final Map<String, Unsynced> files = new HashMap<>();
+  private volatile Duration syncDelay = Duration.ZERO;
 
   public PowerCutDisk(Disk below) {
     this.below = below;
@@ -28,6 +31,22 @@ public final class PowerCutDisk implements Disk {
   /** While full, a write fails if it needs more space than deletions have freed since. */
   public void setFull(boolean full) {
     space.setFull(full);
+  }
+
+  /** From now on, each sync waits so long before it makes anything durable. */
+  public void setSyncDelay(Duration delay) {
+    syncDelay = delay;
+  }
+
+  private void delaySync() throws InterruptedIOException {
+    try {
+      if (syncDelay.isPositive()) {
+        Thread.sleep(syncDelay);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("a slow sync was interrupted");
+    }
   }
 
   @Override
@@ -67,6 +86,7 @@ public final class PowerCutDisk implements Disk {
 
   @Override
   public void syncFolder() throws IOException {
+    delaySync();
     below.syncFolder();
   }
 
@@ -165,6 +185,7 @@ public final class PowerCutDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      delaySync();
       synchronized (unsynced) {
         for (Change change : unsynced.changes) {
           switch (change) {

@@ -23,6 +23,15 @@ final class Dice {
     return rounded(least + random.nextDouble() * (most - least));
   }
 
+  /** Each doubling is as likely as any other. */
+  double logBetween(double least, double most) {
+    return rounded(least * StrictMath.pow(most / least, random.nextDouble()));
+  }
+
+  <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
   int whole(int least, int most) {
     return random.nextInt(least, most + 1);
   }

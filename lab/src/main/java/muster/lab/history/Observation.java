@@ -15,6 +15,7 @@ public sealed interface Observation
         Observation.Proved,
         Observation.Audited,
         Observation.OfFile,
+        Observation.Started,
         Observation.Usage,
         Observation.Metered,
         Observation.MachineUse,
@@ -98,6 +99,26 @@ public sealed interface Observation
       ATTACHED,
       SAVED,
       READ_BACK
+    }
+  }
+
+  /**
+   * A hub began to listen, on this hardware.
+   *
+   * @param cores how many it has, or its even part of those that it shares
+   * @param speed of a core, where 1 is that of the machines on which Muster was measured
+   */
+  record Started(
+      long atMillis,
+      int hub,
+      double cores,
+      double speed,
+      double syncMillis,
+      double diskBytesPerSecond)
+      implements Observation {
+    /** A real disk is taken to be no limit, unless the scenario slows it. */
+    public static Started onRealMachine(long atMillis, int hub, double cores) {
+      return new Started(atMillis, hub, cores, 1, 0, Double.POSITIVE_INFINITY);
     }
   }
 

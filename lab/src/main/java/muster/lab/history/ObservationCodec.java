@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import muster.lab.history.Observation.Alive;
 import muster.lab.history.Observation.Audited;
 import muster.lab.history.Observation.Began;
@@ -59,6 +60,7 @@ final class ObservationCodec {
       case Observation.OfFile file ->
           Fields.writeEnum(out.u8(20).varint(file.unit()).varint(file.serial()), file.step());
       case MachineUse use -> write(use, out.u8(10));
+      case Observation.Started started -> write(started, out.u8(11));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
     }
   }
@@ -78,6 +80,7 @@ final class ObservationCodec {
       case 8 -> new Alive(at, in.bool());
       case 9 -> readMetered(at, in);
       case 10 -> readMachineUse(at, in);
+      case 11 -> new Observation.Started(at, in.count(MAX), real(in), real(in), real(in), real(in));
       case 20 ->
           new Observation.OfFile(
               at,
@@ -131,6 +134,16 @@ final class ObservationCodec {
         atMillis, id, lastRoster, sizes, named, in.i64(), in.count(MAX), in.count(MAX));
   }
 
+  private static void write(Observation.Started hub, Encoder out) {
+    out.varint(hub.hub());
+    DoubleStream.of(hub.cores(), hub.speed(), hub.syncMillis(), hub.diskBytesPerSecond())
+        .forEach(value -> out.i64(Double.doubleToLongBits(value)));
+  }
+
+  private static double real(Decoder in) {
+    return Double.longBitsToDouble(in.i64());
+  }
+
   private static void write(MachineUse use, Encoder out) {
     out.i64(Double.doubleToLongBits(use.slow())).bool(use.lean());
     for (MachineUse.Cores cores : List.of(use.all(), use.ofHubs(), use.ofLoad())) {
@@ -143,7 +156,7 @@ final class ObservationCodec {
   private static MachineUse readMachineUse(long atMillis, Decoder in) {
     return new MachineUse(
         atMillis,
-        Double.longBitsToDouble(in.i64()),
+        real(in),
         in.bool(),
         new MachineUse.Cores(in.count(MAX), in.varint()),
         new MachineUse.Cores(in.count(MAX), in.varint()),

@@ -14,7 +14,11 @@ public record Spans(List<Span> spans) {
   public static final long FOREVER = Long.MAX_VALUE;
 
   /** From one time up to, but not including, another. */
-  public record Span(long fromMillis, long toMillis) {}
+  public record Span(long fromMillis, long toMillis) {
+    public double millis() {
+      return (double) (toMillis - fromMillis);
+    }
+  }
 
   /** Drops empty spans, and joins those that touch. */
   public Spans {
@@ -46,6 +50,19 @@ public record Spans(List<Span> spans) {
       }
     }
     return false;
+  }
+
+  /** The parts that lie from one time up to another. */
+  public List<Span> within(long fromMillis, long toMillis) {
+    List<Span> parts = new ArrayList<>();
+    for (Span span : spans) {
+      Span part =
+          new Span(Math.max(fromMillis, span.fromMillis), Math.min(toMillis, span.toMillis));
+      if (part.fromMillis < part.toMillis) {
+        parts.add(part);
+      }
+    }
+    return parts;
   }
 
   /** The first moment from this one on at which it holds, or {@link #FOREVER}. */

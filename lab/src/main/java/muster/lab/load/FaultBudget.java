@@ -14,7 +14,6 @@ import muster.lab.history.Conditions;
 import muster.lab.history.Spans;
 import muster.lab.scenario.LieMode;
 import muster.lab.scenario.NodeId;
-import muster.lab.scenario.NodeState;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.StartDisk;
 import muster.lab.scenario.Timeline;
@@ -58,7 +57,7 @@ public final class FaultBudget {
   private Conditions.Unit unit(int index, List<World> last, Set<Integer> able) {
     NodeId unit = NodeId.unit(index);
     Spans unserved =
-        when(world -> !reachesAny(world, unit, hub -> works(world.hub(hub)))).or(gaps(unit));
+        when(world -> !reachesAny(world, unit, hub -> world.hub(hub).works())).or(gaps(unit));
     boolean mustSave =
         !lately(gaps(unit))
             && last.stream()
@@ -81,10 +80,6 @@ public final class FaultBudget {
         .anyMatch(hub -> wanted.test(hub) && world.inContact(unit, NodeId.hub(hub)));
   }
 
-  private static boolean works(NodeState hub) {
-    return hub.running() && !hub.lying() && !hub.diskFull();
-  }
-
   private boolean honest(World world, int hub) {
     return world.hub(hub).running() && !world.hub(hub).lying() && !lately(gaps(NodeId.hub(hub)));
   }
@@ -92,7 +87,8 @@ public final class FaultBudget {
   /** The hubs in a connected group that is large enough both to save and to prove. */
   private Set<Integer> ableHubs(World world) {
     Set<Integer> able = new HashSet<>();
-    for (List<Integer> group : groups(world, hub -> honest(world, hub) && works(world.hub(hub)))) {
+    for (List<Integer> group :
+        world.groups(hubs(hub -> honest(world, hub) && world.hub(hub).works()))) {
       long intact = group.stream().filter(hub -> !restored(timeline, NodeId.hub(hub))).count();
       if (intact >= cluster.witnesses() && group.size() >= cluster.receipts()) {
         able.addAll(group);
@@ -108,32 +104,12 @@ public final class FaultBudget {
             world,
             _ -> {
               Map<Integer, Integer> sizes = new HashMap<>();
-              groups(world, _ -> true)
+              world
+                  .groups(hubs(_ -> true))
                   .forEach(all -> all.forEach(one -> sizes.put(one, all.size())));
               return sizes;
             })
         .getOrDefault(hub, 0);
-  }
-
-  /** Splits the hubs that pass the test into groups joined by two-way links. */
-  private List<List<Integer>> groups(World world, Predicate<Integer> member) {
-    List<Integer> left = new ArrayList<>(hubs(member));
-    List<List<Integer>> groups = new ArrayList<>();
-    while (!left.isEmpty()) {
-      List<Integer> group = new ArrayList<>(List.of(left.removeLast()));
-      for (int i = 0; i < group.size(); i++) {
-        NodeId one = NodeId.hub(group.get(i));
-        List<Integer> linked =
-            left.stream()
-                .filter(hub ->
-                    world.carries(one, NodeId.hub(hub)) && world.carries(NodeId.hub(hub), one))
-                .toList();
-        group.addAll(linked);
-        left.removeAll(linked);
-      }
-      groups.add(group);
-    }
-    return groups;
   }
 
   private boolean keptItsRecords(int hub) {

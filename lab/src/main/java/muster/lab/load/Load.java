@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -239,11 +240,17 @@ public final class Load implements AutoCloseable {
     long atMillis =
         Math.ceilDiv(Math.max(0, clock.nowMillis()), USAGE_EVERY_MILLIS) * USAGE_EVERY_MILLIS;
     Map<Integer, SecondFigures> seconds = new HashMap<>();
+    Map<Integer, Instant> starts = new HashMap<>();
     for (; atMillis <= script.scenario().endMillis(); atMillis += USAGE_EVERY_MILLIS) {
       clock.sleepUntil(atMillis);
       recorder.add(rig.machineUse(atMillis, devices.delayedDials()));
       for (int hub : rig.localHubs()) {
         seconds.computeIfAbsent(hub, SecondFigures::new).note(atMillis, rig.figures(hub), recorder);
+        Instant since = rig.listeningSince(hub);
+        if (!since.equals(starts.put(hub, since))) {
+          long startMillis = Math.max(-1, Duration.between(clock.start(), since).toMillis());
+          recorder.add(Observation.Started.onRealMachine(startMillis, hub, rig.coresForEachHub()));
+        }
         Rig.Usage used = rig.usage(hub);
         recorder.add(
             new Observation.Usage(

@@ -2,6 +2,7 @@ package muster.lab.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import muster.lab.history.Observation;
@@ -37,6 +38,12 @@ public interface Rig {
 
   /** Asked for each local hub once a second, whether or not it is running. */
   Usage usage(int hub);
+
+  /** When the hub last began to listen. */
+  Instant listeningSince(int hub);
+
+  /** How many seconds of CPU each hub can have in a second of the scenario. */
+  double coresForEachHub();
 
   /** Asked once a second. */
   Observation.MachineUse machineUse(long atMillis, long delayedDials) throws IOException;

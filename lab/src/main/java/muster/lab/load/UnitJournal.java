@@ -60,9 +60,7 @@ public final class UnitJournal {
     if (StageSampling.anyTimed(queued, progress.queued())) {
       notebook.add(new Reached(now, unit, Stage.QUEUED, (int) progress.queued(), ShortHash.NONE));
     }
-    if (StageSampling.anyTimed(accepted, progress.accepted())
-        || (progress.accepted() > accepted
-            && script.conditions().partitions().around(now) != null)) {
+    if (progress.accepted() > accepted) {
       notebook.add(
           new Reached(now, unit, Stage.ACCEPTED, (int) progress.accepted(), ShortHash.NONE));
     }

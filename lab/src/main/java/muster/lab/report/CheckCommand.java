@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.lab.history.History;
+import muster.lab.scenario.Scenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -53,6 +55,11 @@ public final class CheckCommand implements Callable<Integer> {
     Files.writeString(page.resolveSibling("stages.svg"), StagePlots.file(report));
     Files.write(page.resolveSibling("trace.csv"), new Traces(files.histories()).table());
     return report;
+  }
+
+  /** Judges one machine's history, and writes nothing. */
+  public static RunReport report(Scenario scenario, History history) {
+    return Figures.of(FinishedRun.judge(scenario, List.of(history)), 0);
   }
 
   /** Prints the summary of the report in that folder, and returns the exit code. */

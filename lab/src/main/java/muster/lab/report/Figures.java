@@ -73,6 +73,7 @@ final class Figures {
         origin.machines(),
         origin.links(),
         violations(),
+        run.waits(),
         MachineFigures.warnings(machines, writes.lagMillis.quantiles()),
         machines,
         records,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import muster.lab.history.ClusterFacts;
 import muster.lab.history.Conditions;
 import muster.lab.history.History;
@@ -22,6 +23,9 @@ import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Nodes;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
+import muster.lab.wait.RecordTimes;
+import muster.lab.wait.WaitJudge;
+import muster.lab.wait.Waits;
 
 /** A finished run: its schedule, what its machines saw, and what the checker made of that. */
 record FinishedRun(
@@ -95,6 +99,19 @@ record FinishedRun(
         .collect(
             Collectors.groupingBy(
                 each -> each.origin().machine(), TreeMap::new, Collectors.toList()));
+  }
+
+  Waits waits() {
+    long lastMillis = histories.stream().mapToLong(History::lastSeenMillis).max().orElse(0);
+    return WaitJudge.judge(
+        scenario,
+        timeline,
+        histories.getFirst().origin().cluster(),
+        all(Observation.Started.class),
+        IntStream.range(0, scenario.units())
+            .mapToObj(unit -> RecordTimes.of(unit, workload, timeline, judgement.ledger()))
+            .toList(),
+        (int) Math.min(scenario.endMillis(), lastMillis));
   }
 
   /** The machines that stopped early and did not come back. */

@@ -3,6 +3,7 @@ package muster.lab.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import muster.lab.wait.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public record RunReport(
     int machines,
     String links,
     List<Broken> violations,
+    Waits waits,
     List<String> warnings,
     List<MachineLoad> machineLoad,
     Records records,

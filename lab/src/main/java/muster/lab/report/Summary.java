@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import muster.lab.history.Observation;
+import muster.lab.wait.Waits;
 import org.jspecify.annotations.Nullable;
 
 /** A report in words, for the terminal and for the page. */
@@ -25,12 +26,13 @@ public final class Summary {
 
   static String verdict(RunReport report) {
     long count = report.violations().stream().mapToLong(RunReport.Broken::count).sum();
-    return "%s: %s (%d hubs, %d units, %d machine%s, %s links, seed %d)"
+    return "%s: %s%s (%d hubs, %d units, %d machine%s, %s links, seed %d)"
         .formatted(
             report.scenario(),
             count == 0
                 ? "PASS, no violation"
                 : "FAIL, " + count + " violation" + (count == 1 ? "" : "s"),
+            report.waits().tooLong().isEmpty() ? "" : "; waits TOO LONG",
             report.hubs(),
             report.units(),
             report.machines(),
@@ -53,7 +55,7 @@ public final class Summary {
   /** The figures that tell one run of a sweep from another. */
   public static String line(RunReport report) {
     RunReport.Quantiles proofs = report.reportToProofMs();
-    return "%s: %s, proof %s/%s ms, worst 10 s %s, ack %s/%s, complete %s, wire %s, catch-up %s s"
+    return "%s: %s, proof %s/%s ms, worst 10 s %s, ack %s/%s, complete %s, wire %s, catch-up %s s; waits %s"
         .formatted(
             report.scenario(),
             report.violations().isEmpty()
@@ -70,13 +72,15 @@ public final class Summary {
                 report.catchUp().stream()
                     .map(RunReport.CatchUp::seconds)
                     .max(Double::compare)
-                    .orElse(null)));
+                    .orElse(null)),
+            report.waits().verdict());
   }
 
   static List<Row> rows(RunReport report) {
     RunReport.Records records = report.records();
     RunReport.Checked checked = report.checked();
     List<Row> rows = new ArrayList<>();
+    addWaits(report.waits(), rows);
     rows.add(
         row(
             "records",
@@ -174,6 +178,35 @@ public final class Summary {
         .limit(MAX_WARNINGS_SHOWN)
         .forEach(warning -> rows.add(new Row("TOO LOADED", warning)));
     return rows;
+  }
+
+  private static void addWaits(Waits waits, List<Row> rows) {
+    rows.add(new Row("waits", waits.verdict()));
+    waits.worst().stream()
+        .filter(wait -> !wait.tooLong())
+        .forEach(wait -> rows.add(new Row("", wait.toString())));
+    waits.hangovers().stream()
+        .max(Comparator.comparingDouble(Waits.Hangover::seconds))
+        .ifPresent(longest ->
+            rows.add(
+                row(
+                    "  normal again",
+                    "%s s after second %s; the ideal is %s s",
+                    number(longest.seconds()),
+                    number(longest.fromS()),
+                    number(longest.idealSeconds()))));
+    Waits.Overload overload = waits.overload();
+    if (overload != null) {
+      rows.add(
+          row(
+              "  goodput",
+              "%s records a second from second %s to %s, and %s in the worst 5 s; the ideal is %s",
+              number(overload.savedPerS()),
+              number(overload.fromS()),
+              number(overload.toS()),
+              number(overload.worstFiveSecondsPerS()),
+              number(overload.idealPerS())));
+    }
   }
 
   private static void addCircumstances(RunReport report, List<Row> rows) {

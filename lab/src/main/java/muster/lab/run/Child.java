@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,23 @@ import org.jspecify.annotations.Nullable;
  * its standard input closes, and a frozen hub is woken in the same way, so that it can notice.
  */
 final class Child {
-  /** Stops a process, says so, and wakes it once this shell's own standard input closes. */
-  private static final String FREEZE =
-      "trap '' INT TERM HUP PIPE; kill -STOP \"$0\"; echo; read -r line; kill -CONT \"$0\"";
+  /** Sends a process each signal that it reads, and says so. It wakes it when its input closes. */
+  private static final String SIGNALLER =
+      "trap '' INT TERM HUP PIPE; while read -r name; do kill -\"$name\" \"$0\"; echo; done;"
+          + " kill -CONT \"$0\"";
+
+  private static final Duration METERING_PERIOD = Duration.ofMillis(20);
+
+  /** A hub that has been idle may use this long a time's CPU at once. */
+  private static final double BURST_NANOS = 100e6;
 
   private final Process process;
-  private @Nullable Process freezer;
+  private @Nullable Process signaller;
+  private boolean limited;
+  private volatile double cores = Double.POSITIVE_INFINITY;
+  private boolean frozen;
+  private boolean overLimit;
+  private boolean stopped;
 
   Child(ProcessBuilder command, Path log) throws IOException {
     process =
@@ -39,25 +51,70 @@ final class Child {
     return process.exitValue();
   }
 
-  void setFrozen(boolean frozen) throws IOException {
-    if (frozen && freezer == null && alive()) {
-      freezer =
-          new ProcessBuilder("sh", "-c", FREEZE, Long.toString(process.pid()))
-              .redirectError(Redirect.DISCARD)
-              .start();
-      freezer.getInputStream().read();
-    } else if (!frozen && freezer != null) {
-      freezer.getOutputStream().close();
-      freezer.onExit().join();
-      freezer = null;
+  synchronized void setFrozen(boolean next) throws IOException {
+    frozen = next;
+    signal();
+  }
+
+  /** Stops the process whenever it has used more than so many seconds of CPU in a second. */
+  synchronized void limitCores(double next) {
+    cores = next;
+    if (!limited && Double.isFinite(next)) {
+      limited = true;
+      Thread.ofPlatform().name("lab-cpu-limit").daemon().start(this::keepToLimit);
     }
   }
 
+  private void keepToLimit() {
+    try {
+      double creditNanos = 0;
+      long usedNanos = cpuNanos(0);
+      for (long atNanos = System.nanoTime(); alive(); ) {
+        Thread.sleep(METERING_PERIOD);
+        long passedNanos = System.nanoTime() - atNanos;
+        long spentNanos = cpuNanos(usedNanos) - usedNanos;
+        atNanos += passedNanos;
+        usedNanos += spentNanos;
+        double limit = cores;
+        creditNanos =
+            Math.min(creditNanos + limit * (double) passedNanos, limit * BURST_NANOS)
+                - (double) spentNanos;
+        setOverLimit(creditNanos < 0);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The process, or the runner, is ending.
+    }
+  }
+
+  private long cpuNanos(long ifGone) {
+    return process.info().totalCpuDuration().map(Duration::toNanos).orElse(ifGone);
+  }
+
+  private synchronized void setOverLimit(boolean next) throws IOException {
+    overLimit = next;
+    signal();
+  }
+
+  private void signal() throws IOException {
+    if (stopped == (frozen || overLimit) || !alive()) {
+      return;
+    }
+    stopped = !stopped;
+    if (signaller == null) {
+      signaller =
+          new ProcessBuilder("sh", "-c", SIGNALLER, Long.toString(process.pid()))
+              .redirectError(Redirect.DISCARD)
+              .start();
+    }
+    signaller.getOutputStream().write((stopped ? "STOP\n" : "CONT\n").getBytes(US_ASCII));
+    signaller.getOutputStream().flush();
+    signaller.getInputStream().read();
+  }
+
   /** Sends SIGKILL, and returns once the process is gone. */
-  void kill() {
-    if (freezer != null) {
-      freezer.destroyForcibly();
-      freezer = null;
+  synchronized void kill() {
+    if (signaller != null) {
+      signaller.destroyForcibly();
     }
     process.destroyForcibly().onExit().join();
   }

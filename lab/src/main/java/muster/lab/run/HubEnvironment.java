@@ -3,6 +3,7 @@ package muster.lab.run;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
 import muster.hub.HubFolder;
@@ -20,6 +21,7 @@ import muster.lab.load.RunClock;
 import muster.lab.scenario.Action;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
+import muster.lab.scenario.Slowdown;
 import muster.lab.scenario.Timeline;
 import muster.lab.scenario.World;
 import muster.proof.log.UnitId;
@@ -52,16 +54,21 @@ final class HubEnvironment implements LinkHooks {
     Disk real = FolderDisk.at(folder.data());
     boolean diskSuffers =
         timeline.steps().stream()
-            .filter(
-                step -> step.atMillis() > startedMillis || step.action() instanceof Action.DiskFull)
+            .filter(step -> step.atMillis() > startedMillis || lasts(step.action()))
             .anyMatch(
                 step -> step.on().contains(NodeId.hub(hub)) && hitsDisk(step.action(), outside));
     this.disk = diskSuffers ? new PowerCutDisk(real) : real;
   }
 
+  /** Whether a hub that starts later may still suffer from it. */
+  private static boolean lasts(Action action) {
+    return action instanceof Action.DiskFull
+        || (action instanceof Action.Slow(Slowdown by) && by.syncMillis() > 0);
+  }
+
   private static boolean hitsDisk(Action action, Set<Outside> outside) {
     return action instanceof Action.Restart
-        || action instanceof Action.DiskFull
+        || lasts(action)
         || (action instanceof Action.Kill && !outside.contains(Outside.POWER));
   }
 
@@ -110,6 +117,8 @@ final class HubEnvironment implements LinkHooks {
       liar.tell(Lies.of(world.hub(hub).lies()));
       if (disk instanceof PowerCutDisk fallible) {
         fallible.setFull(world.hub(hub).diskFull());
+        fallible.setSyncDelay(
+            Duration.ofNanos((long) (world.hub(hub).slowdown().syncMillis() * 1e6)));
       }
     }
   }

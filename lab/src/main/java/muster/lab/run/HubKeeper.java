@@ -20,9 +20,9 @@ import muster.testkit.DiskCopies;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Kills, pauses, restarts and destroys one hub on time, and copies or swaps its disk. It notes on
- * disk how far it has got, so that after the machine itself has lost power it can catch up without
- * doing anything twice.
+ * Kills, pauses, slows, restarts and destroys one hub on time, and copies or swaps its disk. It
+ * notes on disk how far it has got, so that after the machine itself has lost power it can catch up
+ * without doing anything twice.
  */
 final class HubKeeper {
   private final RunPlan plan;
@@ -101,7 +101,8 @@ final class HubKeeper {
       NodeState after = step.after().hub(hub);
       if (before.power() != after.power()
           || before.starts() != after.starts()
-          || before.paused() != after.paused()) {
+          || before.paused() != after.paused()
+          || before.slowdown().cores() != after.slowdown().cores()) {
         times.add(step.atMillis());
       }
     }
@@ -156,6 +157,7 @@ final class HubKeeper {
     }
     if (process != null) {
       process.setFrozen(state.paused());
+      process.limitCores(state.slowdown().cores());
     }
   }
 

@@ -2,6 +2,7 @@ package muster.lab.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,11 @@ final class LocalRig implements Rig {
   private final List<HubKeeper> keepers;
   private final Roster roster;
   private final MachineMeter machine;
+  private final CoreLayout cores;
 
   LocalRig(RunPlan plan, RunFolder folder, List<HubKeeper> keepers, CoreLayout cores) {
     this.machine = new MachineMeter(plan.staging(), cores);
+    this.cores = cores;
     this.plan = plan;
     this.folder = folder;
     this.keepers = keepers;
@@ -92,6 +95,16 @@ final class LocalRig implements Rig {
     figures.put("cpu_us", meters.get(Meter.CPU_MICROS));
     figures.putAll(meters.figures());
     return figures;
+  }
+
+  @Override
+  public Instant listeningSince(int hub) {
+    return Instant.ofEpochMilli(metersOf(hub).get(Meter.LISTENING_MILLIS));
+  }
+
+  @Override
+  public double coresForEachHub() {
+    return slow() * cores.ofHubs.size() / keepers.size();
   }
 
   private Meters metersOf(int hub) {

@@ -33,6 +33,7 @@ final class MeterReader {
   }
 
   void start(Hub hub) {
+    meters.set(Meter.LISTENING_MILLIS, System.currentTimeMillis());
     Thread.ofPlatform().name("lab-meters").daemon().start(() -> keepReading(hub));
   }
 

@@ -27,6 +27,8 @@ final class Meters {
     WIRE_BYTES_IN,
     /** 1 once the hub has indexed what it holds, and has heard from each hub that it can reach. */
     READY,
+    /** When the hub last began to listen, from 1970. */
+    LISTENING_MILLIS,
     /** How many named figures follow these in the file. */
     NAMED
   }

@@ -42,4 +42,7 @@ public sealed interface Action {
 
   /** Writes that need more space fail. */
   record DiskFull() implements Action {}
+
+  /** A hub is short of CPU, or its disk is slow to sync. */
+  record Slow(Slowdown by) implements Action {}
 }

@@ -2,6 +2,7 @@ package muster.lab.scenario;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.lab.scenario.Scenario.Event;
@@ -28,7 +29,8 @@ final class EventList {
     BURST,
     MOVE,
     CLOCK,
-    DISK_FULL
+    DISK_FULL,
+    SLOW
   }
 
   private EventList() {}
@@ -66,13 +68,14 @@ final class EventList {
       case BURST -> List.of("on", "records");
       case MOVE -> List.of("on", "for_s", "to");
       case CLOCK -> List.of("on", "for_s", "offset_s");
+      case SLOW -> List.of("on", "for_s", "cores", "sync_ms");
     };
   }
 
   private static Nodes targets(Verb verb, Field on, NodeSets sets) {
     return switch (verb) {
       case PARTITION, HEAL -> Nodes.NONE;
-      case LIE -> new Nodes(on.hubs(sets), List.of());
+      case LIE, SLOW -> new Nodes(on.hubs(sets), List.of());
       case SILENT, BURST, MOVE -> new Nodes(List.of(), on.units(sets));
       case KILL, DESTROY, RESTART, PAUSE, LINK, CLOCK, DISK_FULL -> on.nodes(sets);
     };
@@ -97,7 +100,19 @@ final class EventList {
               Math.round(
                   event.get("offset_s").number(-MAX_OFFSET_SECONDS, MAX_OFFSET_SECONDS) * 1000));
       case DISK_FULL -> new Action.DiskFull();
+      case SLOW -> new Action.Slow(slowdown(event));
     };
+  }
+
+  private static Slowdown slowdown(Field event) {
+    Double cores = optional(event.get("cores"), 0.01, 1_000);
+    Double syncMillis = optional(event.get("sync_ms"), 0, 60_000);
+    if (cores == null && syncMillis == null) {
+      throw event.error("needs cores, sync_ms or both");
+    }
+    return new Slowdown(
+        Objects.requireNonNullElse(cores, Slowdown.NONE.cores()),
+        Objects.requireNonNullElse(syncMillis, Slowdown.NONE.syncMillis()));
   }
 
   private static StartDisk startDisk(Field disk, long atMillis) {

@@ -17,6 +17,7 @@ public record NodeState(
     boolean paused,
     boolean silent,
     boolean diskFull,
+    Slowdown slowdown,
     long clockOffsetMillis,
     List<Action.Lie> lies,
     List<Integer> homes,
@@ -44,6 +45,11 @@ public record NodeState(
     return !down() && !paused;
   }
 
+  /** For a hub, whether it runs, is honest, and can write. */
+  public boolean works() {
+    return running() && !lying() && !diskFull;
+  }
+
   /** For a unit, the hubs that it is told to use. */
   public List<Integer> usableHubs() {
     return silent ? List.of() : homes;
@@ -65,6 +71,7 @@ public record NodeState(
         paused,
         silent,
         diskFull,
+        slowdown,
         clockOffsetMillis,
         lies,
         homes,

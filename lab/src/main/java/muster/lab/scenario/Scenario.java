@@ -121,7 +121,11 @@ public record Scenario(
     double stepMillis = (double) durationMillis / steps;
     double records =
         IntStream.range(0, steps).mapToDouble(i -> rateAt(i * stepMillis) * stepMillis / 1e3).sum();
-    return records * kinds.stream().mapToDouble(kind -> kind.share() * kind.meanBytes()).sum();
+    return records * meanPayloadBytes();
+  }
+
+  public double meanPayloadBytes() {
+    return kinds.stream().mapToDouble(kind -> kind.share() * kind.meanBytes()).sum();
   }
 
   /** Each unit's home before any move. */

@@ -1,5 +1,6 @@
 package muster.lab.scenario;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** The state of every node between two steps of a timeline. */
@@ -34,5 +35,25 @@ public record World(List<NodeState> hubs, List<NodeState> units, boolean oneWay)
   /** Whether both nodes are running and each hears the other. A unit's homes are not considered. */
   public boolean inContact(NodeId one, NodeId other) {
     return of(one).running() && of(other).running() && carries(one, other) && carries(other, one);
+  }
+
+  /** Splits these hubs into groups that are joined by two-way links. */
+  public List<List<Integer>> groups(List<Integer> members) {
+    List<Integer> left = new ArrayList<>(members);
+    List<List<Integer>> groups = new ArrayList<>();
+    while (!left.isEmpty()) {
+      List<Integer> group = new ArrayList<>(List.of(left.removeLast()));
+      for (int i = 0; i < group.size(); i++) {
+        NodeId one = NodeId.hub(group.get(i));
+        List<Integer> linked =
+            left.stream()
+                .filter(hub -> carries(one, NodeId.hub(hub)) && carries(NodeId.hub(hub), one))
+                .toList();
+        group.addAll(linked);
+        left.removeAll(linked);
+      }
+      groups.add(group);
+    }
+    return groups;
   }
 }

@@ -117,6 +117,7 @@ final class WorldBuilder {
   private NodeState state(NodeId node, Action.Partition cut) {
     Track track = track(node);
     Link link = firstLink(node);
+    Slowdown slowdown = Slowdown.NONE;
     long clockOffsetMillis = 0;
     int home = node.isHub() ? node.index() : firstHomes.get(node.index());
     List<Action.Lie> lies = new ArrayList<>();
@@ -124,6 +125,7 @@ final class WorldBuilder {
       switch (cause.action()) {
         case Action.Relink(Link.Change change) -> link = link.with(change);
         case Action.Clock(long offsetMillis) -> clockOffsetMillis = offsetMillis;
+        case Action.Slow(Slowdown by) -> slowdown = slowdown.and(by);
         case Action.Lie lie -> lies.add(lie);
         case Action.Move(List<Integer> to) ->
             home = to.get(Collections.binarySearch(cause.on().units(), node.index()) % to.size());
@@ -141,6 +143,7 @@ final class WorldBuilder {
             power == Power.ON && track.has(Action.Pause.class),
             track.has(Action.Silent.class),
             track.has(Action.DiskFull.class),
+            slowdown,
             clockOffsetMillis,
             List.copyOf(lies),
             node.isHub() ? List.of() : scenario.reachFrom(home),

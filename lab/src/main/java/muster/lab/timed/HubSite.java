@@ -82,6 +82,7 @@ final class HubSite extends Site<VirtualReplica.Image> {
         computer.nanos() + BOOT_NANOS + computer.random.nextLong(100 * Computer.MILLI),
         () -> {
           program = new Program();
+          computer.add(setting.hardware().started(computer));
           program.post(new Event.Tick());
         });
   }

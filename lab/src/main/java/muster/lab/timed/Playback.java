@@ -32,6 +32,13 @@ record Playback(Quorum quorum, Hardware hardware, int threads) {
     return CheckCommand.writeReport(List.of(out));
   }
 
+  /** The same, with nothing left on disk. */
+  RunReport play(String text) {
+    Scenario scenario = ScenarioFile.parse(text);
+    return CheckCommand.report(
+        scenario, new TimedRun(scenario, quorum, hardware).play(threads, _ -> {}));
+  }
+
   private void record(Scenario scenario, Path out, LongConsumer progress) throws IOException {
     TimedRun run = new TimedRun(scenario, quorum, hardware);
     try {

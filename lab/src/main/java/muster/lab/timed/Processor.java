@@ -54,8 +54,9 @@ final class Processor implements SignatureMemo.Observer {
     }
 
     private void work() {
-      if (computer.nanos() < pausedUntilNanos) {
-        computer.later(pausedUntilNanos, work);
+      long runsFromNanos = Math.max(pausedUntilNanos, quota.runsFromNanos());
+      if (computer.nanos() < runsFromNanos) {
+        computer.later(runsFromNanos, work);
         return;
       }
       working = true;
@@ -67,6 +68,7 @@ final class Processor implements SignatureMemo.Observer {
         tasks.remove().run();
       } while (!tasks.isEmpty() && taskNanos < SLICE_NANOS);
       freeNanos = computer.nanos() + taskNanos * Math.max(cores, 1 + busyWorkers()) / cores;
+      quota.spend(taskNanos);
       taskNanos = 0;
       working = false;
       scheduled = !tasks.isEmpty();
@@ -91,6 +93,7 @@ final class Processor implements SignatureMemo.Observer {
   private final double factor;
   private final List<Worker> workers = new ArrayList<>();
   private final int[] recentChecks;
+  private final CpuQuota quota;
   private boolean working;
   private long taskNanos;
   private long usedNanos;
@@ -103,6 +106,7 @@ final class Processor implements SignatureMemo.Observer {
     this.computer = computer;
     this.cores = cores;
     this.factor = factor;
+    this.quota = new CpuQuota(computer);
     this.recentChecks = new int[factor == 0 ? 1 : RECENT_CHECKS];
   }
 

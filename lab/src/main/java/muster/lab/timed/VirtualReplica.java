@@ -297,7 +297,7 @@ final class VirtualReplica implements Replica {
     turnNanos = computer.nanos() - creditNanos + COMMIT_SPACING_NANOS;
     computer.processor.charge(Cost.COMMIT, 1);
     computer.processor.charge(Cost.RECORD_COMMITTED, records);
-    long diskNanos = setting.hardware().commitNanos(bytes);
+    long diskNanos = setting.hardware().commitNanos(bytes, computer.state().slowdown());
     committer.run(
         () -> computer.later(computer.nanos() + diskNanos, () -> synced(changes, bytes, records)));
   }
