@@ -76,8 +76,16 @@ public final class DecideCommand implements Callable<Integer> {
   @Option(
       names = "--override",
       paramLabel = "REASON",
-      description = "Go ahead on a no-go, and record what was overridden. Exits with 4.")
+      description = "Go ahead in spite of what cannot be known, and record that. Exits with 4.")
   private @Nullable String override;
+
+  @Option(
+      names = "--despite",
+      paramLabel = "WHAT",
+      description =
+          "With --override: a --require or --take to waive though it is false. With --cancel: a"
+              + " KIND:KEY that has received goods under the ref. May be repeated.")
+  private List<String> despite = new ArrayList<>();
 
   @Option(
       names = "--one-hub",
@@ -160,13 +168,24 @@ public final class DecideCommand implements Callable<Integer> {
           "--cancel takes no --ref, --require, --read, --take, --override or --dry-run.",
           "Nothing was recorded. Make the new decision with a command of its own.");
     }
+    List<Item> received;
+    try {
+      received = despite.stream().map(Item::parse).toList();
+    } catch (IllegalArgumentException e) {
+      throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was recorded.");
+    }
     try (Submitter submitter = delivery.submitter(unit, output)) {
       Cancellation.Cancelled done;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
         done =
-            new Cancellation(log, cancelled, takenBy).cancel(hub == null ? null : openHub(), fresh);
+            new Cancellation(log, cancelled, takenBy, received)
+                .cancel(hub == null ? null : openHub(), fresh);
       }
       done.returned().forEach(take -> output.progress("Putting back " + take.text() + "."));
+      if (!done.receiptsChecked()) {
+        output.progress(
+            "warning: with no complete read, another depot may have received these goods unseen.");
+      }
       for (String other : done.standingAt()) {
         output.progress(
             "warning: %s also took stock under this ref. That take stands.".formatted(other));
@@ -192,6 +211,7 @@ public final class DecideCommand implements Callable<Integer> {
               reads,
               takes,
               override)
+          .withDespite(despite)
           .withOneHub(oneHub);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was decided or recorded.");

@@ -127,6 +127,14 @@ public final class DecisionText {
     }
     String lead = decision.override() == null ? "Not met: " : "Overridden: ";
     decision.unmet().forEach(unmet -> lines.add(lead + unmet.what() + ": " + unmet.why()));
+    decision.refuted().forEach(one -> lines.add(refusal(decision, one)));
     return lines;
+  }
+
+  private static String refusal(Decision decision, Decision.Unmet refuted) {
+    return decision.despite().contains(refuted.what())
+        ? "Known to be false, and waived by name: %s: %s".formatted(refuted.what(), refuted.why())
+        : "Known to be false: %1$s: %2$s. An override waives that only with --despite '%1$s'"
+            .formatted(refuted.what(), refuted.why());
   }
 }

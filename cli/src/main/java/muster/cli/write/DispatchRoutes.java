@@ -27,6 +27,7 @@ import muster.client.count.Stocktake;
 import muster.client.decision.Cancellation;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
+import muster.client.decision.Item;
 import muster.client.decision.OwnLog;
 import muster.client.decision.Ruling;
 import muster.client.decision.Take;
@@ -100,7 +101,8 @@ final class DispatchRoutes {
 
   private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields =
-        new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub", "dry_run");
+        new RequestFields(
+            body, "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
     boolean dryRun = fields.flag("dry_run");
     Terms terms =
         Terms.parse(
@@ -111,6 +113,7 @@ final class DispatchRoutes {
                 fields.texts("read"),
                 fields.texts("take"),
                 fields.optionalText("override"))
+            .withDespite(fields.texts("despite"))
             .withOneHub(fields.flag("one_hub"));
     Dispatcher.Recorded recorded;
     deciding.acquireUninterruptibly();
@@ -146,12 +149,13 @@ final class DispatchRoutes {
   }
 
   private JsonReply cancel(InputStream body, Duration fresh, Saving saving) throws IOException {
-    var fields = new RequestFields(body, "ref", "taken_by");
+    var fields = new RequestFields(body, "ref", "taken_by", "despite");
+    List<Item> despite = fields.texts("despite").stream().map(Item::parse).toList();
     Cancellation.Cancelled done =
-        new Cancellation(log, fields.text("ref"), fields.texts("taken_by"))
+        new Cancellation(log, fields.text("ref"), fields.texts("taken_by"), despite)
             .cancel(hub == null ? null : openHub(), fresh);
     Sent sent = saving.await(done.from(), done.to());
-    ObjectNode json = json(sent);
+    ObjectNode json = json(sent).put("receipts_checked", done.receiptsChecked());
     done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
     done.standingAt().forEach(json.putArray("standing_at")::add);
     return new JsonReply(sent.httpStatus(), json);

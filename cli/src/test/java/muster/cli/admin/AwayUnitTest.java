@@ -413,7 +413,7 @@ class AwayUnitTest extends OnAFreshCluster {
       unit.append(
           new Encrypter(unit.folder().key())
               .encrypt(
-                  DecisionRecord.of(ruling, known.cluster(), unit.folder().key()).getFirst(),
+                  DecisionRecord.of(ruling, known, unit.folder().key()).getFirst(),
                   known.protection("bed")));
     }
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
@@ -446,9 +446,7 @@ class AwayUnitTest extends OnAFreshCluster {
       site.append("u1", "60s", road.formatted("a".repeat(900_000))).exitedWith(0);
       Ruling trial = dispatcher.dryRun(terms, hub, WAIT);
       int bytes =
-          DecisionRecord.of(trial, unit.roster().cluster(), unit.folder().key())
-              .getFirst()
-              .encodedSize();
+          DecisionRecord.of(trial, unit.roster(), unit.folder().key()).getFirst().encodedSize();
       int nearlyFull = 900_000 + FieldRecord.MAX_BYTES - 2_400 - bytes;
       site.append("u1", "60s", road.formatted("a".repeat(nearlyFull))).exitedWith(0);
       dispatcher.decide(terms, hub, WAIT);

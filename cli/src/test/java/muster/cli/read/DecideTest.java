@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Decisions and audits, with hubs that are sound, cut off or dishonest. */
 class DecideTest {
   private static final String ROAD = "{'kind':'road','key':'%s','op':'set','value':{'state':'%s'}}";
+  private static final String R12_DESPITE = "--despite=road:R12:state=open";
   private static final String R12_OPEN = "--require=road:R12:state=open";
 
   @TempDir Path temp;
@@ -64,7 +65,7 @@ class DecideTest {
             .json();
     assertThat(refused.findValuesAsText("what"))
         .containsExactly("road:R12:state=open", "road:R9:state=open");
-    decide(R12_OPEN, "--override=seen from the air").exitedWith(4);
+    decide(R12_OPEN, "--override=seen from the air", R12_DESPITE).exitedWith(4);
     muster(
             "resolve",
             cluster.folder.unit(2),
@@ -98,7 +99,10 @@ class DecideTest {
         .doesNotContain("Taken", "Recorded by");
     assertThat(run(dry, R12_OPEN, "--json").exitedWith(1).json().path("dry_run").asBoolean())
         .isTrue();
-    run(dry, R12_OPEN, "--override=seen from the air").exitedWith(4);
+    assertThat(run(dry, R12_OPEN, "--override=cut off").exitedWith(1).out())
+        .contains("only with --despite 'road:R12:state=open'");
+    run(dry, R12_OPEN, "--override=seen from the air", R12_DESPITE).exitedWith(4);
+    run(dry, R12_OPEN, R12_DESPITE).exitedWith(2);
     run(dry, "--cancel=T").exitedWith(2);
     assertThat(muster("query", hub, "--unit=u2", "--fresh=60s", "--json").json().path("results"))
         .isEmpty();
@@ -173,8 +177,8 @@ class DecideTest {
     var forged = new Ruling(go, real.timeMillis(), real.grounds(), List.of(), List.of(), List.of());
     NodeFolder stranger = NodeFolder.open(cluster.folder.unit(3));
     try (Unit unit = Unit.open(dispatcher.path())) {
-      unit.append(DecisionRecord.of(forged, dispatcher.cluster(), dispatcher.key()));
-      unit.append(DecisionRecord.of(real, dispatcher.cluster(), stranger.key()));
+      unit.append(DecisionRecord.of(forged, unit.roster(), dispatcher.key()));
+      unit.append(DecisionRecord.of(real, unit.roster(), stranger.key()));
       unit.flush(Duration.ofSeconds(60));
     }
 

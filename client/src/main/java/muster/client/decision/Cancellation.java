@@ -60,8 +60,10 @@ public final class Cancellation {
    * The records {@code [from, to)} are queued.
    *
    * @param standingAt the units that were not named, and whose takes under the ref stand
+   * @param receiptsChecked whether a complete read showed who has received goods under the ref
    */
-  public record Cancelled(List<Take> returned, List<String> standingAt, long from, long to) {}
+  public record Cancelled(
+      List<Take> returned, List<String> standingAt, boolean receiptsChecked, long from, long to) {}
 
   /** Decisions that took stock, and their subtractions. */
   private record Taken(List<Report> decisions, List<Report> takes) {
@@ -107,6 +109,7 @@ public final class Cancellation {
   private final OwnLog log;
   private final String ref;
   private final Set<String> takenBy;
+  private final List<Item> despite;
 
   /** For a ref that one unit has used. */
   public Cancellation(OwnLog log, String ref) {
@@ -120,7 +123,17 @@ public final class Cancellation {
    *     ref, since those may be one truck or two.
    */
   public Cancellation(OwnLog log, String ref, List<String> takenBy) {
+    this(log, ref, takenBy, List.of());
+  }
+
+  /**
+   * For a ref under which goods have been received.
+   *
+   * @param despite the keys that received them, and keep them though the stock comes back
+   */
+  public Cancellation(OwnLog log, String ref, List<String> takenBy, List<Item> despite) {
     this.log = log;
+    this.despite = List.copyOf(despite);
     this.takenBy = new TreeSet<>(takenBy);
     if (ref.isBlank() || ref.getBytes(UTF_8).length > FieldRecord.MAX_KEY_BYTES) {
       throw new RefusedException("That is no ref.", "Give the one that the decision had.");
@@ -135,9 +148,11 @@ public final class Cancellation {
    */
   public Cancelled cancel(@Nullable HubReads hub, Duration fresh) throws IOException {
     Map<String, Taken> byUnit = inOutbox();
+    CheckedRead read = null;
     if (hub != null) {
       try {
-        byUnit = atHub(hub, fresh, byUnit);
+        read = readWith(byUnit, hub, fresh);
+        byUnit = atHub(read, fresh, byUnit);
       } catch (IOException e) {
         // The hub is out of reach, or the token may not read decisions.
         if (byUnit.isEmpty() || !byUnit.keySet().containsAll(takenBy)) {
@@ -146,6 +161,7 @@ public final class Cancellation {
       }
     }
     Taken taken = chosen(byUnit, hub != null);
+    boolean checked = requireUnreceived(new Receipts(ref, taken.uncancelled()), read);
     long nowMillis = log.nowMillis();
     Stream<FieldRecord> records =
         Stream.concat(
@@ -157,7 +173,41 @@ public final class Cancellation {
     Outbox.Span span = log.append(null, records.toList());
     List<String> others =
         standingAt(byUnit).filter(unit -> !takenBy.isEmpty() && !takenBy.contains(unit)).toList();
-    return new Cancelled(taken.returned(), others, span.from(), span.to());
+
+    return new Cancelled(taken.returned(), others, checked, span.from(), span.to());
+  }
+
+  /**
+   * Goods that have arrived would be both there and back where they came from. Returns whether that
+   * is surely not so.
+   */
+  private boolean requireUnreceived(Receipts receipts, @Nullable CheckedRead read)
+      throws IOException {
+    List<Report> found = new ArrayList<>();
+    try {
+      found.addAll(read == null ? List.of() : receipts.in(read));
+    } catch (IOException _) {
+      // As with no hub, the unit can still cancel its own take, and is warned.
+      return requireUnreceived(receipts, null);
+    }
+    found.addAll(receipts.inOutbox(log, read == null ? null : read.proof().frontier()));
+    Map<String, String> amounts = new TreeMap<>();
+    for (Report receipt : found) {
+      Item key = new Item(Keys.one(receipt.series().kind(), receipt.series().key()));
+      if (!despite.contains(key)) {
+        amounts.put(key.text(), receipt.content().valueText() + " at " + key.text());
+      }
+    }
+    if (!amounts.isEmpty()) {
+      throw new RefusedException(
+          "Goods have been received under %s: %s. To put them back would count them twice."
+              .formatted(ref, String.join(", ", amounts.values())),
+          "Nothing was written. If they came back, take them from there and add them here. If that"
+              + " receipt is a mistake, withdraw it. If it is of another truck, give --despite "
+              + String.join(" --despite ", amounts.keySet())
+              + ".");
+    }
+    return read != null && read.proof().label() == Label.COMPLETE;
   }
 
   /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
@@ -268,8 +318,8 @@ public final class Cancellation {
     return false;
   }
 
-  /** By the name of the unit, which its successors share. The read has all of this unit's takes. */
-  private Map<String, Taken> atHub(HubReads hub, Duration fresh, Map<String, Taken> own)
+  /** A read that has all of this unit's takes. */
+  private CheckedRead readWith(Map<String, Taken> own, HubReads hub, Duration fresh)
       throws IOException {
     Stream<Keys> taken =
         own.values().stream()
@@ -278,7 +328,12 @@ public final class Cancellation {
     var known =
         new OwnKnowledge(
             log, Stream.concat(Stream.of(Keys.one(Decision.KIND, ref)), taken).toList());
-    CheckedRead read = CheckedRead.of(hub, List.of(), known, fresh);
+    return CheckedRead.of(hub, List.of(), known, fresh);
+  }
+
+  /** By the name of the unit, which its successors share. */
+  private Map<String, Taken> atHub(CheckedRead read, Duration fresh, Map<String, Taken> own)
+      throws IOException {
     Map<String, Taken> byUnit = takenIn(read, own);
     // A lying hub could leave out one of a decision's takes, or call it cancelled.
     return byUnit.values().stream().anyMatch(Taken::isPartial)

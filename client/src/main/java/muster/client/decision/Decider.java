@@ -3,6 +3,7 @@ package muster.client.decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -49,10 +50,13 @@ final class Decider {
    */
   private record Attempt(Ruling ruling, boolean mayImprove) {}
 
-  private final Terms terms;
+  private Terms terms;
   private final OwnKnowledge known;
   private final Checker checker;
   private RecordOpener records = RecordOpener.NONE;
+
+  /** The last that the hub showed, though the ruling may not be able to rest on it. */
+  private @Nullable Grounds shown;
 
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
     this.terms = terms;
@@ -67,6 +71,32 @@ final class Decider {
    * @throws IdInUseException if the terms take stock, and their ref already has
    */
   Ruling decide(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
+    Ruling ruling = ruleOnRead(opener, fresh);
+    Decision made = ruling.decision();
+    return terms.override() == null || made.unmet().isEmpty()
+        ? ruling
+        : ruling.with(made.refutedBy(refutedOtherwise(made), terms.despite()));
+  }
+
+  /** An override must heed all that the dispatcher knows, with or without a proof of it. */
+  private List<Decision.Unmet> refutedOtherwise(Decision made) throws IOException {
+    Refuter refuter = terms.refuter(shown, known.now());
+    List<Decision.Unmet> refuted = new ArrayList<>();
+    if (shown != null) {
+      try {
+        refuted.addAll(refuter.in(shown));
+      } catch (MalformedException | UncheckedIOException _) {
+        // The hub failed in the middle of its answers, which the ruling says.
+      }
+    }
+    if (made.ageMillis() == null) {
+      refuted.addAll(
+          refuter.inOwn(known.lastReportsPast(shown == null ? null : shown.verdict().frontier())));
+    }
+    return refuted;
+  }
+
+  private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
     for (String id : Take.everyIdOf(terms.ref())) {
       if (!terms.takes().isEmpty() && known.hasUsed(id)) {
         throw new IdInUseException(terms.ref());
@@ -84,7 +114,8 @@ final class Decider {
     } catch (IdInUseException e) {
       throw e;
     } catch (ForbiddenRead e) {
-      return new Decider(terms.withoutRead(e.item), known, checker).decide(opener, fresh);
+      terms = terms.withoutRead(e.item);
+      return ruleOnRead(opener, fresh);
     } catch (IOException | UncheckedIOException e) {
       return unread(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -150,7 +181,7 @@ final class Decider {
   /** From all that the hub holds, and so from its word alone. */
   private Ruling ruleOnAll(HubReads hub, ReadOptions options, String unconfirmed)
       throws IOException {
-    Read read = reader(hub).readChecked(options);
+    Read read = read(hub, options);
     if (!read.isComplete()) {
       return ruling(read, read.grounds(), read.advice());
     }
@@ -165,7 +196,7 @@ final class Decider {
   private Attempt ruleOnConfirmed(HubReads hub, ReadOptions options, Duration wait)
       throws IOException {
     long startNanos = System.nanoTime();
-    Read read = reader(hub).readChecked(options.withConfirmable(true));
+    Read read = read(hub, options.withConfirmable(true));
     if (!read.isComplete()) {
       return new Attempt(ruling(read, read.grounds(), read.advice()), false);
     }
@@ -206,6 +237,7 @@ final class Decider {
     try {
       Grounds open = signed.opening(new OpenedReports(records));
       Grounds all = newest == null ? open : open.supposing(newest.stream().map(Bytes::of).toList());
+      shown = all;
       return !all.showsUsedId() && terms.decide(all, known.now(), "", null).meetsItsTerms() == met;
     } catch (MalformedException _) {
       // They could not be given, or call for a question that was not asked.
@@ -220,6 +252,12 @@ final class Decider {
         grounds.opening(new OpenedReports(records)),
         advice,
         unheard(read.withProof(), grounds));
+  }
+
+  private Read read(HubReads hub, ReadOptions options) throws IOException {
+    Read read = reader(hub).readChecked(options);
+    shown = read.grounds().opening(new OpenedReports(records));
+    return read;
   }
 
   private GroundsReader reader(HubReads hub) {

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.read.Question;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param take the stock that was asked for, which all but a no-go has taken
  * @param unmet what stood in the way: for an override, exactly what was overridden
  * @param override the dispatcher's reason, if there was something to override
+ * @param refuted the requirements and takes that a report speaks against, if an override was asked
+ *     for. It is a no-go unless {@code despite} has them all.
+ * @param despite those of them that the dispatcher waived by name
  * @param unheard null if nothing was read, and in records of version 1
  */
 public record Decision(
@@ -36,6 +42,8 @@ public record Decision(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> take,
     List<Unmet> unmet,
     @Nullable String override,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Unmet> refuted,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> despite,
     @Nullable Unheard unheard) {
 
   public static final String KIND = Question.DECISION_KIND;
@@ -84,6 +92,8 @@ public record Decision(
     read = List.copyOf(Objects.requireNonNullElse(read, List.of()));
     take = List.copyOf(Objects.requireNonNullElse(take, List.of()));
     unmet = List.copyOf(Objects.requireNonNullElse(unmet, List.of()));
+    refuted = List.copyOf(Objects.requireNonNullElse(refuted, List.of()));
+    despite = List.copyOf(Objects.requireNonNullElse(despite, List.of()));
   }
 
   /** Null if the text is no decision. */
@@ -106,14 +116,39 @@ public record Decision(
 
   /** Leaves out what an auditor cannot work out, and wording that may change between releases. */
   Decision withoutWords() {
+    return with(verdict, unworded(unmet), override, unworded(refuted), despite, null);
+  }
+
+  private static List<Unmet> unworded(List<Unmet> some) {
+    return some.stream().map(one -> new Unmet(one.what, "")).toList();
+  }
+
+  /** What it becomes once these are known to be false too. A go stays one. */
+  Decision refutedBy(List<Unmet> more, List<String> waived) {
+    Map<String, Unmet> all = new TreeMap<>();
+    Stream.concat(refuted.stream(), more.stream()).forEach(one -> all.putIfAbsent(one.what, one));
+    if (unmet.isEmpty() || all.isEmpty()) {
+      return this;
+    }
+    boolean goes = override != null && waived.containsAll(all.keySet());
     return with(
-        verdict, unmet.stream().map(one -> new Unmet(one.what, "")).toList(), override, null);
+        goes ? OVERRIDE : NO_GO,
+        unmet,
+        goes ? override : null,
+        List.copyOf(all.values()),
+        all.keySet().stream().filter(waived::contains).toList(),
+        unheard);
   }
 
   /** What a go becomes if it lacks {@link #ROOM_FOR_NEWS}. */
   Decision withoutRoom(String why, @Nullable String reason) {
     return with(
-        reason == null ? NO_GO : OVERRIDE, List.of(new Unmet(ROOM_FOR_NEWS, why)), reason, unheard);
+        reason == null ? NO_GO : OVERRIDE,
+        List.of(new Unmet(ROOM_FOR_NEWS, why)),
+        reason,
+        refuted,
+        despite,
+        unheard);
   }
 
   boolean lacksRoom() {
@@ -121,7 +156,12 @@ public record Decision(
   }
 
   private Decision with(
-      String verdict, List<Unmet> unmet, @Nullable String override, @Nullable Unheard unheard) {
+      String verdict,
+      List<Unmet> unmet,
+      @Nullable String override,
+      List<Unmet> refuted,
+      List<String> despite,
+      @Nullable Unheard unheard) {
     return new Decision(
         verdict,
         ref,
@@ -136,6 +176,8 @@ public record Decision(
         take,
         unmet,
         override,
+        refuted,
+        despite,
         unheard);
   }
 }

@@ -51,7 +51,7 @@ public final class DecisionRecord {
   private DecisionRecord() {}
 
   /** The decision's record, and then its {@link ProofParts} if the proof does not fit in it. */
-  public static List<FieldRecord> of(Ruling ruling, Hash cluster, SigningKey key)
+  public static List<FieldRecord> of(Ruling ruling, Roster roster, SigningKey key)
       throws IOException {
     Decision decision = ruling.decision();
     byte[] value = ApiJson.MAPPER.writeValueAsBytes(decision);
@@ -59,11 +59,11 @@ public final class DecisionRecord {
       // The words come from a hub, which must not be able to keep an override off the record.
       value = ApiJson.MAPPER.writeValueAsBytes(decision.withoutWords());
     }
-    Occasion occasion = new Occasion(Occasion.LATEST_VERSION, ruling.timeMillis());
+    Occasion occasion = new Occasion(Occasion.versionAt(roster), ruling.timeMillis());
     byte[] file = ruling.grounds() == null ? new byte[0] : encoded(ruling.grounds());
     List<FieldRecord> records = new ArrayList<>();
     Encoder blob = new Encoder().u8(occasion.version());
-    key.sign(message(cluster, occasion, value, file)).write(blob);
+    key.sign(message(roster.cluster(), occasion, value, file)).write(blob);
     // Encryption repeats the clear fields of the value, and may come after it is queued.
     if (file.length == 0 || 2L * value.length + file.length <= ROOM_BYTES) {
       blob.varint(0).raw(file);
@@ -157,6 +157,8 @@ public final class DecisionRecord {
         recorded.lacksRoom() && again.decision().unmet().isEmpty()
             ? again.decision().withoutRoom("", recorded.override())
             : again.decision();
+    // The dispatcher may have known of more reports than its proof has. They only stand in its way.
+    expected = expected.refutedBy(recorded.refuted(), recorded.despite());
     MalformedException.require(
         record.series().key().equals(recorded.ref())
             && expected.withoutWords().equals(recorded.withoutWords()),
@@ -178,14 +180,16 @@ public final class DecisionRecord {
 
   private static Terms termsOf(Decision recorded, Occasion occasion) {
     try {
-      return Terms.of(
-              recorded.ref(),
-              recorded.require(),
-              recorded.read(),
-              recorded.take(),
-              recorded.override(),
-              !occasion.isBeforeThirdVersion())
-          .withOneHub(recorded.oneHub());
+      Terms terms =
+          Terms.of(
+                  recorded.ref(),
+                  recorded.require(),
+                  recorded.read(),
+                  recorded.take(),
+                  recorded.override(),
+                  !occasion.isBeforeThirdVersion())
+              .withOneHub(recorded.oneHub());
+      return recorded.override() == null ? terms : terms.withDespite(recorded.despite());
     } catch (IllegalArgumentException e) {
       throw new MalformedException("its terms do not parse: " + e.getMessage());
     }

@@ -139,7 +139,7 @@ public final class Dispatcher {
       OwnKnowledge known = new OwnKnowledge(log, keysOf(terms));
       Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
       List<FieldRecord> records = records(terms, ruling, known.folder());
-      boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
+      boolean mayChange = reads < MAX_READS && !ruling.decision().verdict().equals(Decision.NO_GO);
       // Under the lock, a take can only be that of a command which was killed while it wrote.
       Outbox.Span span =
           known.appendUnless(
@@ -162,10 +162,13 @@ public final class Dispatcher {
             ? grounds.verdict().roster()
             : folder.roster();
     RosterChange.ProtectKind rule = terms.protection(roster, grounds);
+    if (rule == null && !ruling.decision().refuted().isEmpty()) {
+      // The report that speaks against it may be hidden, though the values are not.
+      rule = terms.protection(roster, null);
+    }
     // Its words quote reports, and would outlive their erasure.
     Ruling written = rule == null ? ruling : ruling.with(ruling.decision().withoutWords());
-    List<FieldRecord> records =
-        new ArrayList<>(DecisionRecord.of(written, roster.cluster(), folder.key()));
+    List<FieldRecord> records = new ArrayList<>(DecisionRecord.of(written, roster, folder.key()));
     if (rule != null) {
       records.set(
           0,

@@ -304,9 +304,13 @@ public final class Grounds {
             });
   }
 
+  Answer doubts(Item item, Occasion occasion) {
+    return answer(doubtsOn(item, occasion), item);
+  }
+
   /** Why no go may rest on this key, whatever its value; null if one may. */
   @Nullable String doubt(Item item, Occasion occasion) {
-    Answer answer = answer(doubtsOn(item, occasion), item);
+    Answer answer = doubts(item, occasion);
     List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(verdict.roster()));
     if (!doubts.isEmpty()) {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";

@@ -1,6 +1,8 @@
 package muster.client.decision;
 
 import muster.proof.merge.DoubtRules;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
 
 /**
  * When a decision was made, and under which rules. An auditor must decide again under the same.
@@ -9,7 +11,12 @@ import muster.proof.merge.DoubtRules;
  * @param timeMillis the dispatcher's clock
  */
 record Occasion(int version, long timeMillis) {
-  static final int LATEST_VERSION = 5;
+  static final int LATEST_VERSION = 6;
+
+  /** The version in which to record. Below level 0.5 it is one that auditors of 0.4.1 can check. */
+  static int versionAt(Roster roster) {
+    return roster.allows(ReleaseLevel.V0_5) ? LATEST_VERSION : 5;
+  }
 
   /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
   boolean isFirstVersion() {
@@ -33,5 +40,10 @@ record Occasion(int version, long timeMillis) {
   /** Whether it was made by 0.4.0 or an earlier release, whose queries have version 1. */
   boolean isBeforeFifthVersion() {
     return version < 5;
+  }
+
+  /** Whether it is audited as those of 0.4.1 are, whose override waived everything. */
+  boolean isBeforeSixthVersion() {
+    return version < 6;
   }
 }

@@ -5,11 +5,14 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.api.secret.Encrypter;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
@@ -21,13 +24,16 @@ import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
+import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.RecordProtection;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
@@ -246,12 +252,10 @@ public final class OwnKnowledge {
 
   /** Throws, with the reason, unless the frontier has the unit's own records. */
   public void requireOwnRecords(Frontier frontier) throws IOException {
-    long own = 0;
+    long own = log.sizeIn(frontier);
     boolean longer = false;
     for (Entry entry : frontier.entriesOf(end.unit())) {
-      Lineage lineage = log.place(entry);
-      own = lineage == Lineage.ON_LOG ? Math.max(own, entry.size()) : own;
-      longer |= lineage != Lineage.ON_LOG && entry.size() >= needed;
+      longer |= log.place(entry) != Lineage.ON_LOG && entry.size() >= needed;
     }
     // Another copy of the unit may have gone on from the saved records, which leaves no tip here.
     if (own >= needed || (needed == saved && longer && own == 0)) {
@@ -286,6 +290,37 @@ public final class OwnKnowledge {
     }
     // Each conditional append that an earlier command left under way has by now ended or failed.
     return log.append(null, records);
+  }
+
+  /**
+   * The last {@code set} report on each key, of the unit and of each of its phones, among the
+   * records that a frontier lacks.
+   */
+  List<Report> lastReportsPast(@Nullable Frontier frontier) throws IOException {
+    record Reporter(Series series, @Nullable Integer phone) {}
+    long from = log.sizeIn(frontier);
+    Map<Reporter, Report> lasts = new LinkedHashMap<>();
+    KeptRecords.walk(
+        folder.disk(),
+        end.unit(),
+        end.size(),
+        (record, id) -> {
+          lasts.values().removeIf(last -> record.supersedes().contains(last.identity()));
+          if (id.position() >= from && record.op() == Op.SET && isOnKeys(record)) {
+            Device phone = record.details().device();
+            lasts.put(
+                new Reporter(Series.of(record), phone == null ? null : phone.number()),
+                Report.of(id, readable(record), false, Report.Status.COUNTED, false));
+          }
+        });
+    return List.copyOf(lasts.values());
+  }
+
+  private static FieldRecord readable(FieldRecord own) {
+    RecordProtection protection = own.details().protection();
+    return protection != null && protection.sealing() == null && own.recordKey() != null
+        ? Encrypter.opened(own)
+        : own;
   }
 
   /** The unit's own records that are still on their way, and that the read has left out. */

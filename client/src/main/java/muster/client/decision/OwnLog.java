@@ -8,6 +8,7 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
 
 /** The log of the unit that decides or resolves, wherever that unit is open. */
@@ -25,6 +26,16 @@ public interface OwnLog {
 
   /** See {@link Unit#place}. */
   Lineage place(Entry entry) throws IOException;
+
+  /** How many first records of this log a frontier has. With none, that is 0. */
+  default long sizeIn(@Nullable Frontier frontier) throws IOException {
+    long size = 0;
+    for (Entry entry :
+        frontier == null ? List.<Entry>of() : frontier.entriesOf(folder().self().id())) {
+      size = place(entry) == Lineage.ON_LOG ? Math.max(size, entry.size()) : size;
+    }
+    return size;
+  }
 
   /** Queues all of the records or none, and none unless the log ends at a given {@code after}. */
   Outbox.Span append(@Nullable Entry after, List<FieldRecord> records) throws IOException;

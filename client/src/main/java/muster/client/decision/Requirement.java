@@ -16,6 +16,7 @@ import muster.proof.field.ValueFields;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Comparison;
+import muster.proof.merge.Content;
 import muster.proof.merge.Match;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
@@ -32,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Requirement(Item item, Comparison comparison) {
   private static final String AGE = "@age";
-  private static final String SETTLE =
-      "; settle it with `muster resolve`, or give --override REASON";
+  private static final String SETTLE = "; settle it with `muster resolve`";
   private static final String PLAIN_KIND = "[^:]+";
   private static final Pattern FORM =
       formWith(
@@ -73,6 +73,39 @@ public record Requirement(Item item, Comparison comparison) {
     return item.text() + ":" + comparison.text();
   }
 
+  /** Whether a text parses as this one. */
+  boolean isWritten(String text) {
+    return FORM.matcher(text).matches() && parse(text).equals(this);
+  }
+
+  /** The row, with the protected reports that this needs in the clear if they open. */
+  Result opened(Result row, OpenedReports opened) {
+    return row instanceof Result.Latest set && needsOpening(set)
+        ? new Result.Latest(
+            set.series(), opened.open(set.series(), set.candidates()), set.omitted())
+        : row;
+  }
+
+  /**
+   * Why a row speaks against this; null if it does not, or cannot be judged: a log, or a hidden
+   * report.
+   */
+  @Nullable String refutation(Result row, Occasion occasion) {
+    if (row instanceof Result.Log) {
+      return null;
+    }
+    Result readable = row;
+    if (row instanceof Result.Latest set && !limitsAge() && !set.abridged()) {
+      List<Candidate> clear =
+          set.candidates().stream().filter(one -> !hidesField(one.content())).toList();
+      if (clear.isEmpty()) {
+        return null;
+      }
+      readable = new Result.Latest(set.series(), clear);
+    }
+    return objection(new Answer(List.of(readable), null), occasion);
+  }
+
   /** Why the key's answer does not meet this, once the protected reports that it needs are open. */
   @Nullable String objection(Answer answer, Occasion occasion, OpenedReports opened) {
     List<Result> rows = new ArrayList<>();
@@ -95,16 +128,18 @@ public record Requirement(Item item, Comparison comparison) {
     return objection(new Answer(rows, answer.next()), occasion);
   }
 
-  /** An object in the clear may be only part of a field. */
   private boolean needsOpening(Result.Latest set) {
     return set.candidates().stream()
         .map(Candidate::content)
-        .filter(content -> content.protection() != null)
         .anyMatch(content ->
-            limitsAge()
-                ? set.contested()
-                : !ValueFields.find(ApiJson.valueOf(content.valueText()), comparison.field())
-                    .isValueNode());
+            limitsAge() ? content.protection() != null && set.contested() : hidesField(content));
+  }
+
+  /** An object in the clear may be only part of a field. */
+  private boolean hidesField(Content content) {
+    return content.protection() != null
+        && !ValueFields.find(ApiJson.valueOf(content.valueText()), comparison.field())
+            .isValueNode();
   }
 
   /** Why the key's answer does not meet this at that time; null if it does. */

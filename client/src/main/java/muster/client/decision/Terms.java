@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ref the dispatcher's name for the decision, and the key of its record
  * @param reads keys to put on record besides those of the requirements
- * @param override a reason to go ahead even if the answer is no
+ * @param override a reason to go ahead in spite of what cannot be known
+ * @param despite the requirements and takes that the override waives even if they are false
  * @param oneHub whether a go may rest on the asked hub's word, with no confirmation
  */
 public record Terms(
@@ -31,6 +32,7 @@ public record Terms(
     List<Item> reads,
     List<Take> takes,
     @Nullable String override,
+    List<String> despite,
     boolean oneHub) {
 
   /** Little enough that a decision which quotes them twice, escaped, still fits a record. */
@@ -50,11 +52,16 @@ public record Terms(
     if (ref.isBlank() || (override != null && override.isBlank())) {
       throw new IllegalArgumentException("The ref and the reason for an override cannot be blank");
     }
-    Stream<String> texts = Stream.of(require, read, take).flatMap(List::stream);
+    // An override may quote each twice more, as refuted and as waived.
+    Stream<String> texts =
+        (override == null
+                ? Stream.of(require, read, take)
+                : Stream.of(require, require, read, take, take))
+            .flatMap(List::stream);
     if (Stream.concat(texts, Stream.ofNullable(override)).mapToLong(String::length).sum()
         > MAX_CHARS) {
       throw new IllegalArgumentException(
-          "A decision's terms may have at most 65,536 characters in all");
+          "A decision's terms may have at most 65,536 characters in all, or half as many with an override");
     }
     Terms terms = of(Keys.one(Decision.KIND, ref).text(), require, read, take, override, true);
     if (terms.takes.stream().map(Take::item).distinct().count() < take.size()) {
@@ -81,16 +88,43 @@ public record Terms(
         read.stream().map(text -> Item.parse(text, quoting)).toList(),
         take.stream().map(text -> Take.parse(text, quoting)).toList(),
         override,
+        List.of(),
         false);
   }
 
   Terms withoutRead(Item item) {
     List<Item> others = reads.stream().filter(read -> !read.equals(item)).toList();
-    return new Terms(ref, requirements, others, takes, override, oneHub);
+    return new Terms(ref, requirements, others, takes, override, despite, oneHub);
   }
 
   public Terms withOneHub(boolean wanted) {
-    return new Terms(ref, requirements, reads, takes, override, wanted);
+    return new Terms(ref, requirements, reads, takes, override, despite, wanted);
+  }
+
+  /**
+   * Lets the override waive these of its requirements and takes, even if they are known to be
+   * false. Throws {@link IllegalArgumentException} with advice.
+   */
+  public Terms withDespite(List<String> named) {
+    if (override == null && !named.isEmpty()) {
+      throw new IllegalArgumentException("--despite needs an --override, which gives the reason");
+    }
+    List<String> waived = named.stream().map(this::termNamed).toList();
+    return new Terms(ref, requirements, reads, takes, override, waived, oneHub);
+  }
+
+  private String termNamed(String text) {
+    if (takes.stream().map(Take::text).anyMatch(text::equals)) {
+      return text;
+    }
+    return requirements.stream()
+        .filter(one -> one.isWritten(text))
+        .map(Requirement::text)
+        .findAny()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "--despite '%s' is not one of this decision's requirements or takes. Write it as they are written"
+                    .formatted(text)));
   }
 
   /**
@@ -182,21 +216,31 @@ public record Terms(
       note(unmet, Decision.A_CONFIRMATION, proof.lacksConfirmation() ? advice : null);
     }
     String refusal = override == null ? Decision.NO_GO : Decision.OVERRIDE;
-    return new Decision(
-        unmet.isEmpty() ? Decision.GO : refusal,
-        ref,
-        proof == null ? "unread" : proof.label().text(),
-        proof == null ? null : proof.hub().name(),
-        proof == null ? List.of() : proof.confirmedBy().stream().map(HubInfo::name).toList(),
-        oneHub,
-        proof == null ? null : proof.frontier().root().hex(),
-        proof != null && complete ? proof.ageMillis() : null,
-        requirements.stream().map(Requirement::text).toList(),
-        reads.stream().map(Item::text).toList(),
-        takes.stream().map(Take::text).toList(),
-        unmet,
-        unmet.isEmpty() ? null : override,
-        unheard);
+    Decision made =
+        new Decision(
+            unmet.isEmpty() ? Decision.GO : refusal,
+            ref,
+            proof == null ? "unread" : proof.label().text(),
+            proof == null ? null : proof.hub().name(),
+            proof == null ? List.of() : proof.confirmedBy().stream().map(HubInfo::name).toList(),
+            oneHub,
+            proof == null ? null : proof.frontier().root().hex(),
+            proof != null && complete ? proof.ageMillis() : null,
+            requirements.stream().map(Requirement::text).toList(),
+            reads.stream().map(Item::text).toList(),
+            takes.stream().map(Take::text).toList(),
+            unmet,
+            unmet.isEmpty() ? null : override,
+            List.of(),
+            List.of(),
+            unheard);
+    return grounds == null || made.override() == null || occasion.isBeforeSixthVersion()
+        ? made
+        : made.refutedBy(refuter(grounds, occasion).in(grounds), despite);
+  }
+
+  Refuter refuter(@Nullable Grounds grounds, Occasion occasion) {
+    return new Refuter(this, new Occasion(occasion.version(), latestKnownTime(occasion, grounds)));
   }
 
   /** Hubs of 0.3 give none, and dispatch must go on while they are being upgraded. */

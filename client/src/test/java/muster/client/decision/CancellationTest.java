@@ -11,6 +11,7 @@ import java.util.List;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
 import muster.client.outbox.IdInUseException;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -29,6 +30,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CancellationTest {
   private static final Keys WATER = Keys.one("supply", "water");
   private static final Keys RICE = Keys.one("supply", "rice");
+  private static final String RECEIPT =
+      "{'kind':'supply','key':'b/water','op':'add','value':%d,%s}";
 
   @TempDir private Path temp;
   private MemoryCluster cluster;
@@ -56,6 +59,46 @@ class CancellationTest {
     requireSums(500, 500);
     assertThatThrownBy(() -> desk.cancel("T1")).hasMessageContaining("cancelled already");
     assertThatThrownBy(() -> desk.takes("T1", WATER, 1)).isInstanceOf(IdInUseException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'name':'T1'", "'name':'t 1'", "'id':'T1'"})
+  void goodsThatHaveArrivedComeBackOnlyIfTheirKeyIsNamed(String label) throws IOException {
+    depot.save(RECEIPT.formatted(100, label));
+
+    assertThatThrownBy(() -> desk.cancel("T1")).hasMessageContaining("100 at supply:b/water");
+    requireSums(400, 493);
+
+    new Cancellation(desk, "T1", List.of(), List.of(Item.parse("supply:b/water")))
+        .cancel(cluster.hub, Duration.ZERO);
+    requireSums(500, 500);
+  }
+
+  @Test
+  void orOnceTheReceiptIsWithdrawn() throws IOException {
+    RecordId receipt = depot.save(RECEIPT.formatted(100, "'name':'T1'"));
+    depot.save(RECEIPT.formatted(0, "'name':'T1','supersedes':['" + receipt.text() + "']"));
+
+    assertThat(desk.cancel("T1").receiptsChecked()).isTrue();
+    requireSums(500, 500);
+  }
+
+  @Test
+  void withNoHubAUnitHeedsItsOwnReceipt() throws IOException {
+    desk.queue(RECEIPT.formatted(100, "'name':'T1'"));
+
+    assertThatThrownBy(() -> new Cancellation(desk, "T1").cancel(null, Duration.ZERO))
+        .hasMessageContaining("have been received");
+  }
+
+  @Test
+  void theDeliveryThatATruckWasToSendOnIsNoReceipt() throws IOException {
+    depot.save("{'kind':'supply','key':'water','op':'add','value':9,'name':'WB-9'}");
+    desk.takes("WB-9", WATER, 9);
+
+    desk.cancel("WB-9");
+
+    requireSums(409, 493);
   }
 
   @Test

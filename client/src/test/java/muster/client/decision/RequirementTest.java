@@ -103,7 +103,7 @@ class RequirementTest {
     assertThat(Requirement.parse("road:R12:why=dry").objection(bothOpen, NOW))
         .contains("contested", "has no why");
     assertThat(OPEN.objection(set("{\"state\":\"closed\"}", "{\"state\":\"open\"}"), NOW))
-        .contains("contested", "closed", "muster resolve", "--override");
+        .contains("contested", "closed", "muster resolve");
     assertThat(OPEN.objection(bothOpen, new Occasion(3, 0))).contains("contested");
   }
 
@@ -137,7 +137,7 @@ class RequirementTest {
 
   @Test
   void anUnreadKeyMeetsNothing() {
-    Terms terms = new Terms("truck", List.of(OPEN), List.of(), List.of(), null, false);
+    Terms terms = new Terms("truck", List.of(OPEN), List.of(), List.of(), null, List.of(), false);
 
     Decision decision = terms.decide(null, NOW, "no hub answers", null);
 

@@ -211,7 +211,7 @@ class ConfirmedDecisionsTest {
       Decision claimed = ApiJson.MAPPER.convertValue(value.put("one_hub", false), Decision.class);
       Ruling forged =
           new Ruling(claimed, bare.timeMillis(), bare.grounds(), List.of(), List.of(), List.of());
-      unit.append(DecisionRecord.of(forged, desk.cluster(), desk.key()));
+      unit.append(DecisionRecord.of(forged, unit.folder().roster(), desk.key()));
     }
 
     Typed verdict = muster("verify", decisions(), "--trust", cluster.trust());

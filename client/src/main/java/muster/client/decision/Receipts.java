@@ -1,0 +1,88 @@
+package muster.client.decision;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.client.outbox.KeptRecords;
+import muster.client.read.Question;
+import muster.proof.field.ValueFields;
+import muster.proof.log.Frontier;
+import muster.proof.log.Op;
+import muster.proof.merge.Comparison;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Report;
+import muster.proof.merge.Spelling;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the deliveries that bear a truck's ref, and so show that its goods have arrived. */
+record Receipts(String ref, List<Report> takes) {
+  /** A receipt that has only a date may start that long before its truck left. */
+  private static final Duration EARLIEST = Duration.ofDays(2);
+
+  /** It needs no confirmation, since a hub that invents one only stops a cancellation. */
+  List<Report> in(CheckedRead read) throws IOException {
+    Filter since =
+        Filter.NONE
+            .and(ValueFields.WHOLE, Comparison.Operator.GREATER, "0")
+            .between(fromMillis(), null);
+    List<Report> found = new ArrayList<>();
+    for (String kind : kinds()) {
+      read.visit(
+          Question.of(new Question.Keyed(kind, "", false, true)).where(since),
+          row -> {
+            if (row instanceof Report add && isReceipt(add)) {
+              found.add(add);
+            }
+          });
+    }
+    return found;
+  }
+
+  /** The unit's own, past what a hub has shown. */
+  List<Report> inOutbox(OwnLog log, @Nullable Frontier shown) throws IOException {
+    long from = log.sizeIn(shown);
+    List<Report> found = new ArrayList<>();
+    KeptRecords.walk(
+        log.folder().disk(),
+        log.end().unit(),
+        log.end().size(),
+        (record, id) -> {
+          found.removeIf(one -> record.supersedes().contains(one.identity()));
+          if (record.op() == Op.ADD && id.position() >= from) {
+            Stream.of(Report.of(id, record, false, Report.Status.COUNTED, false))
+                .filter(this::isReceipt)
+                .forEach(found::add);
+          }
+        });
+    return found;
+  }
+
+  private boolean isReceipt(Report add) {
+
+    return add.op() == Op.ADD
+        && add.status() == Report.Status.COUNTED
+        && Spelling.areAlike(add.nameOrRequestId(), ref)
+        && kinds().contains(add.series().kind())
+        && add.timeMillis() >= fromMillis()
+        && !cameBeforeItLeft(add)
+        && new BigInteger(add.content().valueText()).signum() > 0;
+  }
+
+  /** A depot may send goods on under the waybill with which they came. */
+  private boolean cameBeforeItLeft(Report add) {
+    return takes.stream()
+        .anyMatch(
+            take -> take.series().equals(add.series()) && add.timeMillis() < take.timeMillis());
+  }
+
+  private List<String> kinds() {
+    return takes.stream().map(take -> take.series().kind()).distinct().toList();
+  }
+
+  private long fromMillis() {
+    return takes.stream().mapToLong(Report::timeMillis).min().orElseThrow() - EARLIEST.toMillis();
+  }
+}

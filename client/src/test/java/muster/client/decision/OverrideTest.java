@@ -1,0 +1,210 @@
+package muster.client.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import muster.api.secret.RecordOpener;
+import muster.client.MemoryCluster;
+import muster.client.MemoryUnit;
+import muster.proof.check.Checker;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.roster.KeyArea;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.WriteGrant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An override waives what cannot be known, and what is false only if that is named. */
+class OverrideTest {
+  private static final String OPEN = "road:R1:state=open";
+  private static final String YOUNG = "road:R1:@age<=6h";
+  private static final String SET = "{'kind':'road','key':'%s','op':'set','value':{'state':'%s'}}";
+  private static final Dispatcher.HubOpener NO_HUB =
+      () -> {
+        throw new IOException("No link.");
+      };
+
+  private MemoryCluster cluster;
+  private MemoryUnit desk;
+  private MemoryUnit team;
+  private Dispatcher.HubOpener hub;
+
+  @BeforeEach
+  void start(@TempDir Path temp) throws IOException {
+    start(temp, ReleaseLevel.V0_5);
+  }
+
+  private void start(Path temp, ReleaseLevel level) throws IOException {
+    cluster = new MemoryCluster(temp, level);
+    desk = cluster.enrol("desk");
+    team = cluster.enrol("team");
+    hub = () -> cluster.hub;
+  }
+
+  @Test
+  void aCutOffHubsOpenRoadOrSilenceIsOverridden() throws Exception {
+    team.save(SET.formatted("R1", "open"));
+    cluster.hub.turnProvisional();
+
+    Decision made = override(List.of(OPEN, "road:R2:state=open"));
+
+    assertThat(made.verdict()).isEqualTo(Decision.OVERRIDE);
+    assertThat(made.refuted()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V0_4", "V0_5"})
+  void aClosureStopsItUnlessItIsNamed(ReleaseLevel level, @TempDir Path temp) throws Exception {
+    start(temp, level);
+    team.save(SET.formatted("R1", "closed"));
+    cluster.hub.turnProvisional();
+
+    requireStoppedBy(OPEN);
+    assertThat(desk.log().records().getLast().blob()[0])
+        .isEqualTo((byte) (level == ReleaseLevel.V0_4 ? 5 : 6));
+  }
+
+  @Test
+  void namingOneFalseRequirementWaivesNoOther() throws Exception {
+    team.save(SET.formatted("R1", "closed"));
+    cluster.pass(Duration.ofDays(1).toMillis());
+
+    Decision made = override(List.of(OPEN, YOUNG), YOUNG);
+
+    assertThat(made.verdict()).isEqualTo(Decision.NO_GO);
+    assertThat(made.refuted()).extracting(Decision.Unmet::what).containsOnly(OPEN, YOUNG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"R1", "r1"})
+  void soDoesOneThatIsContestedOrUnderAnotherSpelling(String key) throws Exception {
+    desk.save(SET.formatted("R1", "open"));
+    team.save(SET.formatted(key, "closed"));
+
+    requireStoppedBy(OPEN);
+  }
+
+  @Test
+  void aDoubtAloneIsOverridden() throws Exception {
+    desk.save(SET.formatted("R1", "open"));
+    team.save(SET.formatted("r1", "open"));
+
+    assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  @Test
+  void aPendingClosureStopsIt() throws Exception {
+    desk.save(SET.formatted("R1", "open"));
+    team.save(SET.formatted("R2", "open"));
+    cluster.grant(team, new WriteGrant(List.of(KeyArea.EVERYTHING), List.of(), List.of(), 1));
+    team.save(SET.formatted("R1", "closed"));
+
+    requireStoppedBy(OPEN);
+  }
+
+  @Test
+  void soDoesTheUnitsOwnClosureWithNoHub() throws Exception {
+    hub = NO_HUB;
+    desk.queue(SET.formatted("R1", "closed"));
+    requireStoppedBy(OPEN);
+
+    desk.queue(SET.formatted("R1", "open"));
+    assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  @Test
+  void andOneThatTheHubHasYetToGet() throws Exception {
+    desk.save(SET.formatted("R1", "open"));
+    desk.queue(SET.formatted("R1", "closed"));
+    cluster.hub.turnProvisional();
+
+    requireStoppedBy(OPEN);
+  }
+
+  @Test
+  void andOneInAProofThatIsRefusedForLackingAQueuedRecord() throws Exception {
+    team.save(SET.formatted("R1", "closed"));
+    desk.queue(SET.formatted("R1", "open"));
+
+    assertThat(override(List.of(OPEN)).status()).isEqualTo("unread");
+    requireStoppedBy(OPEN);
+  }
+
+  @Test
+  void stockThatIsKnownToBeShortIsNotTaken() throws Exception {
+    team.save("{'kind':'supply','key':'water','op':'add','value':30}");
+    Terms terms = Terms.parse("T1", List.of(), List.of(), List.of("supply:water=50"), "cut off");
+
+    assertThat(decide(terms).tookStock()).isFalse();
+    assertThat(decide(terms.withDespite(List.of("supply:water=50"))).tookStock()).isTrue();
+    desk.flush();
+    assertThat(cluster.hub.view().sum(Keys.one("supply", "water"))).isEqualTo(-20);
+  }
+
+  @Test
+  void onlyATermOfAnOverrideCanBeNamed() {
+    assertThatThrownBy(() -> override(List.of(OPEN), "road:R1"))
+        .hasMessageContaining("is not one of");
+    assertThatThrownBy(() ->
+            Terms.parse("T", List.of(OPEN), List.of(), List.of(), null).withDespite(List.of(OPEN)))
+        .hasMessageContaining("needs an --override");
+  }
+
+  @Test
+  void anOverrideThatHidesAClosureFailsItsAudit() throws Exception {
+    team.save(SET.formatted("R1", "closed"));
+    Terms terms = Terms.parse("T", List.of(OPEN), List.of(), List.of(), "cut off");
+    Ruling real = new Dispatcher(desk.folder().path(), desk).dryRun(terms, hub, Duration.ZERO);
+    Decision asOfOld = terms.decide(real.grounds(), new Occasion(5, real.timeMillis()), "", null);
+    assertThat(asOfOld.verdict()).isEqualTo(Decision.OVERRIDE);
+
+    desk.append(null, DecisionRecord.of(real.with(asOfOld), cluster.roster(), desk.folder().key()));
+
+    assertThatThrownBy(() -> audit(desk.log().size() - 1)).hasMessageContaining("does not follow");
+  }
+
+  private void requireStoppedBy(String requirement) throws Exception {
+    Decision stopped = override(List.of(requirement));
+    assertThat(stopped.verdict()).isEqualTo(Decision.NO_GO);
+    assertThat(stopped.refuted()).singleElement().asString().contains(requirement, "closed");
+
+    Decision waived = override(List.of(requirement), requirement);
+    assertThat(waived.verdict()).isEqualTo(Decision.OVERRIDE);
+    assertThat(waived.despite()).containsExactly(requirement);
+  }
+
+  private Decision override(List<String> require, String... despite) throws Exception {
+    return decide(
+        Terms.parse("T", require, List.of(), List.of(), "cut off").withDespite(List.of(despite)));
+  }
+
+  /** Each decision must also pass its audit. */
+  private Decision decide(Terms terms) throws Exception {
+    Dispatcher.Recorded recorded =
+        new Dispatcher(desk.folder().path(), desk).decide(terms, hub, Duration.ZERO);
+    assertThat(audit((int) recorded.from())).isEqualTo(recorded.ruling().decision());
+    return recorded.ruling().decision();
+  }
+
+  private Decision audit(int position) throws ProofParts.MissingPartException {
+    FieldRecord record = desk.log().records().get(position);
+    return DecisionRecord.check(
+            Report.of(desk.log().idAt(position), record, true, Report.Status.COUNTED, false),
+            new ProofParts(List.of()),
+            cluster.roster(),
+            new Checker(cluster.roster().cluster()),
+            RecordOpener.NONE)
+        .ruling()
+        .decision();
+  }
+}
