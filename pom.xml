@@ -27,6 +27,8 @@
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.flags>
     <!-- Test JVMs for each module: one for each eight cores, and at least one. -->
     <test.forks>0.125C</test.forks>
+    <!-- More flags for each test JVM. -->
+    <test.jvm></test.jvm>
     <!-- Native code for x86-64 Linux. The profiles below have that of other platforms. -->
     <native.corretto>linux-x86_64</native.corretto>
     <native.epoll>linux-x86_64</native.epoll>
@@ -116,7 +118,7 @@
         <configuration>
           <forkCount>${test.forks}</forkCount>
           <!-- Some thirty of these JVMs run at once, and each would take a quarter of the memory. -->
-          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx4g ${test.jvm} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
           <properties>
             <configurationParameters>
@@ -192,6 +194,13 @@
       <id>bundle</id>
       <build>
         <directory>${project.basedir}/target/bundle</directory>
+      </build>
+    </profile>
+    <!-- A folder for the lint's classes, so that it can run beside the tests. -->
+    <profile>
+      <id>apart</id>
+      <build>
+        <directory>${project.basedir}/target/lint</directory>
       </build>
     </profile>
     <!-- Tests what is compiled already, and changes no class, so that several runs can share them. -->

@@ -49,6 +49,7 @@ test("a hub takes what 0.4.0 sealed to a key that is newer than the hub's roster
   site.run(NEW, `roster submit ${hub(0)} change --wait=60s`);
   for (const i of [0, 1]) site.run(NEW, `flush ${unit(i)} --wait=60s`);
 
+  site.run(NEW, `roster submit ${hub(0)} unsent --wait=60s`);
   assert.match(site.run(NEW, `query ${hub(0)} --kind=casualty --fresh=60s ${READER}`).text, /OLDER.*NEWER/s);
 });
 

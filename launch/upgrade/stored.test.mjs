@@ -104,7 +104,7 @@ async function opensWhole(t, release) {
 
   await t.test('comes back from its exports', async () => {
     site.run(NEW, `verify first.export ${TRUST}`);
-    site.run(NEW, `verify second.export ${TRUST} --since=first.export`, NOT_YET);
+    site.run(NEW, `verify second.export ${TRUST} --since=first.export`, { exits: [release < '0.4' ? 3 : 0] });
     await site.stop(HUB);
     await site.start(NEW, 'hub', 'spare');
     for (const file of CHAIN) site.run(NEW, `ingest spare ${file}`);
