@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -30,6 +31,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       byte[] body,
       ApiMemory.Lease bodyLease,
       boolean takesGzip,
+      boolean takesChunks,
       boolean keepAlive) {}
 
   private final Router router;
@@ -62,6 +64,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       hangUp(context);
       return;
     }
+    boolean takesChunks = request.protocolVersion().compareTo(HttpVersion.HTTP_1_1) >= 0;
     calls.add(
         new Call(
             request.method().name(),
@@ -71,7 +74,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
             ByteBufUtil.getBytes(request.content()),
             bodies.take(),
             Gzip.isTakenBy(request),
-            HttpUtil.isKeepAlive(request)));
+            takesChunks,
+            takesChunks && HttpUtil.isKeepAlive(request)));
     if (calls.size() == 1) {
       answerFirst(context);
     }
@@ -104,10 +108,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     return switch (reply) {
       case Reply.Whole whole -> Responses.send(context, whole, call.takesGzip, call.keepAlive);
       case Reply.Streamed streamed ->
-          Responses.stream(context, streamed, call.takesGzip, call.keepAlive);
+          Responses.stream(context, streamed, call.takesGzip, call.takesChunks, call.keepAlive);
       case Reply.Events(Reply.EventSource source) ->
           Responses.events(
-              context, source, bytes -> memory.lease(call.authorization, bytes), call.keepAlive);
+              context, source, bytes -> memory.lease(call.authorization, bytes), call.takesChunks, call.keepAlive);
     };
   }
 

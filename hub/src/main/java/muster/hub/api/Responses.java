@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -55,10 +57,11 @@ final class Responses {
       ChannelHandlerContext context,
       Reply.EventSource source,
       LongFunction<ApiMemory.@Nullable Lease> leases,
+      boolean takesChunks,
       boolean keepAlive) {
     try {
       ChannelFuture sent =
-          context.writeAndFlush(chunkedHead("text/event-stream", false, keepAlive));
+          context.writeAndFlush(openHead(context, "text/event-stream", false, takesChunks, keepAlive));
       while (sent.await().isSuccess()) {
         sent = sendEvent(context, source.next(), leases);
       }
@@ -68,7 +71,7 @@ final class Responses {
     } catch (IOException | InterruptedException | RuntimeException e) {
       return brokenOff(context, e);
     }
-    return context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    return end(context);
   }
 
   /** One server-sent event: a line such as its id, and then its data as JSON. */
@@ -94,9 +97,9 @@ final class Responses {
    * Blocks while the reply is written. A table may still be refused until its first chunk is out.
    */
   static ChannelFuture stream(
-      ChannelHandlerContext context, Reply.Streamed reply, boolean takesGzip, boolean keepAlive) {
+      ChannelHandlerContext context, Reply.Streamed reply, boolean takesGzip, boolean takesChunks, boolean keepAlive) {
     boolean gzip = takesGzip && Gzip.suits(reply.type());
-    HttpResponse head = chunkedHead(reply.type(), gzip, keepAlive);
+    HttpResponse head = openHead(context, reply.type(), gzip, takesChunks, keepAlive);
     if (reply.fileName() != null) {
       // GDAL knows only this spelling.
       head.headers().set("Content-Disposition", "attachment; filename=" + reply.fileName());
@@ -110,27 +113,52 @@ final class Responses {
       (gzip ? Gzip.around(reply.writer()) : reply.writer()).writeTo(out);
       out.flush();
       chunks.awaitRoom();
-      return context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+      return end(context);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      return e instanceof ApiException refusal && chunks.inFlight == null
-          ? send(
-              context,
-              Reply.error(refusal.httpStatus(), String.valueOf(e.getMessage())),
-              false,
-              keepAlive)
-          : brokenOff(context, e);
+      if (e instanceof ApiException refusal && chunks.inFlight == null) {
+        resetOnClose(context, false);
+        Reply.Whole error = Reply.error(refusal.httpStatus(), String.valueOf(e.getMessage()));
+        return send(context, error, false, keepAlive);
+      }
+      return brokenOff(context, e);
     }
   }
 
-  private static HttpResponse chunkedHead(String type, boolean gzip, boolean keepAlive) {
+  /**
+   * The head of a reply of unknown length. Without chunks, the connection's end is the reply's end.
+   * So until {@link #end} it is set to be reset, even if this process dies, and a reply that broke
+   * off cannot pass for a whole one.
+   */
+  private static HttpResponse openHead(
+      ChannelHandlerContext context, String type, boolean gzip, boolean chunked, boolean keepAlive) {
     var response = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
-    HttpUtil.setTransferEncodingChunked(response, true);
+    HttpUtil.setTransferEncodingChunked(response, chunked);
+    resetOnClose(context, !chunked);
     return withHeaders(response, type, gzip, keepAlive);
+  }
+
+  private static ChannelFuture end(ChannelHandlerContext context) {
+    return context
+        .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+        .addListener(_ -> resetOnClose(context, false));
+  }
+
+  private static void resetOnClose(ChannelHandlerContext context, boolean reset) {
+    try {
+      context.channel().config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
+    } catch (ChannelException _) {
+      // The reader has gone, which the next write finds.
+    }
   }
 
   private static ChannelFuture brokenOff(ChannelHandlerContext context, Exception cause) {
     if (context.channel().isActive()) {
       LOG.log(Level.WARNING, "A streamed reply failed part-way", cause);
+    }
+    // From below TLS, whose own way to close tells the reader that all has come.
+    ChannelHandlerContext lowest = context.pipeline().firstContext();
+    if (lowest != null) {
+      ApiConnection.hangUp(lowest);
     }
     return context.newFailedFuture(cause);
   }

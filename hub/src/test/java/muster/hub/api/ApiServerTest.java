@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -312,6 +313,18 @@ class ApiServerTest {
   }
 
   @Test
+  void aClientOfHttp10GetsNoChunks() throws IOException {
+    assertThat(getByHttp10("/stream"))
+        .doesNotContainIgnoringCase("chunked")
+        .endsWith("\r\n\r\nstreamed");
+  }
+
+  @Test
+  void aStreamThatFailsResetsAClientOfHttp10() {
+    assertThatThrownBy(() -> getByHttp10("/stream?fail")).isInstanceOf(SocketException.class);
+  }
+
+  @Test
   void offLoopbackNeedsTls() {
     assertThatThrownBy(() -> new ApiListener(InetAddress.ofLiteral("0.0.0.0"), 0, null))
         .hasMessageContaining("only with TLS");
@@ -498,6 +511,12 @@ class ApiServerTest {
 
   private String get(String target) throws IOException {
     return send("GET " + target, server.access().token(), "");
+  }
+
+  private String getByHttp10(String target) throws IOException {
+    return exchange(
+        "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\nConnection: keep-alive\r\n\r\n"
+            .formatted(target, server.access().token()));
   }
 
   private String send(String line, String token, String headers) throws IOException {
