@@ -156,7 +156,7 @@ final class VerifyReport {
         confirmers.isEmpty() ? "" : ", confirmed by " + String.join(", ", confirmers);
     lines.add("Valid, " + label + ", signed by " + proof.hub().name() + confirmed + ".");
     fact(
-        "Complete",
+        proof.label() == Label.PROVISIONAL ? "Copy" : "Complete",
         "at root %s: %s of %s",
         root,
         (forked ? "at most " : "") + Words.count(records, "record"),
