@@ -23,6 +23,14 @@ export const numbered = (length, make) => Array.from({ length }, (_, index) => m
 export const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 export const textOf = (page, selector) => page.locator(selector).textContent();
 
+/** Hubs that stall give a cautious answer, which the page shows in `note` with a warning's tone. A user then clicks again. */
+export async function clickUntilSure(page, button, note) {
+  do {
+    await page.click(button);
+    await page.locator(note, { hasNotText: '…' }).waitFor({ state: 'attached' });
+  } while (await page.locator(`${note}:is(.wait, :empty)`).count());
+}
+
 /** Moves the page's clock only while the page is idle, so that nothing ages or times out as a busy machine draws it. */
 async function stepClock(page) {
   while (!page.isClosed()) {

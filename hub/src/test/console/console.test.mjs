@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { cpSync, writeFileSync } from 'node:fs';
 import { after, before, describe, test } from 'node:test';
-import { muster, numbered, set, shows, startCluster, textOf } from './cluster.mjs';
+import { clickUntilSure, muster, numbered, set, shows, startCluster, textOf } from './cluster.mjs';
 
 const PHONE = { viewport: { width: 360, height: 640 }, isMobile: true };
 const HOUR_MILLIS = 3_600_000;
@@ -18,14 +18,6 @@ async function search(t, link, options) {
 
 /** From here on no such request gets an answer. Returns once the page waits for one. */
 const hold = (page, path) => new Promise((held) => page.route(`**/v1/${path}`, held));
-
-/** Hubs that stall give a cautious answer, which the page shows in `note` with a warning's tone. A user then clicks again. */
-async function clickUntilSure(page, button, note) {
-  do {
-    await page.click(button);
-    await page.locator(note, { hasNotText: '…' }).waitFor({ state: 'attached' });
-  } while (await page.locator(`${note}:is(.wait, :empty)`).count());
-}
 
 /** Alters what the hub says, for a state that real hubs are in only by chance. */
 const alter = (page, path, change) =>
@@ -160,7 +152,10 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('a list that is cut short is not green', async (t) => {
     await cluster.save('u1', ...numbered(10_500, (index) => set('ford', `f${index}`, 'open')));
-    await shows(await open(t, { kind: 'ford' }), '#search-label', 'PARTIAL LIST');
+    const page = await open(t, { kind: 'ford' });
+    await shows(page, '#search-label', 'PARTIAL LIST');
+    await page.click('#download');
+    await shows(page, '#download-note.bad', 'too long to prove');
   });
 
   test('words stand in reading order, in Arabic with Latin in it and the other way round', async (t) => {
@@ -219,14 +214,20 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '.report:last-child', /^call 0from/);
   });
 
-  test('a look-alike key puts a result in doubt, also when nothing is found or the key is opened from a list', async (t) => {
+  test('a look-alike key puts a row in doubt, and a mistyped key that nobody wrote gets a hint', async (t) => {
     const page = await open(t, { kind: 'camp', key: 'S7 ' });
-    await shows(page, '#search-doubts', /"camp:s7", looks like "camp:S7 "/);
-    await shows(page, '#search-count', 'Nothing found');
+    await shows(page, '#search-cautions', 'No report has the very key "S7 ". Did you mean "s7"?');
+    await shows(page, '#search-label.wait', 'NOTHING FOUND');
+    await page.check('#whole');
+    await page.press('#key', 'Enter');
+    await shows(page, '#search-label.wait', 'NOTHING FOUND');
+    assert.equal(await textOf(page, '#search-doubts'), '');
+    await page.uncheck('#whole');
     await page.fill('#key', 's');
     await page.press('#key', 'Enter');
-    await shows(page, '#search-count', 'Open a key before you dispatch on it');
+    await shows(page, '#results > li:has(a[href$="key=s10"])', 'IN DOUBT');
     await page.click('#results a[href$="key=s10"]');
+    await shows(page, '#search-count', /^1 found/);
     await shows(page, '#search-doubts', '"camp:S10"');
     await shows(page, '#search-label', 'IN DOUBT');
   });
@@ -308,21 +309,22 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await page.locator('#results').evaluate((list) => (list.scrollTop = list.scrollHeight));
     await page.fill('#key', 'R1');
     await page.press('#key', 'Enter');
-    await shows(page, '#search-count', '61 found. Open a key');
+    await shows(page, '#search-count', '61 found.');
     assert.equal(await page.locator('#results').evaluate((list) => list.scrollTop), 0);
     await page.click('#results a[href$="key=R1"]');
     await shows(page, '#search-count', /^1 found\.$/);
     assert.match(await textOf(page, '#results'), /^R1closed/);
   });
 
-  test('a list of contested keys has every report, or says that it may not', async (t) => {
+  test('a list of contested keys has every report', async (t) => {
     const report = (unit, keys, value, time) => cluster.save(unit, ...keys.map((key) => set('gate', key, value, { time })));
     const keys = ['one', ...numbered(11, (index) => `many${index}`)];
     await report('u0', keys, 'closed', '2024-01-01T00:00:00Z');
     await report('u1', keys, 'slow', '2024-01-02T00:00:00Z');
     await report('u4', keys, 'open', '2024-01-03T00:00:00Z');
     await shows(await search(t, { kind: 'gate', key: 'o', show: 'contested' }), '#results', /open.*slow.*closed/);
-    await shows(await search(t, { kind: 'gate', show: 'contested' }), '#results', 'there may be others');
+    const page = await search(t, { kind: 'gate', show: 'contested' });
+    assert.equal(await page.locator('#results > li', { hasText: /open.*slow.*closed/ }).count(), keys.length);
   });
 
   test('the reader of a log keeps their place as it grows', async (t) => {
@@ -424,7 +426,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await page.route('**/v1/prove?fresh_ms=*', (route) => route.continue({ url: route.request().url().replace(/=\d+$/, '=0') }));
     await page.click('#download');
     const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download-anyway')]);
-    await assert.rejects(muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), { code: 3 });
+    await assert.rejects(muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), { code: 3, stdout: /^(?![^]*Complete).*PROVISIONAL[^]*B2/ });
   });
 
   test('a link works after signing in, and a wrong token is explained', async (t) => {
@@ -480,12 +482,11 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await page.locator('#roll-call-age').waitFor({ state: 'hidden' });
   });
 
-  test('a complete proof downloads, and verifies', async (t) => {
+  test('a complete proof downloads, and verifies with the answer in it', async (t) => {
     const page = await search(t, { kind: 'bridge' });
     const [download] = await Promise.all([page.waitForEvent('download'), clickUntilSure(page, '#download', '#download-note')]);
     assert.equal(download.suggestedFilename(), 'muster.proof');
-    await shows(page, '#download-note', 'holds no answer');
-    await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`);
+    assert.match(await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), /^Complete [^]*B1.* CONTESTED[^]*B2.*open/m);
   });
 
   test('sampling shows its verdict and each stripe', async (t) => {

@@ -7,7 +7,7 @@ import { numbered, set, shows, startCluster, textOf } from './cluster.mjs';
 const MARKUP = '<img src=x onerror="top.ran=1">';
 
 let cluster;
-const open = (t, link) => cluster.open(t, `token=${encodeURIComponent(cluster.token)}&${link}`);
+const open = (t, link, options) => cluster.open(t, `token=${encodeURIComponent(cluster.token)}&${link}`, options);
 const keysOn = (page) => page.locator('#results > li > strong').allTextContents();
 const tableOn = (page) => page.locator('#counts tr').evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
 
@@ -80,6 +80,48 @@ describe('questions', { concurrency: 3 }, () => {
     await shows(page, '#map-note', '1 on the map');
     await page.click('#map');
     await shows(page, '.leaflet-popup', /R2 CONTESTED.*closed.*open/);
+  });
+
+  test("the map counts a log's entries, and a contested key once", async (t) => {
+    const place = { lat: 27.5, lon: 85 };
+    await cluster.save('u3',
+      ...numbered(6, (n) => ({ kind: 'sighting', key: 'k', op: 'log', value: { n, ...(n < 3 && place) } })),
+      set('camp', 'C1', { state: 'full', ...place }));
+    await cluster.save('u1', set('camp', 'C1', { state: 'empty' }));
+    await shows(await open(t, 'kind=sighting&show=map'), '#map-note', /^3 on the map.*lack of a place: 3 rows/);
+    await shows(await open(t, 'kind=camp&show=map'), '#map-note', /^1 on the map.*red: 1\.$/);
+  });
+
+  test('a map and a count of an empty kind fill in when its first report comes', async (t) => {
+    const [map, counts] = [await open(t, 'kind=clinic&show=map'), await open(t, 'kind=clinic&show=counts')];
+    await shows(map, '#search-label.wait', 'NOTHING FOUND');
+    await shows(counts, '#search-label.bad', 'No record here has the kind');
+    await cluster.save('u0', set('clinic', 'K1', { lat: 27.5, lon: 85 }));
+    await shows(map, '#map-note', '1 on the map');
+    await shows(counts, '#search-count', '1 row in all');
+  });
+
+  test('a typed time is in the zone that rows show, and its link says which', async (t) => {
+    const page = await open(t, 'kind=road&key=R1&whole=true', { timezoneId: 'Asia/Kathmandu' });
+    await shows(page, '#results', '1 Jan 2024, 05:45');
+    await page.click('#filters summary');
+    await page.fill('#after', '2024-01-01 05:30');
+    await page.fill('#before', '2024-01-02');
+    await page.keyboard.press('Enter');
+    await shows(page, '#search-count', '1 found');
+    const link = new URLSearchParams(new URL(page.url()).hash.slice(1));
+    assert.deepEqual([link.get('after'), link.get('before')], ['2024-01-01T05:30+05:45', '2024-01-02T00:00+05:45']);
+  });
+
+  test("at a phone's width, a count breaks no word", async (t) => {
+    const page = await open(t, 'kind=road&show=counts&by=state,@key&sum=tons', { viewport: { width: 320, height: 640 }, isMobile: true });
+    await shows(page, '#counts', 'closed');
+    const broken = await page.locator('#counts bdi').evaluateAll((words) => words.filter((word) => {
+      const range = new Range();
+      range.selectNodeContents(word);
+      return range.getClientRects().length > 1;
+    }).map((word) => word.textContent));
+    assert.deepEqual(broken, []);
   });
 
   test('a click on the map opens every row at that spot', async (t) => {

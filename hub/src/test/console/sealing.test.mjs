@@ -51,13 +51,13 @@ test("a hub's tables open what is erasable, and mark the rest", async () => {
   assert.equal((await get(`attachments/${attachments[0].sha256}?open=true`)).status, 403);
 });
 
-test('sealed reports that disagree are not said to read alike, nor to be whole on the map', async (t) => {
+test('sealed reports are not said to read alike or to disagree, nor to be whole on the map', async (t) => {
   await sign(['roster', 'kind'], 'found', '--seal', 'u1', '--clear', 'lat,lon');
   await cluster.save('u0', set('found', 'F-1', { state: 'alive', lat: 27.5, lon: 85 }));
   await cluster.save('u2', set('found', 'F-1', { state: 'dead', lat: 27.5, lon: 85 }));
   const page = await cluster.open(t, { token: cluster.token, kind: 'found', show: 'map' });
   await shows(page, '#results', 'cannot be compared');
-  assert.doesNotMatch(await textOf(page, '#results'), /read alike/);
+  assert.doesNotMatch(await textOf(page, '#results'), /read alike|disagree/);
   await page.click('#map');
   await shows(page, '.leaflet-popup', 'it is sealed');
 });
@@ -71,7 +71,8 @@ test('a denied report is pointed out when it is the only one of its key, or the 
   const search = (key) => cluster.open(t, { token: cluster.token, kind: 'road', key });
   await shows(await search('R2'), '#search-cautions', 'none that counts');
   const page = await search('R1');
-  await shows(page, '#search-doubts', 'newer report from u3');
+  await shows(page, '#results', 'A report from u3 is outside');
+  await shows(page, '#search-label.wait', 'DENIED reports');
   assert.equal(await page.locator('#search-label.good').count(), 0);
 });
 
@@ -83,6 +84,19 @@ test('a picture that arrives late is shown by itself', async (t) => {
   await page.locator('#results figure').scrollIntoViewIfNeeded();
   await page.locator('#results figure img').waitFor();
   await page.locator('#results figure', { hasNotText: 'not arrived' }).waitFor();
+});
+
+test('a picture stops saying that it is not saved once it is', async (t) => {
+  const page = await cluster.open(t, { token: cluster.token });
+  let saved = false;
+  await page.route('**/v1/attachments/status/*', (route) => route.fulfill({ json: { saved, shares: 1, needed_to_read: 1 } }));
+  await page.fill('#kind', 'missing');
+  await page.press('#kind', 'Enter');
+  await page.locator('#results figure').scrollIntoViewIfNeeded();
+  await shows(page, '#results figure', 'Not saved');
+  saved = true;
+  await page.locator('#results figure', { hasNotText: 'Not saved' }).waitFor();
+  assert.equal(await page.locator('#results figure img').count(), 1);
 });
 
 test('an erased report of a sealed kind is called erased', async (t) => {

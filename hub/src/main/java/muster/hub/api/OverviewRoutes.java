@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -12,9 +13,11 @@ import muster.hub.read.Overview;
 import muster.hub.read.Overview.Start;
 import muster.hub.read.Subscription;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.merge.Filter;
+import muster.proof.merge.Query;
 
-/** Changes, as pages and as a stream, and the list of kinds. */
+/** Changes, as pages and as a stream, the list of kinds, and the checks of a page's keys. */
 public final class OverviewRoutes {
   private static final Set<String> CHANGES =
       Set.of(
@@ -43,6 +46,9 @@ public final class OverviewRoutes {
     Route intake =
         Route.get("/v1/intake", Role.READ, Set.of("within_ms"), this::intake)
             .disclosing(Disclosure.NO_RECORDS);
+    Route checks =
+        Route.get("/v1/checks", Role.READ, Set.of("kind", "query", "proof"), this::checks)
+            .disclosing(Disclosure.NAMED_KIND);
     Stream<Route> ofRecords =
         Stream.of(
                 Route.get("/v1/changes", Role.READ, CHANGES, this::page),
@@ -55,12 +61,31 @@ public final class OverviewRoutes {
                     Set.of("cursor", "max_age_ms", "fresh_ms", "proof"),
                     this::kinds))
             .map(route -> route.disclosing(Disclosure.GRANTED_KINDS));
-    return Stream.concat(ofRecords, Stream.of(intake)).toList();
+    return Stream.concat(ofRecords, Stream.of(intake, checks)).toList();
   }
 
   private Reply intake(Request request) throws IOException {
     return Reply.json(
         overview.get().intake(request.requiredNumber("within_ms", Integer.MAX_VALUE)));
+  }
+
+  private Reply checks(Request request) throws IOException, InterruptedException {
+    Hash proof = request.hash("proof");
+    String encoded = request.text("query");
+    if (proof == null || encoded == null) {
+      throw ApiException.badRequest("Give kind, and the query and proof of a page's evidence.");
+    }
+    Query page;
+    try {
+      page = Query.decode(Base64.getDecoder().decode(encoded));
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest("Bad query: " + e.getMessage() + ".");
+    }
+    // The token was checked against the parameter.
+    if (page.keys() == null || !page.keys().kind().equals(request.text("kind"))) {
+      throw ApiException.badRequest("Give the kind whose keys that query reads.");
+    }
+    return Reply.json(overview.get().check(page, proof));
   }
 
   private Reply page(Request request) throws IOException, InterruptedException {

@@ -26,6 +26,7 @@ final class StaticRoutes {
         consoleFile("plots.js", SCRIPT),
         consoleFile("search.js", SCRIPT),
         consoleFile("sample.js", SCRIPT),
+        consoleFile("checks.js", SCRIPT),
         consoleFile("clock.js", SCRIPT),
         consoleFile("differences.js", SCRIPT),
         consoleFile("hints.js", SCRIPT),

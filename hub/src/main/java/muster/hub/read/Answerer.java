@@ -57,6 +57,11 @@ final class Answerer {
     return answer(query, rendered, proof, () -> false);
   }
 
+  /** The page that a reader was given at this proof, whatever its label was. */
+  Answered answerAgain(Query query, ReadPoint proof) throws ApiException {
+    return answer(query, true, proof, () -> true);
+  }
+
   private Answered answer(
       Query query, boolean rendered, ReadPoint proof, BooleanSupplier provisional)
       throws ApiException {

@@ -22,20 +22,22 @@ import muster.client.read.FeedCursor;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecentIntake;
+import muster.hub.index.IndexBehindException;
 import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Filter;
+import muster.proof.merge.Query;
 import muster.protocol.Moment;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What readers ask beside queries: the records since a cursor, the kinds and the intake.
- * Thread-safe.
+ * What readers ask beside queries: the records since a cursor, the kinds, the intake, and the
+ * checks of a page's keys. Thread-safe.
  */
 public final class Overview implements AutoCloseable {
   /** Where a follower starts. */
@@ -96,6 +98,23 @@ public final class Overview implements AutoCloseable {
 
   public RecentIntake intake(long withinMillis) throws ApiException {
     return service.intake(withinMillis);
+  }
+
+  /** What decisions on the keys of one page would meet, at the proof that the page cited. */
+  public KeyChecks.Findings check(Query page, Hash proof) throws IOException, InterruptedException {
+    return turns.take(
+        false,
+        () -> {
+          try (var _ = turns.begin()) {
+            SharedProof cited = picker.named(proof, service.state());
+            return new KeyChecks(index, cited, page)
+                .of(answerer.answerAgain(page, cited), service.knowsOfDenials());
+          } catch (IndexBehindException e) {
+            throw ReadService.noAnswerYet(e);
+          } catch (DamagedException e) {
+            throw Answerer.damaged();
+          }
+        });
   }
 
   /** Fresh means as of this call, on any page. */

@@ -36,7 +36,11 @@ final class PageDoubts {
   private final Names names;
 
   PageDoubts(QueryIndex index, ReadPoint proof, QueryVersion version) {
-    this.firstRows = Page.first(KeyDoubt.ROWS).abridging().in(version);
+    this(index, proof, version, KeyDoubt.ROWS);
+  }
+
+  PageDoubts(QueryIndex index, ReadPoint proof, QueryVersion version, int rows) {
+    this.firstRows = Page.first(rows).abridging().in(version);
     this.index = index;
     this.frontier = proof.frontier();
     this.roster = proof.roster();
@@ -101,7 +105,7 @@ final class PageDoubts {
   /**
    * Look-alike keys that sort first could fill the list, so the key's own rows are asked for too.
    */
-  private Stream<KeyDoubt> onKey(Keys key) {
+  Stream<KeyDoubt> onKey(Keys key) {
     Answer first = ask(new Query.Doubts(key, firstRows, DoubtRules.THIRD));
     Stream<KeyDoubt> doubts = KeyDoubt.firstIn(first, key, names).stream();
     if (first.next() == null) {

@@ -215,6 +215,11 @@ public final class ReadService implements Reads, AutoCloseable {
     return branch;
   }
 
+  /** Whether any unit is known to have a denied record. */
+  boolean knowsOfDenials() {
+    return !gauges.get().denials().isEmpty();
+  }
+
   RecentIntake intake(long withinMillis) throws ApiException {
     HubView view = state().view();
     Names names = new Names(view.roster());
@@ -276,7 +281,7 @@ public final class ReadService implements Reads, AutoCloseable {
         || Labelling.of(basis, state, clock.get(), pauses).label() == Label.PROVISIONAL;
   }
 
-  private static ApiException noAnswerYet(IndexBehindException cause) {
+  static ApiException noAnswerYet(IndexBehindException cause) {
     return new ApiException(
         503, "No answer yet: " + cause.getMessage() + ". Try again soon, or ask another hub.");
   }

@@ -11,6 +11,7 @@ const DISTINCT_BYTES = 8;
 const FETCH_MILLIS = 600_000;
 const LOOK_MILLIS = 5000;
 const NOT_YET = "It has not arrived yet.";
+const NOT_SAVED = "Not saved: too few hubs in reach have a share.";
 
 /** The address has a type that the console chose, so that opening it in a tab runs nothing. */
 async function addressOf(file, record, type) {
@@ -40,11 +41,11 @@ export function attachmentView(file, record) {
     Object.assign(element("a", ""), { href: await addressOf(file, record, "application/octet-stream"), download: `${file.sha256}.${ending}` }).click();
   }
 
-  /** The row is not drawn again when a file arrives, since its report has not changed. */
+  /** The row is not drawn again when a file arrives or is saved, since its report has not changed. */
   async function lookAgain() {
-    if (!view.isConnected || state.textContent !== NOT_YET) return;
+    if (!view.isConnected || ![NOT_YET, NOT_SAVED].includes(state.textContent)) return;
     const status = await getJson(`attachments/status/${encodeURIComponent(file.sha256)}`, {}, FETCH_MILLIS).catch(() => null);
-    if (!status || status.shares < status.needed_to_read) return lookLater();
+    if (state.textContent === NOT_SAVED ? !status?.saved : !status || status.shares < status.needed_to_read) return lookLater();
     state.textContent = "";
     if (isPicture) button.click();
   }
@@ -59,11 +60,11 @@ export function attachmentView(file, record) {
     try {
       await (isPicture ? show() : download());
       const { saved } = await getJson(`attachments/status/${encodeURIComponent(file.sha256)}`, {}, FETCH_MILLIS);
-      state.textContent = saved ? "" : "Not saved: too few hubs in reach have a share.";
+      state.textContent = saved ? "" : NOT_SAVED;
     } catch (refusal) {
       state.textContent = refusal.status === 404 ? NOT_YET : refusal.message;
-      lookLater();
     }
+    lookLater();
     button.disabled = false;
   };
   if (isPicture && file.size <= MAX_UNASKED_BYTES) {

@@ -29,11 +29,16 @@ function excerpts(values) {
   return values.map((value) => `…${value.slice(from, same + CONTEXT_CHARACTERS).toWellFormed()}…`);
 }
 
+/** Encrypted reports count as contested until they are opened, since no two ciphertexts are alike. */
+export const cannotBeCompared = (candidates) =>
+  candidates.some(({ unopened }) => unopened) && allAlike(candidates.filter(({ omitted }) => !omitted).map(({ value }) => value));
+
 /** Nothing for values that are short enough to compare by eye. */
 export function differences(candidates) {
   const shown = candidates.filter((candidate) => !candidate.omitted);
   const values = shown.map((candidate) => candidate.value);
-  if (allAlike(values) && candidates.some((candidate) => candidate.unopened || candidate.omitted)) {
+  if (cannotBeCompared(candidates)) return [];
+  if (allAlike(values) && shown.length < candidates.length) {
     return [element("p", "bad", "They cannot be compared here, since part of what they say is not shown.")];
   }
   if (allAlike(values)) return [element("p", "bad", "Their values read alike. They differ in an attachment, or in how they were written.")];

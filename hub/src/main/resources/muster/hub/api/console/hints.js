@@ -18,6 +18,8 @@ async function nearKeys(kind, typed) {
   return [...new Set(pages.flatMap((page) => page.results).map(({ key }) => key))].filter((key) => folded(key).startsWith(folded(typed)));
 }
 
+export const unwrittenHint = (typed, lookAlikes) => `No report has the very key ${JSON.stringify(typed)}. Did you mean ${quoted(lookAlikes)}?`;
+
 /** `known` is whether any key at all matches, whatever its state. */
 export async function explainNothing(kind, typed) {
   const listed = await getJson("kinds", {}, PATIENCE_MILLIS);

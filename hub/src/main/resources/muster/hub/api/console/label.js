@@ -47,7 +47,7 @@ export function hubLabel() {
  * An answer is complete only while it is young, its last refresh worked and the hub is complete.
  * It was read fresh, so it holds all that was saved before it was asked for.
  */
-export function answerLabel({ complete, reasons, asked, doubts, partial, unknown, contested }, problem) {
+export function answerLabel({ complete, reasons, asked, doubts, denials, partial, unknown, contested }, problem) {
   const read = ago(millisSince(asked));
   const outOfDate = (tone, why) => ({ tone, text: `OUT OF DATE: read ${read}. Do not dispatch from this.`, reasons: why });
   const provisional = (why) => ({ tone: "wait", text: `PROVISIONAL: read ${read}. Reports may be missing.`, reasons: why });
@@ -56,6 +56,7 @@ export function answerLabel({ complete, reasons, asked, doubts, partial, unknown
   if (hub.status?.status === "provisional") return provisional(hub.status.reasons);
   if (hubLabel().tone !== "good" || millisSince(asked) > hub.status.budget.max_age_ms) return outOfDate("wait", []);
   if (doubts.length) return { tone: "bad", text: `IN DOUBT, though the copy is complete. Read the warnings. Checked ${read}.`, reasons: [] };
+  if (denials.length) return { tone: "wait", text: `DENIED reports are left out, though the copy is complete. Read the warnings. Checked ${read}.`, reasons: [] };
   if (contested) return { tone: "wait", text: `CONTESTED rows are in this count, though the copy is complete. Checked ${read}.`, reasons: [] };
   if (partial) return { tone: "wait", text: `PARTIAL LIST, though the copy is complete. Type more of the key. Checked ${read}.`, reasons: [] };
   if (unknown) return { tone: "wait", text: `NOTHING FOUND, though the copy is complete. Check the spelling. Checked ${read}.`, reasons: [] };

@@ -4,7 +4,6 @@ import { now, repaint, sleep } from "./clock.js";
 import { followLink, getJson, hasToken, signIn, signOut } from "./hub.js";
 import { hubAnswered, hubFailed } from "./label.js";
 import { plot } from "./plots.js";
-import "./proof.js";
 import { refreshRollCall } from "./roll-call.js";
 import { sampleUnit } from "./sample.js";
 import { clearSearch, searchFor } from "./search.js";

@@ -1,5 +1,6 @@
 // Draws an answer's rows on a map, over whatever base layer this hub has. Nothing comes from elsewhere.
 
+import { isInDoubt } from "./checks.js";
 import { getFile, getJson, numberText, Refusal } from "./hub.js";
 import { keyLink, report } from "./results.js";
 import { byId, count, element, rows, setText, userText } from "./text.js";
@@ -66,13 +67,12 @@ function makeMap() {
   addBaseLayers().catch(() => setText(byId("map-credit"), "The base map could not be read. Reload the page to try again."));
 }
 
-const isInDoubt = ({ warning = "" }) => /IN DOUBT|this one may be too/.test(warning);
-const isTroubled = ({ properties }) => Boolean(properties.contested) || isInDoubt(properties);
 const placeOf = ({ properties, geometry }) => JSON.stringify([properties.op, properties.key, geometry]);
 const covers = (shape, spot) => (shape.getLayers ? shape.getLayers().some((part) => covers(part, spot)) : shape._containsPoint(spot));
 
-/** A contested key or a log has a feature for each report. */
-const rowsIn = (features) => new Set(features.map(({ properties }) => `${properties.op} ${properties.key}`)).size;
+/** A row is a value or a log's entry. Only a contested one has several features, one for each report. */
+const rowOf = (feature) => (feature.properties.contested ? feature.properties.key : feature);
+const rowsIn = (features) => new Set(features.map(rowOf)).size;
 
 function reportOf({ properties }) {
   const fields = Object.entries(properties).filter(([name]) => name.startsWith(FIELD));
@@ -85,7 +85,7 @@ function reportOf({ properties }) {
 function popup(feature, all) {
   const own = feature.properties;
   const reports = own.contested ? all.filter(({ properties }) => properties.contested && properties.key === own.key) : [feature];
-  const trouble = [own.contested && "CONTESTED", isInDoubt(own) && "IN DOUBT"].filter(Boolean);
+  const trouble = [own.contested && "CONTESTED", isInDoubt(drawn.findings.get(own.key)) && "IN DOUBT"].filter(Boolean);
   return element("div", "", element("strong", "", keyLink(own), " ", element("span", "bad", trouble.join(", "))), ...reports.map(reportOf));
 }
 
@@ -102,7 +102,7 @@ function openAllAt({ latlng, layer: topmost, originalEvent }) {
 /** An open popup follows its rows, and closes once none of them is at that place. */
 function fillPopup() {
   const under = drawn.layer.getLayers().map((shape) => shape.feature).filter((feature) => opened.places.has(placeOf(feature))).reverse();
-  const distinct = Map.groupBy(under, (feature) => (feature.properties.contested ? feature.properties.key : feature));
+  const distinct = Map.groupBy(under, rowOf);
   opened.popup.setContent(element("div", "", ...[...distinct.values()].map(([feature]) => popup(feature, drawn.features))));
   if (!under.length) map.closePopup();
 }
@@ -116,7 +116,7 @@ export function clearMap() {
 }
 
 /** With no features, the answer was not whole, and a map of a part would mislead. */
-export function showMap(features) {
+export function showMap(features, findings) {
   if (!features) {
     clearMap();
     setText(byId("map-note"), "A map needs the whole list. Narrow it with a filter, or type more of the key.");
@@ -126,6 +126,7 @@ export function showMap(features) {
   byId("map").hidden = false;
   if (map) map.invalidateSize();
   else makeMap();
+  const isTroubled = ({ properties }) => Boolean(properties.contested) || isInDoubt(findings.get(properties.key));
   const placed = features.filter((feature) => feature.geometry).sort((a, b) => isTroubled(a) - isTroubled(b));
   const layer = leaflet.geoJSON(placed, {
     coordsToLatLng: ([lon, lat]) => leaflet.latLng(Number(numberText(lat)), Number(numberText(lon))),
@@ -134,9 +135,9 @@ export function showMap(features) {
   }).on("click", openAllAt);
   if (placed.length && !drawn?.fitted) map.fitBounds(layer.getBounds(), { maxZoom: FIRST_MAX_ZOOM, padding: [20, 20], animate: false });
   drawn?.layer.remove();
-  drawn = { features, layer: layer.addTo(map), fitted: drawn?.fitted || placed.length > 0 };
+  drawn = { features, findings, layer: layer.addTo(map), fitted: drawn?.fitted || placed.length > 0 };
   if (opened?.popup.isOpen()) fillPopup();
-  const [troubled, unplaced] = [rowsIn(placed.filter(isTroubled)), rowsIn(features.filter((feature) => !feature.geometry))];
+  const [troubled, unplaced] = [rowsIn(placed.filter(isTroubled)), rowsIn(features) - rowsIn(placed)];
   setText(byId("map-note"), [
     `${count(rowsIn(placed))} on the map.`,
     troubled && `Contested or in doubt, in dashed red: ${count(troubled)}.`,

@@ -1,4 +1,4 @@
-// Downloads a proof. One that is provisional needs a second click, and says so in its name.
+// Downloads a proof of the search's answer. One that is provisional needs a second click, and says so in its name.
 
 import { keepPainting } from "./clock.js";
 import { getFile, getJson } from "./hub.js";
@@ -6,8 +6,24 @@ import { hubLabel } from "./label.js";
 import { byId, element, say } from "./text.js";
 
 const FRESH_MILLIS = 5000;
-const PATIENCE_MILLIS = 60_000;
-const NO_ANSWER = "It is about this hub's whole copy, and holds no answer. To prove an answer, use muster query -o FILE.";
+const PATIENCE_MILLIS = 90_000;
+const MAX_ROWS = 10_000;
+const TOO_LONG = "This list is too long to prove here. Narrow it, or use muster query -o FILE.";
+
+/** The search whose answer is on the page, and whether that has more than one page. */
+let offered = null;
+
+export function offerProof(question, isLong) {
+  offered = { question, isLong };
+  byId("proof").hidden = false;
+}
+
+export function withdrawProof() {
+  offered = null;
+  byId("proof").hidden = true;
+  byId("download-anyway").hidden = true;
+  say(byId("download-note"), "quiet", "");
+}
 
 function save(file, name) {
   const link = element("a", "");
@@ -21,16 +37,19 @@ function save(file, name) {
  * The hub labels a file as it serves it, so the proof's label is asked for before and after. Unless
  * both are complete, it is asked to sign the file as provisional, by a maximum age that nothing meets.
  */
-async function prove() {
+async function prove({ keys, narrowing }) {
+  // A decision's own proof is its blob.
+  const asked = { ...keys, limit: MAX_ROWS, abridged: true, blobs: keys.kind === "decision", format: "file" };
+  const answerAt = (at) => getFile("query", [...Object.entries({ ...asked, ...at }), ...narrowing], PATIENCE_MILLIS);
   const before = await getJson("prove", { fresh_ms: FRESH_MILLIS }, PATIENCE_MILLIS);
   if (!before.evidence) throw new Error(`This hub has no proof to give. ${before.reasons.join(" ")}`);
   const proof = before.evidence.proof_hash;
   if (before.status === "complete") {
-    const file = await getFile("prove", { proof, format: "file" }, PATIENCE_MILLIS);
+    const file = await answerAt({ proof });
     const after = await getJson("prove", { proof }, PATIENCE_MILLIS);
     if (after.status === "complete") return { file, complete: true };
   }
-  return { file: await getFile("prove", { proof, format: "file", max_age_ms: 0 }, PATIENCE_MILLIS), complete: false };
+  return { file: await answerAt({ proof, max_age_ms: 0 }), complete: false };
 }
 
 /** What was said of a download while the hub was in trouble goes once it is complete again. */
@@ -47,14 +66,17 @@ keepPainting(() => {
 byId("download").addEventListener("click", async () => {
   const [note, anyway] = [byId("download-note"), byId("download-anyway")];
   anyway.hidden = true;
+  const { question, isLong } = offered;
+  if (isLong) return say(note, "bad", TOO_LONG);
   say(note, "quiet", "Proving…");
   try {
-    const { file, complete } = await prove();
+    const { file, complete } = await prove(question);
+    if (offered?.question !== question) return;
     if (complete) {
       save(file, "muster.proof");
-      say(note, "quiet", `${NO_ANSWER} Check it with: muster verify muster.proof --trust trust.json`);
+      say(note, "quiet", "It holds this answer, as this hub alone signs it. Check it with: muster verify muster.proof --trust trust.json");
     } else {
-      say(note, "wait", `This proof is PROVISIONAL. It does not show that the copy is complete now. ${NO_ANSWER}`);
+      say(note, "wait", "This proof is PROVISIONAL. Reports may be missing from its answer.");
       anyway.hidden = false;
       anyway.onclick = () => save(file, "muster-provisional.proof");
     }

@@ -6,6 +6,8 @@ import { byId, element, setText } from "./text.js";
 const PATIENCE_MILLIS = 30_000;
 const FILTERS = ["after", "before", "near"];
 const COUNTING = ["by", "sum"];
+const NARROWING_OF = { counts: [["count", true]], contested: [["where", "@contested=true"]] };
+const TIME_WITH_NO_ZONE = /^(\d{4}-\d\d-\d\d)(?:[T ]{0,2}(\d\d:\d\d(?::\d\d(?:\.\d+)?)?))?$/i;
 
 /** By field, a link's text and what the field made of it: a field drops line breaks. */
 const linked = new WeakMap();
@@ -19,6 +21,15 @@ const unedited = (field) => (linked.get(field)?.inField === field.value ? linked
 
 /** A phone's keyboard adds a space to a word. */
 const typed = (field) => unedited(field) ?? field.value.trim();
+
+/** Rows show this machine's time, so a typed one is that too. Its offset goes in the field, and so in the link. */
+function addZone(field) {
+  const [, day, time = "00:00"] = field.value.trim().match(TIME_WITH_NO_ZONE) ?? [];
+  const moment = new Date(`${day}T${time}`);
+  if (!day || Number.isNaN(moment.getTime())) return;
+  const zone = new Intl.DateTimeFormat("en", { timeZoneName: "longOffset" }).formatToParts(moment).find(({ type }) => type === "timeZoneName");
+  field.value = `${day}T${time}${zone.value.replace("GMT", "") || "Z"}`;
+}
 
 const conditions = () => [...byId("conditions").querySelectorAll("input")];
 
@@ -52,6 +63,7 @@ export function fillForm(link) {
 
 /** `narrowing` has the parameters that filter and count, as pairs, since one may be repeated. */
 export function readForm() {
+  for (const id of ["after", "before"]) addZone(byId(id));
   const suggested = [...byId("kinds").options].find((option) => option.value === byId("kind").value);
   const kind = unedited(byId("kind")) ?? suggested?.value ?? typed(byId("kind"));
   const [key, view] = [unedited(byId("key")) ?? byId("key").value, byId("view").value];
@@ -60,8 +72,8 @@ export function readForm() {
   const named = { kind, ...(whole && { whole }), key, ...(view !== "values" && { show: view }) };
   return {
     view,
-    keys: { kind, [whole ? "key" : "prefix"]: key, history: view === "history", contested: view === "contested" },
-    narrowing: view === "counts" ? [...chosen, ["count", true]] : chosen,
+    keys: { kind, [whole ? "key" : "prefix"]: key, history: view === "history" },
+    narrowing: [...chosen, ...(NARROWING_OF[view] ?? [])],
     link: new URLSearchParams([...Object.entries(named), ...chosen]),
   };
 }

@@ -1,8 +1,9 @@
 // Draws an answer's rows: one for each key, with its reports newest first.
 
 import { attachmentView } from "./attachments.js";
+import { deniedNote, isInDoubt } from "./checks.js";
 import { keepPainting } from "./clock.js";
-import { differences } from "./differences.js";
+import { cannotBeCompared, differences } from "./differences.js";
 import { ago, byId, bytes, count, element, setText, userText } from "./text.js";
 import { foldAfter, valueView } from "./value.js";
 
@@ -42,9 +43,9 @@ function paintAge(age) {
 keepPainting(() => byId("look-up").querySelectorAll(".age").forEach(paintAge));
 
 export function report(item, lead = "from ") {
-  const marks = [item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
+  const marks = [item.cancelled ? "CANCELLED: its stock was put back" : item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
-  if (item.state) source.append(" · ", element("b", "", item.op));
+  if (item.state && item.op) source.append(" · ", element("b", "", item.op));
   if (item.name) source.append(" · named ", userText(item.name));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
@@ -79,7 +80,7 @@ function body(results, list) {
   if (first.state) return list(results);
   if (first.op === "log") return list(results.flatMap((result) => result.value));
   if (first.contested) {
-    const words = first.onlyTwo ? ": these two reports disagree, and there may be others. Open the key to see all." : ": these reports disagree.";
+    const words = cannotBeCompared(first.candidates) ? ": these reports cannot be compared here, and may or may not agree." : ": these reports disagree.";
     return [element("p", "bad", element("b", "", "CONTESTED"), words), ...differences(first.candidates), ...list(first.candidates)];
   }
   if (first.parts?.length > 1) return [report(first, `sum over ${count(first.parts.length)} units; last from `)];
@@ -92,13 +93,24 @@ function body(results, list) {
 export const keyLink = ({ kind, key }) =>
   Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
 
-function draw(results, inDoubt, before) {
-  const content = JSON.stringify([results, inDoubt]);
+/** A cancellation names the original of a decision that was carried. */
+function markCancelled(row, cancelled) {
+  const marked = (entry) => (cancelled.has(entry.copy_of ?? entry.record_id) ? { ...entry, cancelled: true } : entry);
+  return row.op !== "log" || !cancelled.size ? row : row.state ? marked(row) : { ...row, value: row.value.map(marked) };
+}
+
+function marksOf(finding) {
+  const note = deniedNote(finding);
+  if (isInDoubt(finding)) return [element("p", "bad", element("b", "", "IN DOUBT"), `: ${note ?? "read the warnings above."}`)];
+  return note ? [element("p", "wait", note)] : [];
+}
+
+function draw(results, finding, before) {
+  const content = JSON.stringify([results, finding]);
   if (before?.content === content) return before;
   const opened = before?.row.querySelectorAll("details.rest[open]:not(.report *)").length;
   const kept = before?.kept ?? new Map();
-  const mark = inDoubt ? [element("p", "bad", element("b", "", "IN DOUBT"), ": read the warnings above.")] : [];
-  const row = element("li", "", element("strong", "", keyLink(results[0])), element("div", "", ...mark, ...body(results, (items) => reports(items, kept, opened))));
+  const row = element("li", "", element("strong", "", keyLink(results[0])), element("div", "", ...marksOf(finding), ...body(results, (items) => reports(items, kept, opened))));
   return { content, row, kept };
 }
 
@@ -118,10 +130,10 @@ function holdPlace(list) {
 }
 
 /** Returns the number of rows. */
-export function showResults(results, keysInDoubt = new Set()) {
+export function showResults(results, findings = new Map(), cancelled = new Set()) {
   const returnToPlace = holdPlace(byId("results"));
-  const series = Map.groupBy(results, (result) => `${result.op} ${result.key}`);
-  const next = new Map([...series].map(([name, parts]) => [name, draw(parts, keysInDoubt.has(parts[0].key), drawn.get(name))]));
+  const series = Map.groupBy(results.map((row) => markCancelled(row, cancelled)), (result) => `${result.op} ${result.key}`);
+  const next = new Map([...series].map(([name, parts]) => [name, draw(parts, findings.get(parts[0].key), drawn.get(name))]));
   for (const [name, old] of drawn) if (next.get(name) !== old) old.row.remove();
   let place = byId("results").firstChild;
   for (const { row } of next.values()) {

@@ -1,11 +1,13 @@
 // Key search. It reads fresh, takes all pages at once, and reads again for as long as it is shown.
 
+import { checkKeys } from "./checks.js";
 import { keepPainting, millisSince, now, repaint, sleep } from "./clock.js";
 import { cautionsOn, showCounts, totalOf } from "./counts.js";
-import { explainNothing } from "./hints.js";
+import { explainNothing, unwrittenHint } from "./hints.js";
 import { getText, parseExactly } from "./hub.js";
 import { answerLabel, searchAnswered } from "./label.js";
 import { clearMap, loadMap, showMap } from "./map.js";
+import { offerProof, withdrawProof } from "./proof.js";
 import { fillForm, readForm } from "./question.js";
 import { showResults } from "./results.js";
 import { byId, count, say, setAgedText, setText, showLines, some } from "./text.js";
@@ -14,10 +16,8 @@ const FRESH_MILLIS = 5000;
 const PATIENCE_MILLIS = 30_000;
 const FILTER_PATIENCE_MILLIS = 90_000;
 
-/** As many as `muster query` asks for, since the hub compares the keys of one page for look-alikes. */
 const PAGE_ROWS = 10_000;
 const MAX_PAGES = 10;
-const MAX_CHECKED_KEYS = 10;
 
 /** For each page, so that a long list costs the hub no more than a short one. */
 const REFRESH_MILLIS = 1000;
@@ -33,29 +33,6 @@ const query = async (parameters, narrowing = []) =>
   parseExactly(await getText("query", [...Object.entries({ ...parameters, abridged: true }), ...narrowing],
     narrowing.length ? FILTER_PATIENCE_MILLIS : PATIENCE_MILLIS, requests.signal));
 
-/**
- * The hub finds all look-alike keys and hidden reports, and lists all the reports of a contested key,
- * only when it is asked for one whole key.
- */
-async function readWholeKeys({ kind, prefix, key: wholeKey }, pages) {
-  const found = new Set(pages.flatMap((page) => page.results).map((result) => result.key));
-  const allChecked = found.size <= MAX_CHECKED_KEYS;
-  const keys = new Set([prefix ?? wholeKey, ...(allChecked ? found : [])].filter(Boolean));
-  const proof = pages[0].evidence?.proof_hash;
-  const exact = proof ? await Promise.all([...keys].map((key) => query({ kind, key, proof, limit: 1 }))) : [];
-  const doubts = [...pages, ...exact].flatMap((reading) => reading.doubts ?? []);
-  const keysInDoubt = new Set(doubts.filter((doubt) => doubt.kind === kind).map((doubt) => doubt.key));
-  return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], keysInDoubt, allChecked, wholeRows: exact.flatMap((reading) => reading.results) };
-}
-
-/** A hub lists encrypted reports as contested. Only with all of a key's reports open can it tell that they agree. */
-async function readOpenedContests({ kind, prefix }, pages) {
-  const proof = pages[0].evidence?.proof_hash;
-  if (!proof || !pages.some((page) => page.results.some((row) => row.candidates.some((report) => report.protection === "erasable")))) return [];
-  const opened = await readPages({ keys: { kind, prefix }, narrowing: [["where", "@contested=true"]] }, { proof });
-  return opened.flatMap((page) => page.results);
-}
-
 async function readPages({ keys, narrowing }, at = { fresh_ms: FRESH_MILLIS }) {
   const page = (which) => query({ ...keys, limit: PAGE_ROWS, ...which }, narrowing);
   const pages = [await page(at)];
@@ -65,49 +42,44 @@ async function readPages({ keys, narrowing }, at = { fresh_ms: FRESH_MILLIS }) {
   return pages;
 }
 
-/** A denied report is no part of a value, but a dispatcher should know of one that is newer than it. */
-async function newerDenied({ kind, key, time }, proof) {
-  const asked = { kind, key, history: true, after: time, limit: PAGE_ROWS };
-  for (let page = await query({ ...asked, proof }); ; page = await query({ ...asked, cursor: page.cursor })) {
-    const denied = page.results.find((record) => record.state === "denied");
-    if (denied) return [`${JSON.stringify(key)} has a newer report from ${denied.unit}, which is outside that unit's grant and does not count. See History.`];
-    if (!page.cursor) return [];
-  }
+/** The ids of the decisions that a cancellation names. A token that may not read those sees them as superseded. */
+async function readCancelled({ kind, key, prefix }, [{ evidence }], results) {
+  if (kind !== "decision" || !results.length) return new Set();
+  const keys = { kind: "cancellation", ...(key === undefined ? { prefix } : { key }) };
+  const pages = await readPages({ keys, narrowing: [] }, { proof: evidence.proof_hash }).catch((problem) => (problem.status === 403 ? [] : Promise.reject(problem)));
+  return new Set(pages.flatMap((page) => page.results).filter(({ op }) => op === "log").flatMap((log) => log.value).flatMap((entry) => entry.supersedes ?? []));
 }
 
-async function listIn(pages, keys) {
+async function listIn(pages, { keys, view }) {
   const partial = Boolean(pages.at(-1).cursor);
-  const { wholeRows, ...checks } = await readWholeKeys(keys, pages);
-  const contests = keys.contested ? await readOpenedContests(keys, pages) : [];
-  const wholeByKey = new Map([...contests, ...wholeRows].filter(({ op }) => op === "set").map((row) => [row.key, row]));
-  const listed = pages.flatMap((one) => one.results);
-  const results = keys.contested ? listed.map((row) => wholeByKey.get(row.key) ?? { ...row, onlyTwo: true }).filter((row) => row.contested) : listed;
+  // A hub lists encrypted reports as contested, and then opens those that it can, which may agree.
+  const results = pages.flatMap((one) => one.results).filter((row) => view !== "contested" || row.contested);
   const { known, hint } = results.length || partial ? { known: true } : await explainNothing(keys.kind, keys.prefix ?? keys.key);
   // Among keys that exist, an empty list of contested ones is good news.
-  const unknown = !known || (!results.length && !partial && !keys.contested);
-  const proof = pages[0].evidence?.proof_hash;
-  const dated = wholeRows.filter(({ op, time }) => op === "set" && /^\d{4}-/.test(time));
-  checks.doubts.push(...(await Promise.all(dated.map((row) => newerDenied(row, proof)))).flat());
-  return { results, partial, unknown, hint, ...checks };
+  const unknown = !known || (!results.length && !partial && view !== "contested");
+  return { results, partial, unknown, hint, cancelled: await readCancelled(keys, pages, results) };
 }
 
-const countsIn = ([{ results, summary, doubts = [] }]) =>
-  ({ results: [], groups: results, unknown: summary.count === 0, contested: summary.contested > 0, doubts: doubts.map((doubt) => doubt.text) });
+const countsIn = ([{ results, summary }]) => ({ results: [], groups: results, unknown: summary.count === 0, contested: summary.contested > 0 });
 
 /** The hub says where each row is, at the list's own proof. It is asked again only when the list has changed. */
-async function readPlaces({ keys, narrowing }, { pages, results, doubts, partial }, before) {
+async function readPlaces({ keys, narrowing }, { pages, results, doubts, findings, partial }, before) {
   const proof = pages[0].evidence?.proof_hash;
   if (partial || !proof) return null;
-  const content = JSON.stringify([results, doubts]);
-  return before?.content === content ? before : { content, features: (await query({ ...keys, proof, format: "geojson" }, narrowing)).features };
+  const content = JSON.stringify([results, doubts, [...findings.keys()]]);
+  if (before?.content === content) return before;
+  return { content, features: results.length ? (await query({ ...keys, proof, format: "geojson" }, narrowing)).features : [] };
 }
 
 async function read(question, before) {
   const asked = now();
   const pages = await readPages(question);
   const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
-  const found = question.view === "counts" ? countsIn(pages) : await listIn(pages, question.keys);
-  const answer = { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons, ...found };
+  const [found, checks] = await Promise.all([
+    question.view === "counts" ? countsIn(pages) : listIn(pages, question),
+    checkKeys(question.keys.kind, pages, requests.signal),
+  ]);
+  const answer = { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons, ...found, ...checks };
   if (question.view !== "map") return answer;
   const [places] = await Promise.all([readPlaces(question, answer, before?.places), loadMap()]);
   return { ...answer, places };
@@ -126,17 +98,18 @@ function cautions(pages) {
   ].filter(Boolean);
 }
 
-function show({ pages, results, groups, places, doubts, keysInDoubt, allChecked, hint }, isFirst) {
-  const keys = showResults(results, keysInDoubt);
+function show(question, { pages, results, groups, places, doubts, denials, findings, cancelled, lookAlikes, hint }, isFirst) {
+  const keys = showResults(results, findings, cancelled);
   if (isFirst) byId("results").scrollTop = 0;
-  const advice = allChecked ? "" : " Open a key before you dispatch on it, to check for look-alike keys and hidden reports.";
   const entries = results.reduce((sum, row) => sum + (row.op === "log" && !row.state ? row.value.length : 1), 0);
-  const listed = keys ? `${count(keys)} found${entries > keys ? `, with ${count(entries)} entries` : ""}.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.";
+  const listed = keys ? `${count(keys)} found${entries > keys ? `, with ${count(entries)} entries` : ""}.` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.";
   setText(byId("search-count"), groups ? totalOf(pages[0].summary) : listed);
   showCounts(groups ?? []);
-  if (places !== undefined) showMap(places?.features);
+  if (places !== undefined) showMap(places?.features, findings);
   showLines(byId("search-doubts"), doubts);
-  showLines(byId("search-cautions"), [...(hint ? [hint] : []), ...cautions(pages)]);
+  const advice = lookAlikes.length ? unwrittenHint(question.keys.key ?? question.keys.prefix, lookAlikes) : hint;
+  showLines(byId("search-cautions"), [...(advice ? [advice] : []), ...denials, ...cautions(pages)]);
+  offerProof(question, Boolean(pages[0].cursor));
 }
 
 async function follow(search) {
@@ -148,8 +121,8 @@ async function follow(search) {
       const isFirst = !search.answer;
       Object.assign(search, outcome);
       searchAnswered(search.answer);
-      if (outcome.answer) show(outcome.answer, isFirst);
-      else if ([400, 403].includes(outcome.problem.status)) return refuse(outcome.problem);
+      if (outcome.answer) show(search.question, outcome.answer, isFirst);
+      else if (outcome.problem.status === 403) return refuse(outcome.problem);
       repaint();
     }
     // A count or a filter may read a whole kind for one short page.
@@ -158,7 +131,7 @@ async function follow(search) {
   }
 }
 
-/** Asking again would not help. */
+/** Asking again would not help. It may after a 400, which a kind or a field gets until its first record comes. */
 function refuse(problem) {
   clearSearch();
   say(byId("search-label"), "bad", problem.message);
@@ -185,6 +158,7 @@ export function clearSearch() {
   showResults([]);
   showCounts([]);
   clearMap();
+  withdrawProof();
   delete byId("search-label").dataset.widest;
   for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }
