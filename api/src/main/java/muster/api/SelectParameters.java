@@ -61,7 +61,7 @@ public final class SelectParameters {
   }
 
   /** Whether its value would otherwise be read as part of the operator. */
-  public static boolean needsQuotes(Comparison one) {
+  static boolean needsQuotes(Comparison one) {
     return one.expected().matches("\"*[=!<>~].*");
   }
 

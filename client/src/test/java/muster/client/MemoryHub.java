@@ -110,6 +110,7 @@ public final class MemoryHub implements HubReads {
     }
   }
 
+  private DoubtRules doubtRules = DoubtRules.THIRD;
   private BiFunction<Query, Answer, Answer> told = (_, truth) -> truth;
   private final MemoryCluster cluster;
   private final Map<Hash, Proved> proofs = new HashMap<>();
@@ -178,6 +179,11 @@ public final class MemoryHub implements HubReads {
     meanwhile = events;
   }
 
+  /** From now on it signs doubts by these rules, whichever were asked for. */
+  public void findDoubtsBy(DoubtRules rules) {
+    doubtRules = rules;
+  }
+
   @Override
   public Reading query(Question question, ReadOptions options) throws IOException {
     Cursor cursor =
@@ -189,7 +195,7 @@ public final class MemoryHub implements HubReads {
             .in(question.version());
     Query query = queryOf(question.subject(), page, new Names(at.view.roster()));
     // The merge has only today's rules of doubt, so by former ones it finds none.
-    boolean former = question.subject() instanceof Question.FormerDoubtsOn;
+    boolean former = query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD;
     return reading(
         at, query, former ? new Answer(List.of(), null) : told.apply(query, at.view.answer(query)));
   }
@@ -249,8 +255,7 @@ public final class MemoryHub implements HubReads {
   @Override
   public void ping() {}
 
-  private static Query queryOf(Question.Subject subject, Page page, Names names)
-      throws IOException {
+  private Query queryOf(Question.Subject subject, Page page, Names names) throws IOException {
     return switch (subject) {
       case Question.Keyed(String kind, String text, boolean exact, boolean history) ->
           history
@@ -262,9 +267,7 @@ public final class MemoryHub implements HubReads {
       case Question.OverruledOn(String kind, String key) ->
           new Query.Overruled(Keys.one(kind, key), page);
       case Question.DoubtsOn on ->
-          new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.THIRD);
-      case Question.FormerDoubtsOn on ->
-          new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.SECOND);
+          new Query.Doubts(Keys.one(on.kind(), on.key()), page, doubtRules);
       case Question.CountsOn(String kind, String key) ->
           new Query.Counts(Keys.one(kind, key), page);
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->

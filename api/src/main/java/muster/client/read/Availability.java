@@ -69,11 +69,6 @@ public record Availability(
   public record OfAttachment(
       String unit, long seq, String verdict, int neededHubs, int askedHubs, int passedHubs) {}
 
-  public Availability {
-    // A hub of 0.3 lists none.
-    attachments = attachments == null ? List.of() : attachments;
-  }
-
   /** With these too, which were sampled to that bound. */
   public Availability with(List<OfAttachment> sampled, double bound) {
     if (sampled.isEmpty()) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signatures enough for a proof file, or none
  * @param reason in words, why there are none; null if there are, or none is needed
- * @param due whether the cluster is of a release in which every hub gives confirmations
+ * @param due whether the answers need a confirmation
  * @param disputed whether so many hubs signed other answers that asking again is of no use
  * @param newest if they were asked for and any differs, the canonical answers to the same queries
  *     from all that the hub holds by now. They are its word alone, and unsigned.

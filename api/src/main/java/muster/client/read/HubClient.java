@@ -7,7 +7,6 @@ import static muster.client.read.HubReplies.whole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -253,20 +252,12 @@ public final class HubClient implements HubReads {
     parameters.put("newest", withNewest ? "true" : null);
     Encoder body = new Encoder();
     Answers.of(file.reads()).write(body);
-    try {
-      return connection.atMakerOf(
-          file.proof().hash().hex(),
-          hub ->
-              json(
-                  hub.open("/v1/confirm", parameters, body.toByteArray(), wait),
-                  ConfirmationReply.class));
-    } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
-      return ConfirmationReply.none(
-          "This hub runs Muster 0.3, which asks for none. Ask another hub.");
-    }
+    return connection.atMakerOf(
+        file.proof().hash().hex(),
+        hub ->
+            json(
+                hub.open("/v1/confirm", parameters, body.toByteArray(), wait),
+                ConfirmationReply.class));
   }
 
   /**
@@ -299,7 +290,7 @@ public final class HubClient implements HubReads {
     return connection.atMakerOf(hash.hex(), hub -> ReadRequests.proofAt(hub, hash.hex()));
   }
 
-  /** Has the hub that gave this proof print a whole answer at it. A hub of 0.3 refuses. */
+  /** Has the hub that gave this proof print a whole answer at it. */
   public LabelledCsv csv(Question question, Hash proof) throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.withLimit(0).addTo(parameters);
@@ -456,14 +447,6 @@ public final class HubClient implements HubReads {
 
   /** The same for runs whose roster is already published, or has passed the check. */
   public Ingested ingestChecked(List<Run> runs) throws IOException {
-    // Earlier releases never answer 409, and would refuse the parameter.
-    try {
-      return ingest(runs);
-    } catch (ApiException e) {
-      if (e.httpStatus() != 409) {
-        throw e;
-      }
-      return ingest(runs, Map.of("checked", true));
-    }
+    return ingest(runs, Map.of("checked", true));
   }
 }

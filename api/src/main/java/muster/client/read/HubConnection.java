@@ -67,7 +67,6 @@ final class HubConnection implements ReadConnection {
   private @Nullable OkHttpClient http;
   private volatile long heardNanos = System.nanoTime();
   private volatile @Nullable String hubsDigest;
-  private volatile boolean sendsPatches = true;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
     this(access, timeout, ADDRESSES);
@@ -112,15 +111,6 @@ final class HubConnection implements ReadConnection {
 
   ClockLag clockLag() {
     return clockLag;
-  }
-
-  /** Whether it can send a proof as the changes from an earlier one. A hub of 0.3 cannot. */
-  boolean sendsPatches() {
-    return sendsPatches;
-  }
-
-  void noteNoPatches() {
-    sendsPatches = false;
   }
 
   /** See {@link ClusterHubs#HEADER}. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a hub says about itself, its peers and the units. None of it is signed.
  *
- * @param release the release whose formats the roster has turned on; null at a hub before 0.4
+ * @param release the release whose formats the roster has turned on
  * @param status the label that an ordinary read would get now
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param refusals says that hubs are refusing reports; else null

@@ -55,9 +55,6 @@ public record Question(
   /** The records and look-alike keys that put one key's value in doubt. */
   public record DoubtsOn(String kind, String key) implements Subject {}
 
-  /** The same as a program of release 0.3 asks it, which can read no signed cause. */
-  public record FormerDoubtsOn(String kind, String key) implements Subject {}
-
   /** The standing versions of the sheet {@code text}, or of all that start with it if not exact. */
   public record SheetsOf(String kind, String text, boolean exact) implements Subject {}
 
@@ -74,9 +71,6 @@ public record Question(
   public record RequestedOn(String kind, @Nullable String key, String unit, String requestId)
       implements Subject {}
 
-  /** The same as a dispatcher of release 0.3 asks it, before each take. */
-  public record FormerRequestedOn(RequestedOn asked) implements Subject {}
-
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
 
@@ -84,7 +78,7 @@ public record Question(
    * The contested keys of a kind that start with the prefix. A page may be empty, and not the last.
    */
   public record ContestedKeys(String kind, String prefix) implements Subject {
-    /** The same keys with all their candidates and doubts. A hub of release 0.3 refuses this. */
+    /** The same keys with all their candidates and doubts. */
     public Selected whole() {
       return new Selected(new Keyed(kind, prefix, false, false), Filter.NONE.onlyContested(), null);
     }
@@ -209,10 +203,7 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put("key", key);
         parameters.put("doubts", "true");
-        parameters.put("causes", "true");
       }
-      case FormerDoubtsOn _, FormerRequestedOn _ ->
-          throw new IllegalArgumentException("only release 0.3 asks that");
       case SheetsOf(String kind, String text, boolean exact) -> {
         parameters.put("kind", kind);
         parameters.put(exact ? "key" : "prefix", text);
@@ -234,7 +225,6 @@ public record Question(
         parameters.put("key", key);
         parameters.put("request_unit", unit);
         parameters.put("request_id", requestId);
-        parameters.put("causes", "true");
       }
       case OneCandidate(String kind, String key, RecordId id) -> {
         parameters.put("kind", kind);
@@ -259,5 +249,7 @@ public record Question(
     parameters.put("blobs", blobs ? "true" : null);
     parameters.put("canonical_only", rendered ? null : "true");
     parameters.put("cursor", cursor);
+    // Without it, a hub of 0.4.1 takes the reader for one of 0.3.
+    parameters.put("causes", rendered ? null : "true");
   }
 }

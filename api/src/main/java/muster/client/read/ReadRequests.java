@@ -10,14 +10,11 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import muster.api.SelectParameters;
 import muster.api.Words;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -30,11 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a client's reads, each at the hub that it is given. It keeps the last proof, so that a hub
- * need send only the changes, and asks again in the words of 0.3 if a hub knows no others.
- * Thread-safe.
+ * need send only the changes. Thread-safe.
  */
 final class ReadRequests {
-  private static final String VERSION = "query_version";
   private static final Duration LAG_WAIT = Duration.ofSeconds(5);
 
   private volatile @Nullable HeldProof lastProof;
@@ -50,48 +45,9 @@ final class ReadRequests {
   Reading query(HubConnection hub, Question question, ReadOptions options) throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
-    parameters.put(VERSION, question.version().number());
-    while (true) {
-      try {
-        return read(hub, "/v1/query", parameters, options);
-      } catch (ApiException refusal) {
-        reword(question, parameters, refusal);
-      }
-    }
-  }
-
-  /** Throws the refusal unless other parameters may get an answer. */
-  private static void reword(
-      Question question, Map<String, @Nullable Object> parameters, ApiException refusal)
-      throws ApiException {
-    String message = String.valueOf(refusal.getMessage());
-    if (question.subject() instanceof Question.Selected some
-        && message.contains(unknown(VERSION))
-        && some.filter().where().stream().anyMatch(SelectParameters::needsQuotes)) {
-      throw new ApiException(
-          refusal.httpStatus(),
-          "This hub cannot filter by a value that starts with a sign. Ask a newer hub.");
-    }
-    for (String newer : List.of(VERSION, "causes")) {
-      // An older hub has only its own rules, and signs which those are.
-      if (message.contains(unknown(newer)) && parameters.remove(newer) != null) {
-        return;
-      }
-    }
-    if (question.subject() instanceof Question.Selected && message.contains("Unknown parameter")) {
-      throw new ApiException(
-          refusal.httpStatus(),
-          "This hub runs release 0.3, which cannot filter or count. Ask a newer hub.");
-    }
-    // Only now, since a hub that does not ask for this parameter may not know it.
-    if (refusal.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE
-        || parameters.put("abridged", true) != null) {
-      throw refusal;
-    }
-  }
-
-  private static String unknown(String parameter) {
-    return "Unknown parameter " + parameter + ".";
+    parameters.put("query_version", question.version().number());
+    parameters.put("abridged", true);
+    return read(hub, "/v1/query", parameters, options);
   }
 
   static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)
@@ -147,7 +103,7 @@ final class ReadRequests {
       HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
     long askedMillis = System.currentTimeMillis();
-    Reading reading = readAtAnyRelease(hub, path, parameters, options);
+    Reading reading = readOnce(hub, path, parameters, options);
     boolean named = options.proof() != null || parameters.get("cursor") != null;
     if (named || !reading.complete() || reading.evidence() == null) {
       return reading;
@@ -182,27 +138,6 @@ final class ReadRequests {
         : fresh.withReasons(Stream.concat(fresh.reasons().stream(), Stream.of(why)).toList());
   }
 
-  private Reading readAtAnyRelease(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
-      throws IOException {
-    try {
-      return readOnce(hub, path, parameters, options);
-    } catch (ApiException e) {
-      if (parameters.get("have") != null
-          && String.valueOf(e.getMessage()).contains(unknown("have"))) {
-        hub.noteNoPatches();
-        return readAtAnyRelease(hub, path, parameters, options);
-      }
-      // A hub of 0.3 refuses the parameter.
-      if (!options.confirmable()
-          || String.valueOf(e.getMessage()).contains(unknown(VERSION))
-          || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
-        throw e;
-      }
-      return readOnce(hub, path, parameters, options.withConfirmable(false));
-    }
-  }
-
   private Reading readOnce(
       HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
@@ -214,7 +149,7 @@ final class ReadRequests {
       parameters.remove("include_proof");
     }
     boolean getsProof = options.includeProof() || path.equals("/v1/prove");
-    HeldProof base = getsProof && hub.sendsPatches() ? lastProof : null;
+    HeldProof base = getsProof ? lastProof : null;
     parameters.put("have", base == null ? null : base.hash().hex());
     try (var reply = new DataInputStream(hub.open(path, parameters, body, wait))) {
       int jsonBytes = length(reply, MAX_REPLY_BYTES);

@@ -59,11 +59,6 @@ public record Reading(
   public static final String PROVISIONAL = "provisional";
   public static final String HISTORICAL = "historical";
 
-  /** A hub of 0.3 gives no count, and names them all. */
-  public Reading {
-    silentCount = silent == null ? silentCount : Math.max(silentCount, silent.size());
-  }
-
   /** Positions {@code from} up to but not including {@code to} of a unit's log. */
   public record Range(String unit, long from, long to) {
     /** As people read it, with both ends included. */

@@ -11,8 +11,8 @@ import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 
 /**
- * Reads a row of the doubts of releases 0.2 and 0.3, which has no cause. Only their hubs, and
- * proofs and decisions that rest on them, have such rows.
+ * Reads a row of the doubts of releases 0.2 and 0.3, which has no cause. Only their proofs and
+ * decisions have such rows.
  */
 final class UnsignedCauses {
   private UnsignedCauses() {}

@@ -135,26 +135,23 @@ class HubClientTest {
   }
 
   @Test
-  void aHubOfTheLastReleaseIsAskedForDoubtsAgainWithoutCauses() throws IOException {
+  void aQueryNamesWhatAHubOfTheLastReleaseWouldNotAssume() throws IOException {
     List<String> asked = new ArrayList<>();
     HubClient client =
         clientOf(exchange -> {
           asked.add(exchange.getRequestURI().getQuery());
-          String error =
-              asked.size() == 1 ? "Unknown parameter causes. /v1/query takes []." : "Later.";
           exchange.sendResponseHeaders(400, 0);
           try (var reply = exchange.getResponseBody()) {
-            reply.write("{\"error\":\"%s\"}".formatted(error).getBytes(UTF_8));
+            reply.write("{\"error\":\"Later.\"}".getBytes(UTF_8));
           }
         });
-    Question doubts = Question.of(new Question.DoubtsOn("road", "R1"));
+    Question doubts = Question.of(new Question.DoubtsOn("road", "R1")).canonicalOnly();
 
     assertThatIOException()
         .isThrownBy(() -> client.query(doubts, ReadOptions.RECENT))
         .withMessageContaining("Later.");
-    assertThat(asked)
-        .extracting(query -> query.contains("causes=true"))
-        .containsExactly(true, false);
+    assertThat(asked).hasSize(1);
+    assertThat(asked.getFirst()).contains("causes=true", "query_version=", "abridged=true");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -55,26 +54,11 @@ class ReadRequestsTest {
     }
   }
 
-  @Test
-  void oneHubOfThePreviousReleaseDoesNotEndPatchesFromOthers() throws IOException {
-    try (var old = new MockHub(Duration.ZERO);
-        var upgraded = new MockHub(Duration.ZERO)) {
-      old.knowsPatches = false;
-      reads.prove(old.connection, ReadOptions.RECENT);
-      assertThat(reads.prove(old.connection, ReadOptions.RECENT).complete()).isTrue();
-
-      reads.prove(upgraded.connection, ReadOptions.RECENT);
-
-      assertThat(upgraded.lastQuery).contains("have=");
-    }
-  }
-
   /** After a pause it has no peers, and still takes its last evidence for new. */
   private static final class MockHub implements AutoCloseable {
     private static final byte[] PROOF = {1};
 
     final HubConnection connection;
-    volatile boolean knowsPatches = true;
     volatile String lastQuery = "";
     private final HttpServer server;
     private volatile Duration lag;
@@ -96,13 +80,8 @@ class ReadRequestsTest {
 
     private void answer(HttpExchange exchange) throws IOException {
       lastQuery = exchange.getRequestURI().getQuery();
-      boolean refuses = !knowsPatches && lastQuery.contains("have=");
-      exchange.sendResponseHeaders(refuses ? 400 : 200, 0);
+      exchange.sendResponseHeaders(200, 0);
       try (var reply = new DataOutputStream(exchange.getResponseBody())) {
-        if (refuses) {
-          reply.write("{\"error\": \"Unknown parameter have.\"}".getBytes(UTF_8));
-          return;
-        }
         byte[] json = reading(hasPeers || !lastQuery.contains("fresh_ms"));
         reply.writeInt(json.length);
         reply.writeInt(PROOF.length);

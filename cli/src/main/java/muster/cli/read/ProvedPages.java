@@ -18,7 +18,6 @@ import muster.client.read.Reading;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.file.ProofFile;
-import muster.proof.roster.ReleaseLevel;
 
 /** Collects the signed pages of an answer, and writes them as the file of {@code query -o}. */
 final class ProvedPages {
@@ -74,24 +73,22 @@ final class ProvedPages {
     try {
       reply = client.confirm(proof, confirmWait(options), false);
     } catch (IOException e) {
-      reply = new ConfirmationReply(List.of(), e.getMessage(), true, false, null);
+      reply = ConfirmationReply.none(String.valueOf(e.getMessage()));
     }
     ProofFiles.write(path, reply.addTo(proof), output);
     if (!reply.signatures().isEmpty()) {
       return true;
     }
     // Only the proof's roster can say that none is needed, since the hub may lie about that too.
-    boolean due = reply.due();
     String reason = reply.reason();
     if (new Checker(proof.proof().parse().cluster()).check(proof) instanceof Verdict.Valid valid
         && valid.lacksConfirmation()) {
-      due |= valid.roster().allows(ReleaseLevel.V0_4);
       reason = Objects.requireNonNullElse(reason, "The hub gave none.");
     }
     if (reason != null) {
       output.progress("warning: " + path + " is one hub's word, with no confirmation. " + reason);
     }
-    return reason == null || !(reply.disputed() || (due && options.at() == null));
+    return reason == null || (options.at() != null && !reply.disputed());
   }
 
   /** Another hub must work out every page, as this one has just done. */

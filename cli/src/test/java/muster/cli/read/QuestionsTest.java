@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.read.ApiAccess;
+import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -27,6 +28,7 @@ import muster.proof.merge.Filter;
 import muster.proof.merge.Grouping;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -127,10 +129,22 @@ class QuestionsTest {
   }
 
   @Test
-  void aProgramThatDecodesAnswersAndNamesNoVersionGetsTheFirst() throws Exception {
-    assertThat(get("/v1/query?kind=road").evidence().query()).startsWith(2);
-    assertThat(get("/v1/query?kind=road&canonical_only=true").evidence().query()).startsWith(1);
-    assertThat(get("/v1/query?kind=road&query_version=1").evidence().query()).startsWith(1);
+  void aProgramThatNamesNoVersionGetsTheNewest() throws Exception {
+    int newest = QueryVersion.LATEST.number();
+    assertThat(get("/v1/query?kind=road").evidence().query()).startsWith(newest);
+    assertThat(get("/v1/query?kind=road&canonical_only=true").evidence().query())
+        .startsWith(newest);
+    assertThat(get("/v1/query?kind=road&query_version=2").evidence().query()).startsWith(2);
+  }
+
+  @Test
+  void theFirstVersionIsRefusedWithTheWayOut() throws IOException {
+    HubClient client = HubClient.open(hub);
+    Question old = Question.ofPrefix("road", "").in(QueryVersion.V1);
+
+    assertThatThrownBy(() -> client.query(old, ReadOptions.RECENT))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("no longer answer by query version 1");
   }
 
   @Test

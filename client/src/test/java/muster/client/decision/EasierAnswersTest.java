@@ -24,6 +24,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.QueryVersion;
 import muster.proof.roster.ReleaseLevel;
@@ -107,13 +108,8 @@ class EasierAnswersTest {
 
   @Test
   void theFormerRulesOfDoubtWillDoOnlyUntilTheUpgrade() throws IOException {
-    HubReads hub =
-        new ChoosingHub(
-            cluster.hub,
-            asked ->
-                asked.subject() instanceof Question.DoubtsOn(String kind, String key)
-                    ? Question.of(new Question.FormerDoubtsOn(kind, key)).withLimit(asked.limit())
-                    : asked);
+    HubReads hub = cluster.hub;
+    cluster.hub.findDoubtsBy(DoubtRules.SECOND);
     assertThat(take("T1", hub).unmet()).isEmpty();
     upgrade();
 

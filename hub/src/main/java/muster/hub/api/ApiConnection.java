@@ -111,7 +111,11 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
           Responses.stream(context, streamed, call.takesGzip, call.takesChunks, call.keepAlive);
       case Reply.Events(Reply.EventSource source) ->
           Responses.events(
-              context, source, bytes -> memory.lease(call.authorization, bytes), call.takesChunks, call.keepAlive);
+              context,
+              source,
+              bytes -> memory.lease(call.authorization, bytes),
+              call.takesChunks,
+              call.keepAlive);
     };
   }
 

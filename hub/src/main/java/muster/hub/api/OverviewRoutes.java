@@ -81,6 +81,7 @@ public final class OverviewRoutes {
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest("Bad query: " + e.getMessage() + ".");
     }
+    ReadParameters.requireAnswered(page);
     // The token was checked against the parameter.
     if (page.keys() == null || !page.keys().kind().equals(request.text("kind"))) {
       throw ApiException.badRequest("Give the kind whose keys that query reads.");

@@ -13,8 +13,10 @@ import muster.client.read.ReadOptions;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Page;
+import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -47,17 +49,26 @@ final class ReadParameters {
         version(request));
   }
 
-  /** A program that decodes the signed bytes, and names no version, was written for the first. */
   private static QueryVersion version(Request request) throws ApiException {
     Long asked = request.number("query_version", QueryVersion.LATEST.number());
-    if (asked == null) {
-      boolean decodes = request.flag("canonical_only") || "split".equals(request.text("format"));
-      return decodes ? QueryVersion.V1 : QueryVersion.LATEST;
+    if (asked != null && asked <= QueryVersion.V1.number()) {
+      throw outdated();
     }
-    if (asked == 0) {
-      throw ApiException.badRequest("query_version must be at least 1.");
+    return asked == null ? QueryVersion.LATEST : QueryVersion.of(asked.intValue());
+  }
+
+  /** Refuses a query, as a hub once signed it, by rules that only audits still know. */
+  static void requireAnswered(Query query) throws ApiException {
+    if (query.version() == QueryVersion.V1
+        || (query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD)) {
+      throw outdated();
     }
-    return QueryVersion.of(asked.intValue());
+  }
+
+  private static ApiException outdated() {
+    return ApiException.badRequest(
+        "Hubs no longer answer by query version 1, whose rules miss some doubts. Upgrade your"
+            + " program and its checker, and leave out query_version or give 2 or more.");
   }
 
   /** 0 if the request leaves it to the hub. */
@@ -168,10 +179,7 @@ final class ReadParameters {
       if (kind == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest("request_id goes with kind, and perhaps key.");
       }
-      var asked = new Question.RequestedOn(kind, key, requestUnit, requestId);
-      return isOfPreviousRelease(request) && requestId.startsWith("take:")
-          ? new Question.FormerRequestedOn(asked)
-          : asked;
+      return new Question.RequestedOn(kind, key, requestUnit, requestId);
     }
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
@@ -179,9 +187,7 @@ final class ReadParameters {
             "One of overruled, doubts, counts, candidate and newest_until_ms goes with kind and key alone.");
       }
       if (doubts) {
-        return isOfPreviousRelease(request)
-            ? new Question.FormerDoubtsOn(kind, key)
-            : new Question.DoubtsOn(kind, key);
+        return new Question.DoubtsOn(kind, key);
       }
       if (counts) {
         return new Question.CountsOn(kind, key);
@@ -231,10 +237,5 @@ final class ReadParameters {
   private static Set<String> names(String... groups) {
     return Arrays.stream(String.join(" ", groups).split(" ", -1))
         .collect(Collectors.toUnmodifiableSet());
-  }
-
-  /** A program of release 0.3 reads the signed bytes, and could not decode a cause. */
-  private static boolean isOfPreviousRelease(Request request) throws ApiException {
-    return request.flag("canonical_only") && !request.flag("causes");
   }
 }

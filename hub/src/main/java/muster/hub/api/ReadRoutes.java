@@ -107,7 +107,7 @@ final class ReadRoutes {
     if (!takesAbridged && isAbridged(reading)) {
       throw new ApiException(
           HttpURLConnection.HTTP_NOT_ACCEPTABLE,
-          "A key here has over 4 MiB of reports, so some must be left out. Upgrade muster; or ask with abridged=true, and fetch each that is marked omitted with candidate=RECORD_ID.");
+          "A key here has over 4 MiB of reports, so some must be left out. Ask with abridged=true, and fetch each that is marked omitted with candidate=RECORD_ID.");
     }
     return reply(reading, format, request.hash("have"));
   }
@@ -159,7 +159,9 @@ final class ReadRoutes {
     Answers answers = request.body("queries and their answers' hashes", ReadRoutes::readAnswers);
     // Even a refusal would tell whether a guess at an answer was right.
     for (Bytes query : answers.queries()) {
-      String kind = Query.decode(query.toArray()).kind();
+      Query asked = Query.decode(query.toArray());
+      ReadParameters.requireAnswered(asked);
+      String kind = asked.kind();
       if (kind == null
           ? !(request.kinds() instanceof Kinds.All)
           : !request.kinds().includes(kind)) {

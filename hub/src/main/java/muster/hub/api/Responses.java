@@ -61,7 +61,8 @@ final class Responses {
       boolean keepAlive) {
     try {
       ChannelFuture sent =
-          context.writeAndFlush(openHead(context, "text/event-stream", false, takesChunks, keepAlive));
+          context.writeAndFlush(
+              openHead(context, "text/event-stream", false, takesChunks, keepAlive));
       while (sent.await().isSuccess()) {
         sent = sendEvent(context, source.next(), leases);
       }
@@ -97,7 +98,11 @@ final class Responses {
    * Blocks while the reply is written. A table may still be refused until its first chunk is out.
    */
   static ChannelFuture stream(
-      ChannelHandlerContext context, Reply.Streamed reply, boolean takesGzip, boolean takesChunks, boolean keepAlive) {
+      ChannelHandlerContext context,
+      Reply.Streamed reply,
+      boolean takesGzip,
+      boolean takesChunks,
+      boolean keepAlive) {
     boolean gzip = takesGzip && Gzip.suits(reply.type());
     HttpResponse head = openHead(context, reply.type(), gzip, takesChunks, keepAlive);
     if (reply.fileName() != null) {
@@ -130,7 +135,11 @@ final class Responses {
    * off cannot pass for a whole one.
    */
   private static HttpResponse openHead(
-      ChannelHandlerContext context, String type, boolean gzip, boolean chunked, boolean keepAlive) {
+      ChannelHandlerContext context,
+      String type,
+      boolean gzip,
+      boolean chunked,
+      boolean keepAlive) {
     var response = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
     HttpUtil.setTransferEncodingChunked(response, chunked);
     resetOnClose(context, !chunked);

@@ -2,7 +2,6 @@ package muster.hub.read;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import muster.api.ResultJson;
@@ -10,7 +9,6 @@ import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.hub.index.IndexBehindException;
-import muster.hub.index.OutdatedQueryException;
 import muster.hub.index.QueryIndex;
 import muster.io.os.RunningClock;
 import muster.proof.cache.BoundedCache;
@@ -92,8 +90,6 @@ final class Answerer {
       throw damaged();
     } catch (RowCounter.TooManyGroupsException e) {
       throw ApiException.badRequest("No answer: " + e.getMessage() + ".");
-    } catch (OutdatedQueryException e) {
-      throw ApiException.badRequest(Objects.requireNonNull(e.getMessage()));
     }
   }
 

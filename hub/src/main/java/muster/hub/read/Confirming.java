@@ -33,7 +33,6 @@ import muster.proof.log.StateTrees;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.HubInfo;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.confirm.Gathered;
 import muster.protocol.confirm.ShortClaims;
@@ -83,7 +82,7 @@ final class Confirming {
     return new ConfirmationReply(
         got.confirmations().stream().map(Confirming::encoded).toList(),
         got.confirmations().isEmpty() ? reason(got, needed, new Names(roster)) : null,
-        roster.allows(ReleaseLevel.V0_4),
+        true,
         got.differing().size() > roster.quorum().liars(),
         newest);
   }

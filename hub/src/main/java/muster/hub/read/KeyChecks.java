@@ -122,8 +122,7 @@ public final class KeyChecks {
 
   /** Without its value, which may be long or protected. A history has that. */
   private JsonNode sourceOf(Report record) {
-    return ((ObjectNode) json.of(record))
-        .retain("op", "unit", "seq", "time", "record_id");
+    return ((ObjectNode) json.of(record)).retain("op", "unit", "seq", "time", "record_id");
   }
 
   private List<String> lookAlikesOf(String key) {

@@ -13,7 +13,6 @@ import muster.hub.index.QueryIndex;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
-import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
@@ -52,12 +51,12 @@ final class PageDoubts {
     Keys keys = query.keys();
     Place after = query.page().after();
     Stream<KeyDoubt> indexed;
-    if (query.version() != QueryVersion.V1 && values.summary() == null) {
+    if (values.summary() == null) {
       indexed = Stream.empty();
     } else if (keys.exact()) {
       indexed = after == null ? onKey(keys) : Stream.empty();
     } else {
-      Query.Doubts doubts = new Query.Doubts(keys, firstRows, DoubtRules.THIRD);
+      Query.Doubts doubts = new Query.Doubts(keys, firstRows);
       Answer found =
           index.doubtsBetween(
               doubts, Place.seriesOf(after), Place.seriesOf(values.next()), frontier, roster);
@@ -106,13 +105,13 @@ final class PageDoubts {
    * Look-alike keys that sort first could fill the list, so the key's own rows are asked for too.
    */
   Stream<KeyDoubt> onKey(Keys key) {
-    Answer first = ask(new Query.Doubts(key, firstRows, DoubtRules.THIRD));
+    Answer first = ask(new Query.Doubts(key, firstRows));
     Stream<KeyDoubt> doubts = KeyDoubt.firstIn(first, key, names).stream();
     if (first.next() == null) {
       return doubts;
     }
     Place beforeOwn = new Place(new Series(key.kind(), key.text(), Op.SET), null);
-    Answer own = ask(new Query.Doubts(key, firstRows.startingAfter(beforeOwn), DoubtRules.THIRD));
+    Answer own = ask(new Query.Doubts(key, firstRows.startingAfter(beforeOwn)));
     return Stream.concat(KeyDoubt.in(own, key, names).stream(), doubts).distinct();
   }
 

@@ -9,7 +9,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Grouping;
 import muster.proof.merge.Keys;
@@ -50,9 +49,7 @@ final class Queries {
         case Question.OverruledOn(String kind, String key) ->
             new Query.Overruled(Keys.one(kind, key), page);
         case Question.DoubtsOn(String kind, String key) ->
-            new Query.Doubts(Keys.one(kind, key), page, DoubtRules.THIRD);
-        case Question.FormerDoubtsOn(String kind, String key) ->
-            new Query.Doubts(Keys.one(kind, key), page, DoubtRules.SECOND);
+            new Query.Doubts(Keys.one(kind, key), page);
         case Question.SheetsOf(String kind, String text, boolean exact) ->
             new Query.Sheets(new Keys(kind, text, exact), page);
         case Question.CountsOn(String kind, String key) ->
@@ -60,14 +57,6 @@ final class Queries {
         case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
         case Question.RequestedOn asked -> requested(asked, names, page);
-        case Question.FormerRequestedOn(Question.RequestedOn asked) -> {
-          if (!proof.roster().presentGrant(names.idOf(asked.unit())).writesAnything()) {
-            throw ApiException.badRequest(
-                asked.unit()
-                    + " has a grant or a quota, which release 0.3 cannot check, so its take might not count. Upgrade it to 0.4.");
-          }
-          yield requested(asked, names, page);
-        }
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
                 Keys.one(kind, key),
