@@ -41,6 +41,8 @@ public final class KeyChecks {
   }
 
   /**
+   * The findings on one page.
+   *
    * @param results the keys of which there is anything to say
    * @param lookAlikes keys that look like the key or prefix that was asked, if nobody wrote that
    */
@@ -71,6 +73,8 @@ public final class KeyChecks {
   }
 
   /**
+   * Checks the keys that the page lists or doubts, and the one that was asked.
+   *
    * @param anyDenied whether to search for keys that would be on the page if denied records counted
    */
   Findings of(Answered page, boolean anyDenied) {
