@@ -2,8 +2,9 @@
 import assert from 'node:assert/strict';
 import { execFileSync, spawn, spawnSync } from 'node:child_process';
 import { once } from 'node:events';
-import { existsSync, lstatSync, mkdirSync, mkdtempSync, readdirSync, rmSync, symlinkSync, writeFileSync } from 'node:fs';
+import { existsSync, lstatSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, realpathSync, rmSync, symlinkSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
+import { dirname } from 'node:path';
 import { after, test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
@@ -34,7 +35,7 @@ const giveAway = (name) => execFileSync('chown', ['-R', `${OWNER}:${OWNER}`, `${
 const serve = async (t, line, ready) => {
   const service = spawn(MUSTER, line.split(' '), { cwd: work, stdio: 'ignore' });
   const ended = once(service, 'exit');
-  const stop = () => (service.kill(), ended);
+  const stop = Object.assign(() => (service.kill(), ended), { pid: service.pid });
   t.after(stop);
   while (!existsSync(`${work}/${ready}`)) {
     assert.equal(service.exitCode, null, line);
@@ -111,4 +112,34 @@ test('init runs again after it could write a key but not the roster', async () =
   assert.match(limited.stderr, /too large/);
 
   await init('half');
+});
+
+test('a hub whose name cannot be looked up yet exits so that its service tries again', async () => {
+  await init('unnamed');
+  writeFileSync(`${work}/no-hosts`, '');
+  const env = { ...process.env, MUSTER_JAVA_OPTIONS: `-Djdk.net.hosts.file=${work}/no-hosts` };
+
+  assert.match(muster(1, 'hub unnamed/hubs/h0 --listen hub0.example.org:7400', { env }), /could not be looked up/);
+  muster(2, 'hub unnamed/hubs/h0 --listen hub0.example.org', { env });
+});
+
+test('a hub does not start where its index could not be kept', async () => {
+  await init('dépôt📦');
+
+  assert.match(muster(2, 'hub dépôt📦/hubs/h0'), /emoji/);
+});
+
+test('a hub loads all its native code from the release, and unpacks none', async (t) => {
+  await init('native');
+  const { pid } = await serve(t, 'hub native/hubs/h0', 'native/hubs/h0/api.json');
+
+  const libraries = new Set(readFileSync(`/proc/${pid}/maps`, 'utf8').match(/\/\S*(Corretto|netty|rocksdb)\S*\.so/g));
+  assert.deepEqual([...libraries].map(dirname), Array(3).fill(realpathSync(`${dirname(MUSTER)}/../lib`)));
+});
+
+test('no JVM uses machine code from the start-up archive', () => {
+  const env = { ...process.env, MUSTER_JAVA_OPTIONS: '-XX:+PrintFlagsFinal' };
+  const flags = muster(0, '--version', { env });
+
+  for (const flag of ['AOTAdapterCaching', 'AOTStubCaching']) assert.match(flags, new RegExp(`${flag} += false`));
 });

@@ -18,6 +18,12 @@ public final class Jvm {
   /** Names the hubs' start-up archive, if the build made one. */
   private static final String ARCHIVE_PROPERTY = "muster.archive";
 
+  private static final List<String> INHERITED_PROPERTIES =
+      List.of(
+          "java.library.path",
+          "java.io.tmpdir",
+          "com.amazon.corretto.crypto.provider.useExternalLib");
+
   private Jvm() {}
 
   /** Runs a main class of this program with a hub's flags. The caller appends its arguments. */
@@ -26,8 +32,12 @@ public final class Jvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options("common"));
     command.addAll(options("hub"));
-    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-    command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
+    for (String name : INHERITED_PROPERTIES) {
+      String value = System.getProperty(name);
+      if (value != null) {
+        command.add("-D" + name + "=" + value);
+      }
+    }
     String archive = System.getProperty(ARCHIVE_PROPERTY);
     if (archive != null) {
       command.add("-XX:AOTCache=" + archive);

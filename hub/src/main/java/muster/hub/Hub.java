@@ -260,6 +260,7 @@ public final class Hub implements AutoCloseable {
 
   /** Returns once the hub serves. */
   public static Hub start(HubFolder folder, HubOptions options, HubParts parts) throws IOException {
+    folder.requireUsablePath();
     NativeLibraries.load();
     NativeTls.install();
     Deque<AutoCloseable> opened = new ArrayDeque<>();

@@ -55,6 +55,17 @@ public record HubFolder(NodeFolder node, HubInfo enrolled) {
     return path().resolve("denials");
   }
 
+  /** RocksDB's native code misspells a character beyond U+FFFF, and would never find the index. */
+  void requireUsablePath() throws BadFolderException {
+    if (index().toString().codePoints().anyMatch(Character::isSupplementaryCodePoint)) {
+      throw new BadFolderException(
+          "The query index cannot be kept in "
+              + path()
+              + ", since that path has an emoji or another character beyond U+FFFF.",
+          "Move the hub's folder, or rename the folder that has that character.");
+    }
+  }
+
   /** The query index. It is derived, and is built again when it is lost. */
   public Path index() {
     return data().resolve("index");

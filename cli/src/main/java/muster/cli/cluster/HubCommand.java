@@ -96,14 +96,19 @@ public final class HubCommand implements Callable<Integer> {
   private static InetSocketAddress address(String option, String text) {
     int colon = text.lastIndexOf(':');
     String port = text.substring(colon + 1);
-    if (colon > 0 && port.matches("\\d{1,5}") && Integer.parseInt(port) <= InitCommand.MAX_PORT) {
-      InetSocketAddress address =
-          new InetSocketAddress(text.substring(0, colon), Integer.parseInt(port));
-      if (!address.isUnresolved()) {
-        return address;
-      }
+    if (colon <= 0 || !port.matches("\\d{1,5}") || Integer.parseInt(port) > InitCommand.MAX_PORT) {
+      throw CommandFailure.badInput(
+          option + " " + text + " is not an address of this machine.",
+          "Write it like 0.0.0.0:7400.");
     }
-    throw CommandFailure.badInput(
-        option + " " + text + " is not an address of this machine.", "Write it like 0.0.0.0:7400.");
+    InetSocketAddress address =
+        new InetSocketAddress(text.substring(0, colon), Integer.parseInt(port));
+    if (address.isUnresolved()) {
+      // Not bad input, since a service must try again: the name service may still be starting.
+      throw CommandFailure.failed(
+          option + " " + text + " has a name that could not be looked up.",
+          "Check the name and the name service, or give the address in digits.");
+    }
+    return address;
   }
 }
