@@ -489,6 +489,14 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     assert.match(await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), /^Complete [^]*B1.* CONTESTED[^]*B2.*open/m);
   });
 
+  test('an answer that only its blobs make too long is not downloaded in part', async (t) => {
+    const blob = Buffer.alloc(600_000).toString('base64');
+    await cluster.save('u1', ...numbered(3, (index) => ({ kind: 'decision', key: `T${index}`, op: 'log', value: 'go', blob })));
+    const page = await search(t, { kind: 'decision' });
+    await page.click('#download');
+    await shows(page, '#download-note.bad', 'too long to prove');
+  });
+
   test('sampling shows its verdict and each stripe', async (t) => {
     const page = await open(t, { sample: 'u1' });
     await shows(page, '#sample-verdict', /stripes sampled|At risk/);

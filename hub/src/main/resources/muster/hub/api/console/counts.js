@@ -15,8 +15,9 @@ export const totalOf = (summary) => `${rows(summary.count)} in all${"sum" in sum
 
 export function cautionsOn({ count: total, contested, in_doubt: inDoubt, unsummed, lacking }) {
   const named = (field) => (field === "@place" ? "place" : `${JSON.stringify(field)} that can be compared`);
+  const troubles = [contested && `${count(contested)} contested`, inDoubt && `${count(inDoubt)} in doubt`].filter(Boolean);
   return [
-    (contested || inDoubt) && `Of ${rows(total)}: ${count(contested)} contested, ${count(inDoubt)} in doubt.`,
+    troubles.length && `Of ${rows(total)}: ${troubles.join(", ")}.`,
     unsummed && `Not in the sum, for lack of a number: ${rows(unsummed)}.`,
     ...Object.entries(lacking).map(([field, number]) => number && `Left out, with no ${named(field)}: ${rows(number)}.`),
   ].filter(Boolean);

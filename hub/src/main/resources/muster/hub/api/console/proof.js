@@ -10,11 +10,11 @@ const PATIENCE_MILLIS = 90_000;
 const MAX_ROWS = 10_000;
 const TOO_LONG = "This list is too long to prove here. Narrow it, or use muster query -o FILE.";
 
-/** The search whose answer is on the page, and whether that has more than one page. */
+/** The question whose answer is on the page. */
 let offered = null;
 
-export function offerProof(question, isLong) {
-  offered = { question, isLong };
+export function offerProof(question) {
+  offered = question;
   byId("proof").hidden = false;
 }
 
@@ -39,17 +39,18 @@ function save(file, name) {
  */
 async function prove({ keys, narrowing }) {
   // A decision's own proof is its blob.
-  const asked = { ...keys, limit: MAX_ROWS, abridged: true, blobs: keys.kind === "decision", format: "file" };
-  const answerAt = (at) => getFile("query", [...Object.entries({ ...asked, ...at }), ...narrowing], PATIENCE_MILLIS);
+  const asked = { ...keys, limit: MAX_ROWS, abridged: true, blobs: keys.kind === "decision" };
+  const answer = (get, how) => get("query", [...Object.entries({ ...asked, ...how }), ...narrowing], PATIENCE_MILLIS);
   const before = await getJson("prove", { fresh_ms: FRESH_MILLIS }, PATIENCE_MILLIS);
   if (!before.evidence) throw new Error(`This hub has no proof to give. ${before.reasons.join(" ")}`);
   const proof = before.evidence.proof_hash;
+  if ((await answer(getJson, { proof, canonical_only: true })).cursor) throw new Error(TOO_LONG);
   if (before.status === "complete") {
-    const file = await answerAt({ proof });
+    const file = await answer(getFile, { proof, format: "file" });
     const after = await getJson("prove", { proof }, PATIENCE_MILLIS);
     if (after.status === "complete") return { file, complete: true };
   }
-  return { file: await answerAt({ proof, max_age_ms: 0 }), complete: false };
+  return { file: await answer(getFile, { proof, format: "file", max_age_ms: 0 }), complete: false };
 }
 
 /** What was said of a download while the hub was in trouble goes once it is complete again. */
@@ -66,12 +67,11 @@ keepPainting(() => {
 byId("download").addEventListener("click", async () => {
   const [note, anyway] = [byId("download-note"), byId("download-anyway")];
   anyway.hidden = true;
-  const { question, isLong } = offered;
-  if (isLong) return say(note, "bad", TOO_LONG);
+  const question = offered;
   say(note, "quiet", "Proving…");
   try {
     const { file, complete } = await prove(question);
-    if (offered?.question !== question) return;
+    if (offered !== question) return;
     if (complete) {
       save(file, "muster.proof");
       say(note, "quiet", "It holds this answer, as this hub alone signs it. Check it with: muster verify muster.proof --trust trust.json");

@@ -43,7 +43,7 @@ function paintAge(age) {
 keepPainting(() => byId("look-up").querySelectorAll(".age").forEach(paintAge));
 
 export function report(item, lead = "from ") {
-  const marks = [item.cancelled ? "CANCELLED: its stock was put back" : item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
+  const marks = [item.cancelled ? "CANCELLED" : item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
   if (item.state && item.op) source.append(" · ", element("b", "", item.op));
   if (item.name) source.append(" · named ", userText(item.name));

@@ -109,7 +109,7 @@ function show(question, { pages, results, groups, places, doubts, denials, findi
   showLines(byId("search-doubts"), doubts);
   const advice = lookAlikes.length ? unwrittenHint(question.keys.key ?? question.keys.prefix, lookAlikes) : hint;
   showLines(byId("search-cautions"), [...(advice ? [advice] : []), ...denials, ...cautions(pages)]);
-  offerProof(question, Boolean(pages[0].cursor));
+  offerProof(question);
 }
 
 async function follow(search) {
