@@ -40,8 +40,10 @@ final class Computer implements ObservationSink {
     this.nowNanos = TimedRun.START_NANOS;
     this.world = setting.beforeStart();
     this.state = world.of(id);
-    double cpuFactor = id.isHub() ? setting.hardware().cpuFactor() : 0;
-    this.processor = new Processor(this, setting.scenario().hubCores(), cpuFactor);
+    this.processor =
+        id.isHub()
+            ? new Processor(this, setting.scenario().hubCores(), setting.hardware().cpuFactor())
+            : new Processor(this, 1, 1);
     this.card = new NetworkCard(this, setting.scenario(), random.split());
     this.memo = id.isHub() ? setting.signatures().observedBy(processor) : setting.signatures();
     card.fit(state.link());

@@ -1,11 +1,13 @@
 package muster.lab.timed;
 
-/** A hub's CPU time for each step. journal/timed-simulator.md says where each figure is from. */
+/** A node's CPU time for each step. journal/timed-simulator.md says where each figure is from. */
 enum Cost {
   /** A thread that was asleep starts to run. */
   WAKE(20_000),
   SIGN(12_000),
   VERIFY(43_000),
+  /** One end of TLS, with its key exchange and certificates. */
+  HANDSHAKE(700_000),
   PACKET_OUT(7_000),
   PACKET_IN(4_000),
   /** The protocol takes one event. */
@@ -18,7 +20,7 @@ enum Cost {
   RECORD_READ(2_000),
   COMMIT(400_000),
   RECORD_COMMITTED(3_000),
-  /** The index, sampling and the garbage collector, which no write or proof waits for. */
+  /** The index, sampling and the garbage collector, which may lag a little. */
   RECORD_UPKEEP(24_000),
   PROOF_BYTE(30),
   /** Encoding a proof for a reader, and sending it. */

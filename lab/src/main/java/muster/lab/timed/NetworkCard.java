@@ -22,6 +22,9 @@ final class NetworkCard {
 
   private static final long MAX_QUEUE_NANOS = 250 * Computer.MILLI;
 
+  /** TCP's timeout, before it has measured a round trip. */
+  private static final long RESEND_NANOS = Computer.SECOND;
+
   /** One way of the link, and what has happened on it. */
   static final class Direction {
     final Cap cap = new Cap();
@@ -120,6 +123,21 @@ final class NetworkCard {
   /** Has something happen at another computer after the link's delay, with no queue or loss. */
   void signal(Computer to, Runnable there) {
     departures.add(new Departure(to, computer.nanos() + delayNanos(link), 0, there));
+  }
+
+  /** The same after so many bytes of TCP have passed both links' queues. */
+  void stream(Computer to, int wireBytes, Runnable there) {
+    passInTheEnd(
+        up, wireBytes, () -> signal(to, () -> to.card.passInTheEnd(to.card.down, wireBytes, there)));
+  }
+
+  private void passInTheEnd(Direction way, int wireBytes, Runnable then) {
+    long passedNanos = way.pass(computer.nanos(), wireBytes);
+    if (passedNanos == EventQueue.NEVER) {
+      computer.at(computer.nanos() + RESEND_NANOS, () -> passInTheEnd(way, wireBytes, then));
+    } else {
+      computer.at(passedNanos, then);
+    }
   }
 
   /** Hands over what has been sent. No computer may be advancing meanwhile. */

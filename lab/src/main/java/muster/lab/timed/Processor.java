@@ -23,7 +23,7 @@ final class Processor implements SignatureMemo.Observer {
   private static final long LEAST_PAUSE_NANOS = 7 * Computer.MILLI;
   private static final long MEAN_EXTRA_PAUSE_NANOS = 10 * Computer.MILLI;
 
-  /** A new JVM interprets. This extra cost fades as its compiler works. */
+  /** A hub's new JVM interprets. This extra cost fades as its compiler works. */
   private static final double COLD_SLOWDOWN = 3;
 
   /** All that the compiler has to do. It follows the code that is run, at some times its cost. */
@@ -107,7 +107,7 @@ final class Processor implements SignatureMemo.Observer {
     this.cores = cores;
     this.factor = factor;
     this.quota = new CpuQuota(computer);
-    this.recentChecks = new int[factor == 0 ? 1 : RECENT_CHECKS];
+    this.recentChecks = new int[computer.id.isHub() ? RECENT_CHECKS : 0];
   }
 
   int cores() {
@@ -123,8 +123,9 @@ final class Processor implements SignatureMemo.Observer {
     workers.clear();
     hotNanos = 0;
     compiledNanos = 0;
-    coldness = 1 + COLD_SLOWDOWN;
-    if (factor > 0) {
+    coldness = 1;
+    if (computer.id.isHub() && factor > 0) {
+      coldness += COLD_SLOWDOWN;
       Worker compiler = newWorker();
       compiler.run(() -> compile(compiler));
     }

@@ -1,5 +1,7 @@
 package muster.lab.timed;
 
+import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.UnitMessage;
 import java.util.List;
 import muster.lab.load.UnitJournal;
 import muster.lab.load.Workload;
@@ -89,6 +91,7 @@ final class UnitSite extends Site<VirtualOutbox> {
   /** The unit from one start to the next. */
   private final class Program {
     final UnitJournal journal = new UnitJournal(index, setting.script(), computer);
+    private final Processor.Worker loop = computer.processor.newWorker();
     final UnitLinks links = new UnitLinks(computer, setting, hubs, this::handle);
     private final Alarm timer = new Alarm(computer, () -> handle(TICK));
     private final Alarm syncer = new Alarm(computer, this::sync);
@@ -147,6 +150,21 @@ final class UnitSite extends Site<VirtualOutbox> {
     }
 
     private void handle(UnitEvent event) {
+      loop.run(() -> {
+        charge(event);
+        act(event);
+      });
+    }
+
+    /** Units share their checks to make a run quick, but each is charged as if it made them all. */
+    private void charge(UnitEvent event) {
+      computer.processor.charge(Cost.EVENT, 1);
+      if (event instanceof UnitEvent.Received(long _, HubMessage.Receipts saved)) {
+        computer.processor.charge(Cost.VERIFY, saved.receipts().size());
+      }
+    }
+
+    private void act(UnitEvent event) {
       if (event instanceof UnitEvent.Received(long _, AttachmentMessage message)) {
         uploads.receive(message);
         return;
@@ -159,6 +177,11 @@ final class UnitSite extends Site<VirtualOutbox> {
             timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);
           }
           case UnitEffect.StoreRoster _ -> {} // No scenario changes the roster.
+          case UnitEffect.Send(long _, UnitMessage.Append append) -> {
+            computer.processor.charge(Cost.SIGN, 1);
+            computer.processor.charge(Cost.RECORD_HASHED, append.run().records().size());
+            links.carryOut(effect);
+          }
           default -> links.carryOut(effect);
         }
       }

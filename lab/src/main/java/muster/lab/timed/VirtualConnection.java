@@ -13,15 +13,16 @@ import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a connection, and its real circuit. The handshake and the pings are only waits.
+ * One end of a connection, and its real circuit. The handshake takes CPU and link time, and pings take neither.
  * Packets that a real node would send inside TLS, before its datagrams are proved, go as datagrams
  * too.
  */
 final class VirtualConnection {
+  static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
+
   private static final int HANDSHAKE_BYTES = 1_400;
   private static final int MAX_DATAGRAM_BYTES = 1_472;
   private static final int TAG_BYTES = 16;
-  private static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
 
   /** Takes the room of the real cipher's tag, and none of its time. */
   private record Unencrypted(int circuitId) implements Protection {
@@ -149,13 +150,12 @@ final class VirtualConnection {
       computer.later(computer.nanos() + Computer.SECOND, this::call);
       return;
     }
-    computer.card.signal(
+    computer.card.stream(
         peer,
+        HANDSHAKE_BYTES,
         () -> {
           if (peer.card.socket() instanceof VirtualPort theirs) {
-            peer.later(
-                peer.nanos(),
-                () -> new VirtualConnection(theirs, computer, false, id).answer(this));
+            theirs.handshakes.add(() -> new VirtualConnection(theirs, computer, false, id).answer(this));
           } else {
             peer.card.signal(computer, this::reset);
           }
@@ -164,13 +164,11 @@ final class VirtualConnection {
 
   private void answer(VirtualConnection caller) {
     other = caller;
-    computer.card.up.bytes += HANDSHAKE_BYTES;
-    computer.card.down.bytes += HANDSHAKE_BYTES;
     if (!port.owner.admits(this)) {
       close();
       return;
     }
-    computer.card.signal(peer, () -> peer.later(peer.nanos(), () -> caller.answered(this)));
+    computer.card.stream(peer, HANDSHAKE_BYTES, () -> peer.later(peer.nanos(), () -> caller.answered(this)));
     open();
   }
 
@@ -179,6 +177,7 @@ final class VirtualConnection {
     if (closed) {
       computer.card.signal(peer, answerer::reset);
     } else if (port.owner.admits(this)) {
+      port.handshakes.add(() -> {});
       open();
     } else {
       lose();

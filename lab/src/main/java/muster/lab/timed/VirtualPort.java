@@ -35,6 +35,7 @@ final class VirtualPort implements NetworkCard.Socket {
 
   final Computer computer;
   final Owner owner;
+  final HandshakeQueue handshakes;
   final Map<Integer, VirtualConnection> conduits = new LinkedHashMap<>();
 
   /** The bytes of messages that have been received, and that the node has yet to take. */
@@ -52,6 +53,7 @@ final class VirtualPort implements NetworkCard.Socket {
     this.computer = computer;
     this.owner = owner;
     this.thread = computer.processor.newWorker();
+    this.handshakes = new HandshakeQueue(computer);
     this.alarm = new Alarm(computer, this::startRound);
     computer.card.bind(this);
   }

@@ -38,6 +38,11 @@ final class VirtualReplica implements Replica {
 
   private static final int RECORD_FRAME_BYTES = 40;
 
+  /** Commits wait while the index and the collector are further behind, so that work is not free. */
+  private static final int MAX_UPKEEP_RECORDS = 20_000;
+
+  private static final int UPKEEP_SLICE_RECORDS = 200;
+
   /** Far more than a log gathers between two checks. */
   private static final int MAX_SEALS = 64;
 
@@ -93,6 +98,7 @@ final class VirtualReplica implements Replica {
   private long batchBytes;
   private long batchRecords;
   private long unsyncedBytes;
+  private long upkeepRecords;
   private long turnNanos = TimedRun.START_NANOS;
   private boolean committing;
   private boolean writable = true;
@@ -270,7 +276,7 @@ final class VirtualReplica implements Replica {
   }
 
   private void commitAt(long nanos) {
-    if (!committing && !batch.isEmpty()) {
+    if (!committing && !batch.isEmpty() && upkeepRecords <= MAX_UPKEEP_RECORDS) {
       committing = true;
       computer.later(nanos, () -> committer.run(this::commit));
     }
@@ -309,8 +315,19 @@ final class VirtualReplica implements Replica {
     unsyncedBytes -= bytes;
     events.accept(new Event.Synced(disk.mark));
     computer.processor.discard(records);
-    upkeep.run(() -> computer.processor.charge(Cost.RECORD_UPKEEP, records));
+    upkeepRecords += records;
+    upkeep.run(this::keepUp);
     committing = false;
+    commitAt(turnNanos);
+  }
+
+  private void keepUp() {
+    long records = Math.min(upkeepRecords, UPKEEP_SLICE_RECORDS);
+    computer.processor.charge(Cost.RECORD_UPKEEP, records);
+    upkeepRecords -= records;
+    if (upkeepRecords > 0) {
+      upkeep.run(this::keepUp);
+    }
     commitAt(turnNanos);
   }
 }

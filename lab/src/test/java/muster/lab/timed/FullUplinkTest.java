@@ -119,9 +119,6 @@ class FullUplinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/thin-peer-downlinks-stop-saving.md",
-      withExceptions = AssertionError.class)
   void andThroughThoseDownlinksAfterACut() throws IOException {
     assertSavesThroughThinDownlinks(
         """
