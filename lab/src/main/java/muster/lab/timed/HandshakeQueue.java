@@ -2,7 +2,9 @@ package muster.lab.timed;
 
 import java.util.ArrayDeque;
 
-/** The one thread that does a node's handshakes. As a real hub's does, it takes the newest first. */
+/**
+ * The one thread that does a node's handshakes. As a real hub's does, it takes the newest first.
+ */
 final class HandshakeQueue {
   private record Waiting(long sinceNanos, Runnable then) {}
 

@@ -128,7 +128,9 @@ final class NetworkCard {
   /** The same after so many bytes of TCP have passed both links' queues. */
   void stream(Computer to, int wireBytes, Runnable there) {
     passInTheEnd(
-        up, wireBytes, () -> signal(to, () -> to.card.passInTheEnd(to.card.down, wireBytes, there)));
+        up,
+        wireBytes,
+        () -> signal(to, () -> to.card.passInTheEnd(to.card.down, wireBytes, there)));
   }
 
   private void passInTheEnd(Direction way, int wireBytes, Runnable then) {

@@ -1,7 +1,5 @@
 package muster.lab.timed;
 
-import muster.protocol.wire.HubMessage;
-import muster.protocol.wire.UnitMessage;
 import java.util.List;
 import muster.lab.load.UnitJournal;
 import muster.lab.load.Workload;
@@ -12,6 +10,8 @@ import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.UnitMessage;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,9 +13,9 @@ import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a connection, and its real circuit. The handshake takes CPU and link time, and pings take neither.
- * Packets that a real node would send inside TLS, before its datagrams are proved, go as datagrams
- * too.
+ * One end of a connection, and its real circuit. The handshake takes CPU and link time, and pings
+ * take neither. Packets that a real node would send inside TLS, before its datagrams are proved, go
+ * as datagrams too.
  */
 final class VirtualConnection {
   static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
@@ -155,7 +155,8 @@ final class VirtualConnection {
         HANDSHAKE_BYTES,
         () -> {
           if (peer.card.socket() instanceof VirtualPort theirs) {
-            theirs.handshakes.add(() -> new VirtualConnection(theirs, computer, false, id).answer(this));
+            theirs.handshakes.add(
+                () -> new VirtualConnection(theirs, computer, false, id).answer(this));
           } else {
             peer.card.signal(computer, this::reset);
           }
@@ -168,7 +169,8 @@ final class VirtualConnection {
       close();
       return;
     }
-    computer.card.stream(peer, HANDSHAKE_BYTES, () -> peer.later(peer.nanos(), () -> caller.answered(this)));
+    computer.card.stream(
+        peer, HANDSHAKE_BYTES, () -> peer.later(peer.nanos(), () -> caller.answered(this)));
     open();
   }
 

@@ -38,7 +38,9 @@ final class VirtualReplica implements Replica {
 
   private static final int RECORD_FRAME_BYTES = 40;
 
-  /** Commits wait while the index and the collector are further behind, so that work is not free. */
+  /**
+   * Commits wait while the index and the collector are further behind, so that work is not free.
+   */
   private static final int MAX_UPKEEP_RECORDS = 20_000;
 
   private static final int UPKEEP_SLICE_RECORDS = 200;

@@ -61,7 +61,8 @@ final class FairShareCheck {
       int idealMillis = ideal.doneMillis(unit, record);
       if (idealMillis - dueMillis >= FluidSchedule.BEHIND_MILLIS
           || recentBytes > period.fairShare(unit) * STEADY_MILLIS / 1e3) {
-        steadyFromMillis = idealMillis + STEADY_MILLIS;
+        // As elsewhere, its own backlog may take twice the ideal.
+        steadyFromMillis = Math.max(steadyFromMillis, 2L * idealMillis - dueMillis + STEADY_MILLIS);
       }
       double limitMillis = WaitLimits.withinFairShare(period, unit, bytes);
       if (dueMillis >= steadyFromMillis

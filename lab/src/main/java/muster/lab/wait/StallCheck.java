@@ -23,10 +23,12 @@ final class StallCheck {
       long savedMillis = run.savedMillis(unit, record);
       double bytes = records.wireBytes(record);
       for (Spans.Span gap : run.savable().get(unit).within(fromMillis, savedMillis)) {
-        double limitMillis =
-            run.periods()
-                .highest(gap.fromMillis(), gap.toMillis(), it -> WaitLimits.stall(it, unit, bytes));
-        worst.note(gap.millis(), limitMillis, gap.fromMillis(), unit);
+        // The first part of a gap may have had a wider limit, which does not excuse the rest.
+        for (long at = gap.fromMillis(); at < gap.toMillis(); at = run.periods().at(at).toMillis) {
+          double limitMillis =
+              run.periods().highest(at, gap.toMillis(), it -> WaitLimits.stall(it, unit, bytes));
+          worst.note((double) (gap.toMillis() - at), limitMillis, at, unit);
+        }
       }
       lastSaveMillis = Math.max(lastSaveMillis, savedMillis);
     }

@@ -56,6 +56,7 @@ class HistoryFileTest {
           new Read(Purpose.AUTHOR, 2, new Read.Log(1, 6), 70, 70, 9, new Read.Rejected("no")),
           new Read(Purpose.FINAL, 2, new Read.Nothing(), 70, 70, 9, new Read.Failed("é")),
           new Read(Purpose.COMPARE, 2, new Read.Nothing(), 70, 70, 9, new Read.Unproved()),
+          new Observation.Started(100, 2, 1.5, 0.25, 3, 2e8),
           new Observation.Usage(100, 2, 1, 2, 3),
           new Observation.Metered(100, 2, Map.of("live_bytes", 7L, "up_queue_ms", 0L)),
           new Observation.MachineUse(

@@ -74,6 +74,9 @@ class ScenarioFileTest {
           'events': [{'at_s': 1, 'do': 'melt'}] | events[0].do: must be one of kill,
           'events': [{'at_s': 1, 'do': 'destroy', 'on': 'h1', 'for_s': 1}] | for_s: is not a field
           'events': [{'at_s': 1, 'do': 'kill', 'on': 'h1', 'times': 2}] | every_s: is missing
+          'events': [{'at_s': 1, 'do': 'slow', 'on': 'h1'}] | needs cores, sync_ms or both
+          'events': [{'at_s': 1, 'do': 'slow', 'on': 'u1', 'cores': 1}] | must be a set of hubs
+          'events': [{'at_s': 1, 'do': 'slow', 'on': 'h1', 'cores': 0}] | cores: must be a number
           'events': [{'at_s': 1, 'do': 'silent', 'on': 'h1'}] | must be a set of units
           'events': [{'at_s': 1, 'do': 'lie', 'on': 'h1', 'mode': 'omit'}] | units: is missing
           'events': [{'at_s': 1, 'do': 'restart', 'on': 'h1', 'disk': 2}] | no later than at_s

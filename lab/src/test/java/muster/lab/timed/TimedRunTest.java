@@ -57,6 +57,20 @@ class TimedRunTest {
   }
 
   @Test
+  void oneHubKeepsToTheCoresThatItIsLeftAndTheOthersHaveSlowSyncs() throws IOException {
+    ObjectNode scenario = light().put("reach", 1);
+    ArrayNode events = scenario.putArray("events");
+    events.addObject().put("at_s", 0).put("do", "slow").put("on", "h7").put("cores", 0.02);
+    events.addObject().put("at_s", 0).put("do", "slow").put("on", "h0-6").put("sync_ms", 300);
+
+    RunReport report = Plays.play(scenario, Hardware.MEASURED, 1, out);
+
+    assertThat(figure("cpu_us", "2,h7,")).isBetween(15_000L, 25_000L);
+    assertThat(figure("cpu_us", "2,h6,")).isGreaterThan(50_000);
+    assertThat(report.ackMs().p50()).isGreaterThan(400);
+  }
+
+  @Test
   void noMoreCrossesABottleneckThanItsSizeAllows() throws IOException {
     ObjectNode scenario = light();
     ObjectNode bottleneck = scenario.putArray("bottlenecks").addObject().put("mbit", 0.4);
@@ -64,10 +78,7 @@ class TimedRunTest {
 
     Plays.play(scenario, Hardware.MEASURED, 1, out);
 
-    List<String> rows = Files.readAllLines(out.resolve("trace.csv"));
-    int column = List.of(rows.getFirst().split(",", -1)).indexOf("down_bytes");
-    String row = rows.stream().filter(it -> it.startsWith("2,h7,")).findFirst().orElseThrow();
-    assertThat(Long.parseLong(row.split(",", -1)[column])).isBetween(30_000L, 55_000L);
+    assertThat(figure("down_bytes", "2,h7,")).isBetween(30_000L, 55_000L);
   }
 
   @Test
@@ -86,6 +97,13 @@ class TimedRunTest {
 
     assertThat(report.hubLinks().get("h0").get("stored_record_bytes"))
         .isBetween(10_000_000L, 40_000_000L);
+  }
+
+  private long figure(String name, String secondAndHub) throws IOException {
+    List<String> rows = Files.readAllLines(out.resolve("trace.csv"));
+    int column = List.of(rows.getFirst().split(",", -1)).indexOf(name);
+    String row = rows.stream().filter(it -> it.startsWith(secondAndHub)).findFirst().orElseThrow();
+    return Long.parseLong(row.split(",", -1)[column]);
   }
 
   /** Three seconds of 100 records a second, on the links of the small peak. */
