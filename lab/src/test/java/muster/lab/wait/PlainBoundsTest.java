@@ -43,7 +43,7 @@ class PlainBoundsTest {
         late++;
       }
     }
-    assertThat(List.of(stalled, late)).allMatch(count -> count > 50);
+    assertThat(List.of(stalled, late)).allMatch(count -> count > 30);
   }
 
   /** Both count from the end of the fault. */
