@@ -9,9 +9,13 @@ import java.util.Random;
 import java.util.function.Consumer;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
+import muster.client.sheet.ImportRefusedException;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.Imported;
 import muster.client.sheet.Importer;
 import muster.client.sheet.ImportingUnit;
 import muster.client.sheet.SavedRecords;
+import muster.client.sheet.TableFile;
 import muster.client.unit.UnitFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -37,6 +41,19 @@ public final class MemoryImports {
         () -> Instant.ofEpochMilli(unit.nowMillis()),
         random,
         new Importer.Listener() {});
+  }
+
+  /** Imports a file, and accepts whatever is listed. */
+  public static Imported runAccepting(Importer importer, ImportRequest request, TableFile file)
+      throws IOException {
+    try {
+      return importer.run(request, file);
+    } catch (ImportRefusedException e) {
+      if (e.acceptCode() == null) {
+        throw e;
+      }
+      return importer.run(request.accept(e.acceptCode()), file);
+    }
   }
 
   private record Importing(MemoryUnit unit) implements ImportingUnit {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -89,7 +90,12 @@ public final class ImportCommand implements Callable<Integer> {
       output.result(ImportReport.of(imported, sent), summary(imported, sent));
       return sent == null ? Exit.DONE : sent.warnUnlessSaved(output);
     } catch (ImportRefusedException e) {
-      throw CommandFailure.badInput(plainLines(e.reason()), plainLines(e.wayOut()));
+      // A list of changes is one error.
+      String[] reason =
+          e.acceptCode() == null ? new String[] {e.reason()} : e.reason().split("\n", 2);
+      throw CommandFailure.badInput(
+          plainLines(reason[0]),
+          plainLines(reason.length == 1 ? e.wayOut() : reason[1] + "\n" + e.wayOut()));
     }
   }
 
@@ -103,6 +109,13 @@ public final class ImportCommand implements Callable<Integer> {
           @Override
           public void counted(long rows) {
             progress.accept(rows);
+          }
+
+          @Override
+          public void assumedZone(ZoneId zone) {
+            output.progress(
+                "warning: times that name no zone are read as %s, this computer's. Give --zone."
+                    .formatted(zone));
           }
 
           @Override
@@ -130,10 +143,10 @@ public final class ImportCommand implements Callable<Integer> {
       ImportFlags flags, Importer importer, Submitter submitter, @Nullable TableFile table)
       throws IOException {
     try {
-      return flags.runOn(importer, submitter.folder(), table);
+      return flags.runOn(importer, submitter.folder(), table, ZoneId.systemDefault());
     } catch (DiskRefusedException _) {
       submitter.makeRoom();
-      return flags.runOn(importer, submitter.folder(), table);
+      return flags.runOn(importer, submitter.folder(), table, ZoneId.systemDefault());
     }
   }
 

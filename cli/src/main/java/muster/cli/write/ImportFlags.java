@@ -83,7 +83,8 @@ final class ImportFlags {
 
   @Option(
       names = "--zone",
-      description = "The zone of times that name none, such as Asia/Kathmandu (default: UTC).")
+      description =
+          "The zone of times that name none, such as Asia/Kathmandu  or UTC (default: this computer's, which may need --accept).")
   private @Nullable ZoneId zone;
 
   @Option(
@@ -118,7 +119,7 @@ final class ImportFlags {
       names = "--older",
       paramLabel = "skip|keep",
       description =
-          "Under set or count, what to do with rows that are older than a report of this unit (default: refuse them).")
+          "Under set or count, leave out the rows that a later report has overtaken, or say that every row is true now (default: list them).")
   private @Nullable Treatment older;
 
   @Option(
@@ -139,8 +140,14 @@ final class ImportFlags {
   private boolean multiline;
 
   @Option(
+      names = "--accept",
+      paramLabel = "CODE",
+      description = "Make exactly the changes that were listed with this code.")
+  private @Nullable String accept;
+
+  @Option(
       names = "--new-version",
-      description = "The file should count, although the sheet has had these rows before.")
+      description = "Write a version, although the sheet has or has had these rows.")
   private boolean newVersion;
 
   @Option(
@@ -164,7 +171,8 @@ final class ImportFlags {
   private boolean dryRun;
 
   /** Imports the file or takes it back, as the options say. */
-  Imported runOn(Importer importer, UnitFolder unit, @Nullable TableFile file) throws IOException {
+  Imported runOn(Importer importer, UnitFolder unit, @Nullable TableFile file, ZoneId localZone)
+      throws IOException {
     ImportRequest request =
         new ImportRequest(kind)
             .op(op)
@@ -175,6 +183,7 @@ final class ImportFlags {
             .nameBy(unquoted(nameBy))
             .dateFormat(dateFormat)
             .zone(zone)
+            .localZone(localZone)
             .thousands(thousands)
             .skipBlank(skipBlank)
             .totals(totals)
@@ -188,6 +197,7 @@ final class ImportFlags {
             .newVersion(newVersion)
             .replaces(replaces)
             .separate(separate)
+            .accept(accept)
             .dryRun(dryRun);
     if (undo) {
       return importer.undo(request, file);

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import muster.cli.write.DispatchRoutes.Saving;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.ScratchFiles;
 import muster.client.sheet.HubRecords;
+import muster.client.sheet.ImportRefusedException;
 import muster.client.sheet.Imported;
 import muster.client.sheet.Importer;
 import muster.client.sheet.ImportingUnit;
@@ -64,6 +67,9 @@ final class ImportRoute {
     String name = last(parameters, "file");
     HubRecords hub =
         isOn(parameters, "hub") ? new HubRecords(dispatch.openHub(), unit.roster()) : null;
+    MalformedException.require(
+        saved == null || Times.offsetIn(saved) != null,
+        "saved needs a zone, as in 2027-01-05T14:30:00Z");
     long savedMillis = saved == null ? System.currentTimeMillis() : Times.ISO_UTC.millis(saved);
     Imported imported;
     Path upload = Files.createTempFile(unit.folder().path(), UPLOAD, "");
@@ -82,7 +88,20 @@ final class ImportRoute {
           "separate needs file, so that a retry counts once");
       imported =
           flags.runOn(
-              new Importer(ImportingUnit.of(unit), hub), unit.folder(), bytes == 0 ? null : file);
+              new Importer(ImportingUnit.of(unit), hub),
+              unit.folder(),
+              bytes == 0 ? null : file,
+              ZoneOffset.UTC);
+    } catch (ImportRefusedException e) {
+      if (e.acceptCode() == null) {
+        throw e;
+      }
+      return new JsonReply(
+          HTTP_CONFLICT,
+          ApiJson.MAPPER
+              .createObjectNode()
+              .put("error", e.reason() + "\n" + e.wayOut())
+              .put("accept", e.acceptCode()));
     } finally {
       Files.delete(upload);
     }

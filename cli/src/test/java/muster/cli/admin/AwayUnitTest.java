@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.cli.cluster.ByteSearch;
+import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Dispatcher;
@@ -542,11 +543,11 @@ class AwayUnitTest extends OnAFreshCluster {
       if (version.equals(queued)) {
         protect("--erasable");
         site.stop("h0", "h1", "h2");
-        importFrom(outside, how + "0s").exitedWith(3);
+        RunningCluster.accepting(importing(outside, how + "0s")).exitedWith(3);
         site.start("h0", "h1", "h2");
         muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
       } else {
-        importFrom(outside, how + "60s").exitedWith(0);
+        RunningCluster.accepting(importing(outside, how + "60s")).exitedWith(0);
       }
       if (version.equals("first")) {
         String bob = query().json().at("/results/0").findPath("record_id").asText();
@@ -573,7 +574,7 @@ class AwayUnitTest extends OnAFreshCluster {
     muster("export", site.dir("u0"), "-o", outside.resolve("stick")).exitedWith(0);
     muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
     Files.writeString(outside.resolve("ward.csv"), "case,name\nC-1,Bob\nC-2,Ann");
-    importFrom(outside, how).exitedWith(3);
+    RunningCluster.accepting(importing(outside, how)).exitedWith(3);
 
     assertThat(
             log().stream().filter(row -> row.key().equals("C-1")).map(row -> row.details().name()))
@@ -814,11 +815,14 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   private Ran importFrom(Path folder, String options) {
-    return muster(
-        Stream.concat(
-                Stream.of("import", site.dir("u0"), folder.resolve("ward.csv")),
-                Stream.of(("--kind=casualty --key=case " + options).split(" ")))
-            .toArray());
+    return muster(importing(folder, options));
+  }
+
+  private Object[] importing(Path folder, String options) {
+    return Stream.concat(
+            Stream.of("import", site.dir("u0"), folder.resolve("ward.csv")),
+            Stream.of(("--kind=casualty --key=case " + options).split(" ")))
+        .toArray();
   }
 
   private List<FieldRecord> log() throws IOException {

@@ -17,6 +17,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.cluster.ByteSearch;
+import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.input.RecordJson;
 import muster.client.read.HubClient;
@@ -374,7 +375,7 @@ class SealedKindsTest extends OnAFreshCluster {
         List.of(
             "case,ward,name\nC-1,4,%1$s\nC-2,4,%1$s\n".formatted(NAME),
             "case,ward\nC-1,4\nC-2,4\n")) {
-      muster(
+      RunningCluster.accepting(
               "import",
               site.dir("u0"),
               Files.writeString(sheet, rows),

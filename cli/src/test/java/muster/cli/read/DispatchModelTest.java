@@ -149,7 +149,10 @@ class DispatchModelTest {
             hub(),
             "--wait=60s");
     for (int each : List.of(unit, other)) {
-      run(each, "import", flags).exitedWith(0);
+      RunningCluster.accepting(
+              Stream.concat(Stream.of("import", cluster.folder.unit(each)), flags.stream())
+                  .toArray())
+          .exitedWith(0);
     }
     water += amount;
     decide(unit, "D" + serial++, "--take=supply:water=" + Math.max(1, water + 1)).exitedWith(1);

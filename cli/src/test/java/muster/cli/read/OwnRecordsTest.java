@@ -262,6 +262,7 @@ class OwnRecordsTest {
               "--key=k",
               "--value=v",
               "--time=t",
+              "--zone=UTC",
               older)
           .exitedWith(older.equals("--json") ? 2 : 0);
     }

@@ -95,6 +95,17 @@ public final class RunningCluster implements AutoCloseable {
     return new Ran(exitCode, out.toString(), err.toString());
   }
 
+  /** Runs an import, and again with {@code --accept} if it lists changes. */
+  public static Ran accepting(Object... arguments) {
+    Ran first = muster(arguments);
+    int option = first.err().lastIndexOf("--accept ");
+    String code =
+        option < 0 ? "" : first.err().substring(option).replaceAll("(?s)--accept (\\w+).*", "$1");
+    return first.exitCode() != 2 || code.isEmpty()
+        ? first
+        : muster(Stream.concat(Stream.of(arguments), Stream.of("--accept=" + code)).toArray());
+  }
+
   /** A command that writes what it has read would give a busy hub only five seconds. */
   private static String[] patient(List<String> words) {
     List<String> names = words.stream().map(word -> word.replaceFirst("=.*", "")).toList();

@@ -97,7 +97,13 @@ class ImportTest {
   void anotherUnitReplacesAndUndoesASheetThatAHubShowsIt() throws IOException {
     String hub = " --hub " + cluster.folder.hub(0);
     run(0, "ledger", csv("depot,n\nA,40\n"), ADD + " --sheet s").exitedWith(0);
-    run(1, "ledger", csv("depot,n\nA,50\n"), ADD + " --sheet s" + hub).exitedWith(0);
+    Path edited = csv("depot,n\nA,50\n");
+    String listed = run(1, "ledger", edited, ADD + " --sheet s" + hub).exitedWith(2).err();
+    assertThat(listed)
+        .contains("\n  It drops \"A\" 40 (by u0, ", "add up to 40 now, and would add up to 50");
+    assertThat(values("ledger")).isEqualTo("A=40");
+    String code = listed.replaceAll("(?s).*--accept (\\w+).*", "$1");
+    run(1, "ledger", edited, ADD + " --sheet s --accept " + code + hub).exitedWith(0);
     assertThat(values("ledger")).isEqualTo("A=50");
     muster(
             "import",
@@ -213,6 +219,15 @@ class ImportTest {
       assertThat(post(http, target + "s&totals=maybe", "")).contains("400 ", "maybe");
       assertThat(post(http, target + "t&name_by=w", "depot,n,w\nB,5,W1\n")).contains("200 ");
       assertThat(values("app")).isEqualTo("A=40 B=5");
+
+      String listed = post(http, target + "s", "depot,n\nA,41\n");
+      assertThat(listed).contains("409 ", "It drops");
+      String accept = "s&accept=" + listed.replaceAll("(?s).*\"accept\":\"(\\w+)\".*", "$1");
+      assertThat(post(http, target + accept, "depot,n\nA,42\n")).contains("409 ", "have changed");
+      assertThat(post(http, target + accept, "depot,n\nA,41\n")).contains("200 ");
+      assertThat(values("app")).isEqualTo("A=41 B=5");
+      assertThat(post(http, target + "s&saved=2027-01-05T14:30", ""))
+          .contains("400 ", "needs a zone");
 
       assertThat(post(http, target + "s&undo=true&hub=true", "")).contains("200 ", "\"replaced\"");
       assertThat(values("app")).isEqualTo("A=0 B=5");

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -47,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckedRows implements Closeable {
   private static final int MAX_PROBLEMS = 10;
   private static final int PREVIEW_ROWS = 3;
-  private static final int SOME_ROWS = 16;
+  static final int SOME_ROWS = 16;
   static final int SAMPLE_FINGERPRINTS = 256;
 
   /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
@@ -68,12 +70,13 @@ final class CheckedRows implements Closeable {
   private final MinHashSample someRows = new MinHashSample(SOME_ROWS);
 
   private final MinHashSample sample = new MinHashSample(SAMPLE_FINGERPRINTS);
-  private final MinHashSample oldSample = new MinHashSample(OldImportWriter.OLD_FINGERPRINTS);
+
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private Set<Label> leftOut = Set.of();
   private String rowNoun = "";
-  private boolean takesOldSample;
+
   private @Nullable Encrypter hiding;
+  private int noOtherCells = RowPlace.NO_OTHER_CELLS;
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
   private Hash rowHashes = Hash.ZERO;
@@ -154,7 +157,7 @@ final class CheckedRows implements Closeable {
           action.accept(row);
         }
       } else if (op == Op.SET || op == Op.COUNT || seed.isEmpty()) {
-        action.accept(row);
+        action.accept(toStore(row));
       } else if (hiding != null && hidesValues()) {
         if (last == null
             || !last.key().equals(row.key())
@@ -178,7 +181,7 @@ final class CheckedRows implements Closeable {
                     row.namedByHash(byShortTag).name());
         action.accept(kept == null ? row.namedByHash(place) : row.named(kept));
       } else {
-        action.accept(plainlyNamed(row, seed, ordinal[0]));
+        action.accept(plainlyNamed(toStore(row), seed, ordinal[0]));
       }
     });
   }
@@ -188,9 +191,9 @@ final class CheckedRows implements Closeable {
         new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal));
   }
 
-  /** The same, with no names but those from a column, and with places that may be stored. */
+  /** The same, with no names but those from a column. */
   void forEach(Consumer<TableRow> action) {
-    forEachNamed("", null, row -> action.accept(row.withOtherCells(cells -> (int) toStore(cells))));
+    forEachNamed("", null, action);
   }
 
   void forEachKey(Consumer<String> action) {
@@ -226,6 +229,7 @@ final class CheckedRows implements Closeable {
         times.getCount(),
         times.getCount(),
         "",
+        null,
         null,
         null);
   }
@@ -275,13 +279,11 @@ final class CheckedRows implements Closeable {
         || its.equals(versionOfSaving(other.about()));
   }
 
-  /** Whether a version has just these of the rows, which have no names from a column. */
+  /** Whether a version has just these of the rows. */
   boolean isVersionOf(Hash version, Stream<TableRow> some) {
     return sameButForFirstWord(
         version,
-        versionOf(
-            some.map(row -> hashOf(row.named(""), row.value()))
-                .reduce(Hash.ZERO, Fingerprint::sum)));
+        versionOf(some.map(row -> hashOf(row, row.value())).reduce(Hash.ZERO, Fingerprint::sum)));
   }
 
   /**
@@ -314,6 +316,12 @@ final class CheckedRows implements Closeable {
   /** For a protected kind: keys every hash of cells, since a plain one would confirm a guess. */
   void hideCells(SigningKey writer) {
     hiding = new Encrypter(writer);
+    noOtherCells = (int) toStore(RowPlace.NO_OTHER_CELLS);
+  }
+
+  /** The hash of the other cells of a row that has only a key and an amount. */
+  int noOtherCells() {
+    return noOtherCells;
   }
 
   boolean hidesCells() {
@@ -329,17 +337,12 @@ final class CheckedRows implements Closeable {
     return hiding == null ? hashOfCells : RowHashes.keyed(hashOfCells, hiding);
   }
 
+  private TableRow toStore(TableRow row) {
+    return hiding == null ? row : row.withOtherCells(cells -> (int) toStore(cells));
+  }
+
   private String toStore(String digits) {
     return HexFormat.of().toHexDigits(toStore(HexFormat.fromHexDigitsToLong(digits)));
-  }
-
-  /** Has {@link #read} also take the fingerprints by which 0.3 knows a file. */
-  void takeOldSample() {
-    takesOldSample = true;
-  }
-
-  List<Integer> oldSample() {
-    return oldSample.hashes().stream().map(Long::intValue).toList();
   }
 
   /** A hash of its key and value, whose low half may be in the sample. */
@@ -352,6 +355,21 @@ final class CheckedRows implements Closeable {
     return file.undated() && description().reportsAsSaved();
   }
 
+  /** Whether some time was read in the computer's zone, for lack of any other. */
+  boolean hasLocalTimes() {
+    return mapping.latestLocalMillis() != Long.MIN_VALUE;
+  }
+
+  /**
+   * Whether a person must confirm that reading. A computer on UTC says nothing of where it is, and
+   * the last day's rows are those that a wrong zone would move past a count or a report.
+   */
+  boolean needsZone() {
+    return hasLocalTimes()
+        && (request.localZone.normalized().equals(ZoneOffset.UTC)
+            || mapping.latestLocalMillis() > untimedMillis - Duration.ofDays(1).toMillis());
+  }
+
   String path() {
     return file.path();
   }
@@ -359,6 +377,11 @@ final class CheckedRows implements Closeable {
   /** How a message names a row. */
   String at(TableRow row) {
     return rowNoun + " " + row.number();
+  }
+
+  /** The same at the start of a sentence. */
+  String listed(TableRow row) {
+    return Character.toUpperCase(rowNoun.charAt(0)) + at(row).substring(1);
   }
 
   long timeOf(TableRow row) {
@@ -458,14 +481,15 @@ final class CheckedRows implements Closeable {
     prints.merge(label, print, Fingerprint::with);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
     RowPlace place =
-        op == Op.ADD && request.time == null && name.isEmpty()
-            ? RowPlace.of(row, Objects.requireNonNull(request.value), keyParts)
+        op == Op.ADD && name.isEmpty()
+            ? RowPlace.of(
+                row,
+                Objects.requireNonNull(request.value),
+                mapping.keyAndTime(row),
+                request.time == null)
             : null;
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
-    if (takesOldSample && op == Op.ADD && label == Label.NONE && !value.equals("0")) {
-      oldSample.add(OldRowFingerprint.of(record, row.texts()).w0());
-    }
   }
 
   private void judgeTotals() {
@@ -543,7 +567,7 @@ final class CheckedRows implements Closeable {
           one,
           other,
           "the name \"" + one.name() + "\" is repeated from",
-          " with the same key; add a column to --name-by");
+          " with the same key; add them up in one row, or give the later one a name of its own");
     }
     if (op == Op.COUNT) {
       return clash(

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param renamedTo for the undo that a renaming leaves, the id of the import under the new name.
  *     The seed has gone there too.
  * @param skipped some or all of the reports that were left out, if there are any
+ * @param absent null unless it has adds with no times, and is of release 0.5 or later
  */
 record Description(
     @Nullable Op op,
@@ -45,7 +46,8 @@ record Description(
     long written,
     String seed,
     @Nullable String renamedTo,
-    @Nullable List<SkippedRow> skipped) {
+    @Nullable List<SkippedRow> skipped,
+    @Nullable Absences absent) {
   static final Description UNDO = ofRows(null, "", false, 0, 0, 0);
 
   Description {
@@ -78,12 +80,13 @@ record Description(
         rows,
         "",
         null,
+        null,
         null);
   }
 
   static Description ofRenaming(String seed, String successor) {
     return new Description(
-        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null);
+        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null, null);
   }
 
   /** Any program may have written the record. */
@@ -100,7 +103,8 @@ record Description(
     return Fingerprint.digits(new Encoder().text(path));
   }
 
-  Description writtenAs(long records, String nameSeed, List<SkippedRow> skippedRows) {
+  Description writtenAs(
+      long records, String nameSeed, List<SkippedRow> skippedRows, @Nullable Absences left) {
     return new Description(
         op,
         file,
@@ -117,7 +121,8 @@ record Description(
         records,
         nameSeed,
         null,
-        skippedRows);
+        skippedRows,
+        left);
   }
 
   /** Whether it says how things stand as its file is saved, so that the same rows can be news. */
@@ -137,5 +142,24 @@ record Description(
   /** Whether the other is of this one's file, which has not been saved since. */
   boolean hasSavingOf(Description other) {
     return file.equals(other.file) && other.savedMillis <= savedMillis;
+  }
+
+  /**
+   * Whether, by the samples of their cells, one has all the rows of the other, or they share half.
+   */
+  boolean sharesMostRowsWith(Description other) {
+    if (someRows.isEmpty() || other.someRows.isEmpty()) {
+      return false;
+    }
+    // A sample that is not the whole file has all its hashes up to the highest.
+    long limit = Math.min(sampledUpTo(), other.sampledUpTo());
+    long mine = someRows.stream().filter(hash -> hash <= limit).count();
+    long its = other.someRows.stream().filter(hash -> hash <= limit).count();
+    long shared = someRows.stream().filter(other.someRows::contains).count();
+    return shared > 0 && (shared == Math.min(mine, its) || shared >= CheckedRows.SOME_ROWS / 2);
+  }
+
+  private long sampledUpTo() {
+    return someRows.size() < CheckedRows.SOME_ROWS ? Long.MAX_VALUE : someRows.getLast();
   }
 }

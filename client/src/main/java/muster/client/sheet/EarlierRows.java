@@ -1,147 +1,239 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import muster.api.secret.KeptOpener;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a ledger's earlier versions, from the outbox, or else from a hub. Each has the number
- * of its part as its own.
+ * The rows of the imports that a file is compared with, from the outbox or else from a hub, in the
+ * order of their keys and names. A row's value is empty if the unit cannot read it.
  */
-final class EarlierRows {
-  /** The tags that say where a row is. */
-  static final int IN_FILE = 0;
+final class EarlierRows implements Iterable<TableRow> {
+  /** The tags that say where a row is. A row of the file has none of them. */
+  static final int IN_LAST = 1;
 
-  static final int IN_LAST_VERSION = 1;
-  static final int IN_OLDER_VERSION = 2;
+  static final int IN_RIVAL = 2;
+  static final int IN_OLDER = 4;
+
+  /** In another list, which was taken back or cut off. */
+  static final int IN_ENDED = 8;
+
+  static final int SUPERSEDED = 16;
+
+  /** Its name came from a column. */
+  static final int BY_NAME = 32;
 
   private static final Comparator<TableRow> BY_RECORD =
-      TableRow.BY_FACT.thenComparingInt(TableRow::tag).thenComparingLong(TableRow::number);
+      TableRow.BY_FACT
+          .thenComparingLong(TableRow::writer)
+          .thenComparingLong(TableRow::number)
+          .thenComparingLong(TableRow::timeMillis)
+          .thenComparingInt(row -> row.tag() >> 1);
 
-  private final LastVersion last;
+  private final ImportRequest request;
+  private final EarlierVersions versions;
+  private final List<KnownImport> ended;
+  private final Set<String> sheets;
+  private final KeptOpener opener;
+
+  /**
+   * Until a part's sheet record has come, nothing says where its rows are. So a row's tag here is
+   * twice the number of its part, plus 1 if it is superseded.
+   */
   private final SortedRows rows;
-  private final Map<Hash, Long> partNumbers = new HashMap<>();
-  private final Set<Set<Long>> partsOfVersions = new HashSet<>();
-  private final Set<String> versionsSeen = new HashSet<>();
 
-  private EarlierRows(LastVersion last, RowSorts sorts) {
-    this.last = last;
-    rows = sorts.by(BY_RECORD);
+  private final Map<Hash, Integer> partNumbers = new HashMap<>();
+  private final Map<String, List<Hash>> partsOfVersions = new HashMap<>();
+  private final Map<Integer, Long> partRows = new HashMap<>();
+  private final Map<Integer, Long> keptRows = new HashMap<>();
+  private long oldestMillis = Long.MAX_VALUE;
+
+  private EarlierRows(
+      ImportRequest request,
+      EarlierVersions versions,
+      List<KnownImport> ended,
+      OwnRecords own,
+      RowSorts sorts) {
+    this.request = request;
+    this.versions = versions;
+    this.ended = ended;
+    sheets =
+        Stream.concat(versions.all().stream(), ended.stream())
+            .map(KnownImport::sheet)
+            .collect(Collectors.toSet());
+    opener = own.opener();
+    rows = sorts.by(BY_RECORD.thenComparingInt(row -> -row.tag()));
   }
 
   static EarlierRows read(
-      LastVersion last, OwnRecords own, @Nullable SavedRecords hub, RowSorts sorts)
+      ImportRequest request,
+      EarlierVersions versions,
+      List<KnownImport> ended,
+      OwnRecords own,
+      @Nullable SavedRecords hub,
+      RowSorts sorts)
       throws IOException {
-    EarlierRows earlier = new EarlierRows(last, sorts);
-    own.visitKept((record, _) -> earlier.offer(record));
-    if (hub != null
-        && (last.shared()
-            || !earlier.hasLastWhole()
-            || !earlier.versionsSeen.containsAll(last.rowsByVersion().keySet()))) {
-      hub.visitHistory(Keys.all(last.kind()), report -> earlier.offer(report.toRecord()));
+    EarlierRows earlier = new EarlierRows(request, versions, ended, own, sorts);
+    if (earlier.sheets.isEmpty()) {
+      return earlier;
     }
+    boolean undated = request.op == Op.SET && request.time == null;
+    OwnRecords.Superseded superseded = undated ? own.superseded() : (_, _, _) -> false;
+    long self = own.end().unit();
+    own.visitKept((record, position) ->
+        earlier.offer(record, self, position, superseded.has(record, self, position)));
+    earlier.keptRows.putAll(earlier.partRows);
+    if (hub == null) {
+      return earlier;
+    }
+    Consumer<Report> offer =
+        report -> {
+          FieldRecord record = report.toRecord();
+          RecordId id = report.id();
+          earlier.offer(
+              record,
+              id.unit(),
+              id.position(),
+              report.superseded() || superseded.has(record, id.unit(), id.position()));
+        };
+    if (versions.areShared() || !earlier.compared().allMatch(earlier::hasWhole)) {
+      hub.visitHistory(Keys.all(request.kind), offer);
+    } else if (undated) {
+      hub.visitDated(request.kind, earlier.oldestMillis, Long.MAX_VALUE, offer);
+    } else {
+      return earlier;
+    }
+    earlier.partRows.clear();
+    earlier.distinct().forEach(row -> earlier.partRows.merge(row.tag() >> 1, 1L, Long::sum));
     return earlier;
   }
 
-  LastVersion last() {
-    return last;
+  EarlierVersions versions() {
+    return versions;
   }
 
-  boolean hasLastWhole() {
-    long[] found = {0};
-    forEach(row -> found[0] += row.tag() == IN_LAST_VERSION ? 1 : 0);
-    return found[0] == last.about().rows();
+  /** No row is older than this, not even one that a version left out. */
+  long oldestMillis() {
+    return Math.min(oldestMillis, versions.oldestMillis());
   }
 
-  /**
-   * Whether the ledger has dropped rows that cannot be read, so that any new row may be one of
-   * them.
-   */
-  boolean lacksDroppedRows() {
-    return last.rowsByVersion().entrySet().stream()
-        .anyMatch(version ->
-            version.getValue() > last.about().rows() && !versionsSeen.contains(version.getKey()));
+  boolean isEmpty() {
+    return rows.size() == 0;
   }
 
-  /** Whether some version had more of these rows than the last has. */
-  boolean hadMoreOf(LedgerRowGroup group) {
-    return mostOf(group) > group.inLast();
+  /** Whether the outbox alone has all its rows. */
+  boolean wasKeptWhole(KnownImport version) {
+    return isWhole(version, keptRows);
   }
 
-  /** The most of these rows that any one version had. */
-  long mostOf(LedgerRowGroup group) {
-    if (group.byPart().isEmpty()) {
-      return 0;
-    }
-    return partsOfVersions.stream()
-        .mapToLong(parts ->
-            group.byPart().entrySet().stream()
-                .filter(part -> parts.contains(part.getKey()))
-                .mapToLong(Map.Entry::getValue)
-                .sum())
-        .max()
-        .orElse(0);
+  boolean hasWhole(KnownImport version) {
+    return isWhole(version, partRows);
   }
 
-  /**
-   * Gives each row once for each part that has it, though its record may have come several times,
-   * or as a copy. A row whose remark was edited has not been dropped, so it has its last cells
-   * throughout.
-   */
-  void forEach(Consumer<TableRow> action) {
-    TableRow before = null;
-    RowPlace lastPlace = null;
-    for (TableRow row : rows) {
-      if (before == null || TableRow.BY_FACT.compare(before, row) != 0) {
-        lastPlace = row.tag() == IN_LAST_VERSION ? row.place() : null;
-      }
-      if (!SavingMarks.isMark(row) && (before == null || BY_RECORD.compare(before, row) != 0)) {
-        action.accept(lastPlace == null ? row : row.placed(lastPlace));
-      }
-      before = row;
-    }
+  private boolean isWhole(KnownImport version, Map<Integer, Long> rowsOfParts) {
+    return partsOf(version).mapToLong(part -> rowsOfParts.getOrDefault(part, 0L)).sum()
+        >= version.about().written();
   }
 
-  /** Gives the last version's {@link SavingMarks}. */
-  void forEachMark(Consumer<TableRow> action) {
-    for (TableRow row : rows) {
-      if (SavingMarks.isMark(row) && row.tag() == IN_LAST_VERSION) {
-        action.accept(row);
-      }
-    }
+  @Override
+  public Iterator<TableRow> iterator() {
+    int[] tags = new int[partNumbers.size()];
+    Arrays.fill(tags, -1);
+    Stream.concat(ended.stream(), versions.all().stream())
+        .forEach(one -> tag(tags, one, ended.contains(one) ? IN_ENDED : IN_OLDER));
+    versions.rivals().forEach(rival -> tag(tags, rival, IN_RIVAL));
+    Stream.ofNullable(versions.last()).forEach(last -> tag(tags, last, IN_LAST));
+    return distinct()
+        .map(row -> {
+          int where = tags[row.tag() >> 1];
+          return row.tagged((where < 0 ? IN_OLDER : where) | (row.has(1) ? SUPERSEDED : 0));
+        })
+        .iterator();
   }
 
-  private void offer(FieldRecord record) {
-    if (!record.kind().equals(last.kind())) {
+  private void tag(int[] tags, KnownImport version, int where) {
+    partsOf(version).forEach(part -> tags[part] = where | (version.about().byName() ? BY_NAME : 0));
+  }
+
+  private Stream<KnownImport> compared() {
+    return Stream.of(Stream.ofNullable(versions.last()), versions.rivals().stream(), ended.stream())
+        .<KnownImport>flatMap(some -> some);
+  }
+
+  /** A record may have come from both the outbox and a hub, or as a copy too. */
+  private Stream<TableRow> distinct() {
+    TableRow[] before = {null};
+    return StreamSupport.stream(rows.spliterator(), false)
+        .filter(row -> {
+          boolean again = before[0] != null && BY_RECORD.compare(before[0], row) == 0;
+          before[0] = row;
+          return !again;
+        });
+  }
+
+  /** The numbers of those of which some row was read. The notes lack those of a replaced one. */
+  private IntStream partsOf(KnownImport version) {
+    List<Hash> parts =
+        version.encoded() != null
+            ? version.content().parts()
+            : partsOfVersions.getOrDefault(version.id() + version.timeMillis(), List.of());
+    return parts.stream().filter(partNumbers::containsKey).mapToInt(partNumbers::get);
+  }
+
+  private void offer(FieldRecord record, long unit, long position, boolean superseded) {
+    if (!record.kind().equals(request.kind)) {
       return;
     }
     SheetRow row = record.details().row();
     SheetVersion version = record.details().sheet();
-    if (row != null && row.sheet().equals(last.sheet())) {
-      int tag = last.parts().contains(row.part()) ? IN_LAST_VERSION : IN_OLDER_VERSION;
-      rows.add(TableRow.of(record, record.timeMillis(), tag).numbered(numberOf(row.part())));
-    } else if (version != null) {
-      versionsSeen.add(version.version().hex());
-      if (record.key().equals(last.sheet())
-          && Description.of(record).seed().equals(last.about().seed())) {
-        partsOfVersions.add(
-            version.parts().stream().map(this::numberOf).collect(Collectors.toUnmodifiableSet()));
-      }
+    if (version != null && sheets.contains(record.key())) {
+      String id = KnownImport.idOf(record.kind(), record.key(), version.version());
+      partsOfVersions.put(id + record.timeMillis(), version.parts());
+    } else if (row != null && sheets.contains(row.sheet())) {
+      int part = partNumbers.computeIfAbsent(row.part(), _ -> partNumbers.size());
+      partRows.merge(part, 1L, Long::sum);
+      oldestMillis = Math.min(oldestMillis, record.timeMillis());
+      RecordId origin = record.details().origin();
+      rows.add(
+          new TableRow(
+              record.key(),
+              valueOf(record),
+              record.timeMillis(),
+              record.details().name(),
+              origin == null ? position : origin.position(),
+              origin == null ? unit : origin.unit(),
+              2 * part + (superseded ? 1 : 0),
+              RowPlace.decode(record.blob())));
     }
   }
 
-  private Long numberOf(Hash part) {
-    return partNumbers.computeIfAbsent(part, _ -> (long) partNumbers.size());
+  /** The same amount, counted after another proof, is another count. */
+  private String valueOf(FieldRecord record) {
+    if (record.op() != request.op || !Objects.equals(record.details().count(), request.seen)) {
+      return "";
+    }
+    FieldRecord plain = request.hasAmounts() ? record : opener.open(record);
+    return plain == null ? "" : plain.valueText();
   }
 }

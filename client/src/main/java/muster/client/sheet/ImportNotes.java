@@ -158,11 +158,6 @@ final class ImportNotes {
     holdersRead = true;
   }
 
-  /** Notes an import in version 1 records, which do not say what file they are from. */
-  void addOld(KnownImport old) {
-    known.addOld(old);
-  }
-
   /**
    * Notes the records up to the end.
    *

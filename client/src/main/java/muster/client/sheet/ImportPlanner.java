@@ -2,18 +2,21 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import muster.api.secret.Encrypter;
 import muster.client.outbox.KeptRecords;
 import muster.client.sheet.ImportPlan.Repeat;
 import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
+import muster.client.sheet.ImportRequest.Treatment;
+import muster.client.unit.RowHashes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
@@ -31,9 +34,19 @@ final class ImportPlanner {
   private final List<String> contents;
   private final KnownImports known;
   private final OwnRecords own;
+  private final boolean hasHub;
+  private final ChangeList changes;
   private final List<KnownImport> standing;
 
-  ImportPlanner(ImportRequest request, CheckedRows rows, KnownImports known, OwnRecords own) {
+  ImportPlanner(
+      ImportRequest request,
+      CheckedRows rows,
+      KnownImports known,
+      OwnRecords own,
+      boolean hasHub,
+      ChangeList changes) {
+    this.hasHub = hasHub;
+    this.changes = changes;
     this.request = request;
     this.about = rows.description();
     this.rows = rows;
@@ -115,17 +128,17 @@ final class ImportPlanner {
           heads.reversed().stream().filter(this::hasReplacedTheseRows).findFirst().orElse(null);
       if (newer != null
           && !(about.reportsAsSaved() && about.savedMillis() > newer.about().savedMillis())) {
-        throw earlierVersion(rows.hidesValues() ? "seem to be" : "are", newer);
+        changes.add(
+            "Its rows %s an earlier version of the sheet %s, which import %s by %s replaced."
+                .formatted(
+                    rows.hidesValues() ? "seem to be" : "are",
+                    sheet,
+                    newer.id(),
+                    changes.nameOf(newer.writer())),
+            ChangeList.IF_STALE);
       }
     }
     return new Write(sheet, "", false, target == null ? current : target, List.of());
-  }
-
-  static ImportRefusedException earlierVersion(String verb, KnownImport newer) {
-    return new ImportRefusedException(
-        "These rows %s an earlier version of the sheet %s, which import %s replaced."
-            .formatted(verb, newer.sheet(), newer.id()),
-        "If they should count again, give --new-version.");
   }
 
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
@@ -161,6 +174,14 @@ final class ImportPlanner {
               "To give it this name, give --replaces %s. If the rows are new, give --separate."
                   .formatted(twin.id()));
         }
+      }
+    }
+    for (KnownImport other : request.separate ? List.<KnownImport>of() : rivalsOf(replaced)) {
+      if (other.hasGivenName() && about.sharesMostRowsWith(other.about())) {
+        throw new ImportRefusedException(
+            "%s may be a version of import %s, since it has the rows of that. Both would count."
+                .formatted(rows.path(), other.text()),
+            "If so, give that sheet's name. If all its rows are new, give --separate.");
       }
     }
     List<KnownImport> unnamed =
@@ -238,7 +259,7 @@ final class ImportPlanner {
         && other.kind().equals(request.kind)
         && other.about().file().equals(about.file())
         && (other.about().hasSavingOf(about) || !about.reportsAsSaved())
-        && RecordId.parse(other.identity()).unit() != own.unit().self().id();
+        && other.writer() != own.unit().self().id();
   }
 
   /** Whether the file is a new import, though these have the same rows. */
@@ -272,10 +293,13 @@ final class ImportPlanner {
     return request.separate;
   }
 
-  /** Whether a later saving of a standing import's rows says more: the unit has reported since. */
+  /** Whether a later saving of a standing import's rows may say more, given what came since. */
   private boolean isNewsBeside(KnownImport same) throws IOException {
     if (!about.reportsAsSaved() || about.savedMillis() <= same.about().savedMillis()) {
       return false;
+    }
+    if (request.separate || request.older == Treatment.KEEP || hasHub) {
+      return true;
     }
     LongSummaryStatistics quiet = new LongSummaryStatistics();
     KeptRecords.visit(
@@ -291,7 +315,7 @@ final class ImportPlanner {
             quiet.accept(position);
           }
         });
-    return request.separate || same.end() == 0 || quiet.getCount() < own.end().size() - same.end();
+    return same.end() == 0 || quiet.getCount() < own.end().size() - same.end();
   }
 
   /** A file that was replaced comes back only in place of another, never by being run again. */
@@ -331,16 +355,15 @@ final class ImportPlanner {
     return !request.separate && !about.byName();
   }
 
-  /** It is the same after a restore or a carry, and differs at another unit. */
+  /**
+   * It is the same after a restore, and differs at another unit. It is keyed, since the kind may
+   * yet be protected, and a sheet cannot be renamed then.
+   */
   private String madeName(String occasion) {
-    long firstHolder = OwnRecords.holdersOf(own.unit()).getFirst();
+    long plain =
+        Hash.of(new Encoder().text(about.content()).bool(about.byName()).text(occasion)).w0();
     return MADE_NAME
-        + Fingerprint.digits(
-            new Encoder()
-                .i64(firstHolder)
-                .text(about.content())
-                .bool(about.byName())
-                .text(occasion));
+        + HexFormat.of().toHexDigits(RowHashes.keyed(plain, new Encrypter(own.unit().key())));
   }
 
   private boolean hasTheseRows(KnownImport other) {

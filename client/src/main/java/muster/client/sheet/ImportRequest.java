@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,6 +37,7 @@ public final class ImportRequest {
   List<String> nameBy = List.of();
   @Nullable String dateFormat;
   @Nullable ZoneId zone;
+  ZoneId localZone = ZoneOffset.UTC;
   @Nullable Character thousands;
   boolean skipBlank;
   @Nullable Treatment totals;
@@ -52,6 +54,7 @@ public final class ImportRequest {
   boolean newVersion;
   @Nullable String replaces;
   boolean separate;
+  @Nullable String accept;
   boolean dryRun;
 
   public ImportRequest(String kind) {
@@ -90,6 +93,12 @@ public final class ImportRequest {
 
   public ImportRequest zone(@Nullable ZoneId ofTimes) {
     zone = ofTimes;
+    return this;
+  }
+
+  /** The zone of the computer that has saved the file. It is no option, and is UTC by default. */
+  public ImportRequest localZone(ZoneId ofComputer) {
+    localZone = ofComputer;
     return this;
   }
 
@@ -167,6 +176,12 @@ public final class ImportRequest {
     return this;
   }
 
+  /** See {@link ImportRefusedException#acceptCode}. */
+  public ImportRequest accept(@Nullable String code) {
+    accept = code;
+    return this;
+  }
+
   public ImportRequest dryRun(boolean writeNothing) {
     dryRun = writeNothing;
     return this;
@@ -184,8 +199,9 @@ public final class ImportRequest {
       throw new ImportRefusedException(
           "--kind or --sheet will not do: " + e.getMessage() + ".", "");
     }
-    if (undo && (separate || newVersion)) {
-      throw new ImportRefusedException("--undo does not go with --separate or --new-version.", "");
+    if (undo && (separate || newVersion || accept != null)) {
+      throw new ImportRefusedException(
+          "--undo does not go with --separate, --new-version or --accept.", "");
     }
     if (totals != null && !totalsAt.isEmpty()) {
       throw new ImportRefusedException(

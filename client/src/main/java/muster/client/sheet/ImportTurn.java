@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.DiskRefusedException;
@@ -17,6 +16,7 @@ import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.RepeatCheck.Remedy;
 import muster.client.unit.UnitFolder;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -33,8 +33,8 @@ final class ImportTurn {
   private final ImportNotes notes;
   private final KnownImports known;
   private final SheetWriter writer;
-  private final long nowMillis;
-  private final boolean hasSheets;
+
+  private final ChangeList changes;
   private final @Nullable SavedRecords hub;
 
   ImportTurn(
@@ -46,15 +46,12 @@ final class ImportTurn {
       throws IOException {
     this.request = request;
     this.unit = unit;
-    this.nowMillis = nowMillis;
+
     this.hub = hub;
     // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
     Entry end = request.dryRun ? peek(unit.folder()) : unit.end();
     UnitFolder folder = unit.folder();
-    hasSheets = folder.roster().allows(ReleaseLevel.V0_4);
-    if (!hasSheets && saysWhatItIs()) {
-      throw RecordVersions.needsRelease("An import with --sheet, --name-by or --op count");
-    }
+    changes = new ChangeList(folder.roster());
     notes = ImportNotes.read(folder, end, request.dryRun ? _ -> Lineage.NOT_KEPT : unit::place);
     boolean needsLog =
         request.sheet == null
@@ -76,7 +73,7 @@ final class ImportTurn {
   }
 
   Imported add(CheckedRows rows) throws IOException {
-    return switch (new ImportPlanner(request, rows, known, own).plan()) {
+    return switch (new ImportPlanner(request, rows, known, own, hub != null, changes).plan()) {
       case Repeat(KnownImport same, KnownImport successor) -> repeat(same, successor, rows);
       case TakeBack(KnownImport replaced, KnownImport same) -> {
         Imported undone = takeBack(replaced);
@@ -122,21 +119,19 @@ final class ImportTurn {
 
   private Imported repeat(KnownImport same, @Nullable KnownImport successor, CheckedRows rows)
       throws IOException {
-    // The unit's other copy may have replaced or undone it.
-    boolean mayBeEnded = notes.mayLackImports();
-    if (request.sheet == null || !request.newVersion) {
+    if (request.sheet == null) {
       requireAllImportsKnown();
     }
-    if (successor == null && hasSheets && same.replacedBy() == null) {
-      String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
-      boolean unnamed = same.unnamed() && request.nameBy.isEmpty();
-      Write again = new Write(sheet, "", unnamed, same, List.of());
+    if (successor == null && same.replacedBy() == null) {
+      // The unit's other copy may have replaced or undone it.
       Remedy remedy =
-          mayBeEnded
+          notes.mayLackImports()
               ? Remedy.WRITE
-              : new RepeatCheck(request, rows, known, own, hub).remedyFor(same, again);
+              : new RepeatCheck(request, rows, known, own, hub).remedyFor(same);
       if (remedy != Remedy.NONE) {
-        return write(again, rows, remedy);
+        String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
+        boolean unnamed = same.unnamed() && request.nameBy.isEmpty();
+        return write(new Write(sheet, "", unnamed, same, List.of()), rows, remedy);
       }
     }
     if (!request.dryRun) {
@@ -158,16 +153,9 @@ final class ImportTurn {
     boolean copy = remedy == Remedy.COPY;
     if (!saysWhatItIs()) {
       requireAllImportsKnown();
-    } else if (request.sheet != null && !request.newVersion && notes.mayLackImports()) {
-      throw new ImportRefusedException(
-          "This unit was restored or copied, and cannot tell whether its other copy imported a later version of this sheet.",
-          "Give --hub once, so that it reads its log there, or --new-version if this file is the newest.");
     }
     if (!copy && rows.areUndatedReports()) {
       UndatedRetry.requireNone(rows, known, own);
-    }
-    if (!copy && request.sheet != null && !request.newVersion) {
-      SpoiltKeys.requireNone(rows, known.headsOf(request.kind, request.sheet), own);
     }
     new AlikeRows(rows, plan.rivals(), request.separate).requireNone(own);
     KnownImport replaced =
@@ -175,38 +163,41 @@ final class ImportTurn {
     if (!request.nameBy.isEmpty() && !request.separate && request.op == Op.ADD) {
       new RespeltNames(rows, namedRivalsOf(plan)).requireNone(own);
     }
-    try (PendingRows pending =
-            new PendingRows(own.unit().path(), request.op, notes.mayLackInheritedImports());
-        OldImportWriter old = new OldImportWriter(own, nowMillis)) {
-      pending.select(request, plan, rows, known, unit, own, hub);
-      String id;
-      Span span;
-      if (hasSheets) {
-        Hash version = versionOf(plan, rows, pending, remedy);
-        id = KnownImport.idOf(request.kind, plan.sheet(), version);
-        span = append(writer.version(request.kind, plan, version, rows, pending, copy), null);
-      } else {
-        if (replaced != null) {
-          old.takeBack(
-              replaced,
-              request.op == Op.SET && replaced.kind().equals(request.kind) ? pending : null);
-        }
-        id = OldImportWriter.idOf(rows.description().content(), plan.occasion());
-        span =
-            append(
-                old.rows(request.kind, id, rows, pending),
-                to -> KnownImport.old(id, request.kind, rows.description(), to));
+    try (PendingRows pending = new PendingRows(request, rows, unit, own, hub)) {
+      if (rows.needsZone()) {
+        changes.add(
+            "Some of its times name no zone, and are read as %s."
+                .formatted(request.localZone.getId().replaceFirst("^Z$", "UTC")),
+            "Say where its times are local with --zone, such as Asia/Kathmandu or UTC.");
       }
+      SpoiltKeys.list(request.kind, rows, own, hub, changes);
+      pending.select(plan, known, notes, changes);
+      changes.requireAccepted(request.accept, rows.path(), stateOf(plan, rows));
+      Hash version = versionOf(plan, rows, pending, remedy);
+      String id = KnownImport.idOf(request.kind, plan.sheet(), version);
+      Span span = append(writer.version(request.kind, plan, version, rows, pending, copy));
       return imported(
           id, rows, pending.skipped(), copy ? null : replaced, null, !copy, span.from(), span.to());
     }
+  }
+
+  /** What must be the same when a list of changes is accepted as when it was made. */
+  private Encoder stateOf(Write plan, CheckedRows rows) {
+    return new Encoder()
+        .text(request.kind)
+        .text(Objects.requireNonNullElse(request.sheet, ""))
+        .text(rows.description().content())
+        .hash(rows.version())
+        .bool(request.separate)
+        .text(String.valueOf(request.older))
+        .list(known.headsOf(request.kind, plan.sheet()), (head, out) -> out.text(head.identity()));
   }
 
   private static Hash versionOf(Write plan, CheckedRows rows, PendingRows pending, Remedy remedy) {
     if (remedy == Remedy.COPY) {
       return Objects.requireNonNull(plan.replaced()).content().version();
     }
-    Description about = pending.describe(rows);
+    Description about = pending.description();
     return remedy == Remedy.WRITE_AS_OTHER_VERSION || about.reportsAsSaved() || about.leftOut() > 0
         ? rows.versionOfSaving(about)
         : rows.version();
@@ -229,24 +220,14 @@ final class ImportTurn {
 
   private Imported takeBack(KnownImport target) throws IOException {
     requireAllImportsKnown();
-    if (hasSheets) {
-      return undone(writer.undo(target), target);
-    }
-    try (OldImportWriter old = new OldImportWriter(own, nowMillis)) {
-      old.takeBack(target, null);
-      String id = OldImportWriter.idOf(OldImportScan.UNDO_CONTENT, target.id());
-      return undone(id, target, append(old.undo(id), null));
-    }
+    return undone(writer.undo(target), target);
   }
 
   private Imported undone(FieldRecord undo, @Nullable KnownImport target) throws IOException {
     String id =
         KnownImport.idOf(
             undo.kind(), undo.key(), Objects.requireNonNull(undo.details().sheet()).version());
-    return undone(id, target, append(List.of(undo).iterator(), null));
-  }
-
-  private static Imported undone(String id, @Nullable KnownImport target, Span span) {
+    Span span = append(List.of(undo).iterator());
     return new Imported(
         id,
         target == null ? 0 : target.about().rows(),
@@ -284,17 +265,17 @@ final class ImportTurn {
         rows.preview());
   }
 
-  private Span append(Iterator<FieldRecord> records, @Nullable LongFunction<KnownImport> old)
-      throws IOException {
+  private Span append(Iterator<FieldRecord> records) throws IOException {
+    if (!own.unit().roster().allows(ReleaseLevel.V0_4)) {
+      throw RecordVersions.needsRelease("An import");
+    }
     if (request.dryRun) {
       return new Span(Peaks.EMPTY, 0);
     }
     notes.store(true);
     Span span = unit.append(records);
     try {
-      if (old != null) {
-        notes.addOld(old.apply(span.to()));
-      }
+
       notes.catchUp(unit.end(), true);
       notes.store(false);
     } catch (IOException _) {
@@ -312,7 +293,7 @@ final class ImportTurn {
     if (notes.mayLackImports()) {
       throw new ImportRefusedException(
           "This unit was restored or copied, and cannot tell what its other copy imported.",
-          "Give --hub once, so that it reads its log there. An import with --sheet and --new-version needs no hub.");
+          "Give --hub once, so that it reads its log there. ");
     }
   }
 

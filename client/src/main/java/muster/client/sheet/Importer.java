@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import muster.client.outbox.DiskRefusedException;
@@ -15,7 +16,6 @@ import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
 import muster.proof.log.FieldRecord;
-import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,9 @@ public final class Importer {
 
     /** Each key of a file that has no bad row, once. */
     default void key(String kind, String key) {}
+
+    /** Some times name no zone and none was given, so they were read in this one. */
+    default void assumedZone(ZoneId zone) {}
   }
 
   /** With no hub, it knows only what this unit has imported. */
@@ -69,10 +72,10 @@ public final class Importer {
     try (CheckedRows rows =
         new CheckedRows(
             request, file, unit.folder().path(), nowMillis, Math.max(0, hubsMillis - nowMillis))) {
-      if (!unit.folder().roster().allows(ReleaseLevel.V0_4)) {
-        rows.takeOldSample();
-      }
       rows.read(listener::counted);
+      if (rows.hasLocalTimes()) {
+        listener.assumedZone(request.localZone);
+      }
       rows.forEachKey(key -> listener.key(request.kind, key));
       return inTurn(request, rows, turn -> turn.add(rows));
     } catch (UncheckedIOException e) {

@@ -1,8 +1,6 @@
 package muster.client.sheet;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the parts of a sheet's last version whose rows are all in the new one. Those are listed
  * again, and not written again, so a ledger that has grown costs only its new rows.
  */
-final class KeptParts implements Closeable {
+final class KeptParts {
   private static final Comparator<TableRow> WITHOUT_TIMES =
       Comparator.comparing(TableRow::key)
           .thenComparing(TableRow::name)
@@ -39,10 +37,10 @@ final class KeptParts implements Closeable {
   private final BitSet lost = new BitSet();
 
   /** With no {@code last} version, none is kept. */
-  KeptParts(Path scratch, @Nullable KnownImport last) {
+  KeptParts(RowSorts sorts, @Nullable KnownImport last) {
     order = last != null && last.about().timed() ? TableRow.BY_KEY : WITHOUT_TIMES;
-    earlier = new SortedRows(scratch, order);
-    fresh = new SortedRows(scratch, order);
+    earlier = sorts.by(order);
+    fresh = sorts.by(order);
     parts = last == null ? List.of() : last.content().parts();
     partRows = new long[parts.size()];
   }
@@ -50,7 +48,7 @@ final class KeptParts implements Closeable {
   /** Whether any part of that version could serve for these rows. */
   static boolean mayServe(KnownImport last, Description about) {
     Description its = last.about();
-    // The rows of a report take the time of each saving.
+    // A report with no time is written again, since it may be older than the unit's last.
     return last.end() > 0
         && its.op() == about.op()
         && its.timed() == about.timed()
@@ -115,16 +113,9 @@ final class KeptParts implements Closeable {
     });
   }
 
-  @Override
-  public void close() throws IOException {
-    try (earlier) {
-      fresh.close();
-    }
-  }
-
   private static boolean hasChanged(TableRow row, TableRow old) {
     if (row.place() == null) {
-      return SavingMarks.isMark(row) && row.timeMillis() != old.timeMillis();
+      return row.isMark() && row.timeMillis() != old.timeMillis();
     }
     return old.place() == null
         || row.order().compareTo(old.order()) != 0

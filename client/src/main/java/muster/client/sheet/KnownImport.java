@@ -62,6 +62,11 @@ record KnownImport(
     return sheet.isEmpty();
   }
 
+  /** The unit that first wrote its sheet record. It must not be old. */
+  long writer() {
+    return RecordId.parse(identity).unit();
+  }
+
   boolean undoes() {
     return about.op() == null;
   }

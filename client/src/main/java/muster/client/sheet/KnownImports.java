@@ -113,6 +113,24 @@ final class KnownImports {
     return newest.values().stream().filter(known -> !known.undoes()).toList();
   }
 
+  /** The last version of each sheet that is taken back, with the time of its undo. */
+  Map<KnownImport, Long> undone(String kind) {
+    Map<KnownImport, Long> undone = new LinkedHashMap<>();
+    for (KnownImport undo : all) {
+      if (!undo.old()
+          && undo.kind().equals(kind)
+          && undo.undoes()
+          && undo.replacedBy() == null
+          && undo.about().renamedTo() == null) {
+        versionsOf(kind, undo.sheet()).stream()
+            .filter(version -> !version.undoes())
+            .max(Comparator.comparingLong(KnownImport::timeMillis))
+            .ifPresent(version -> undone.put(version, undo.timeMillis()));
+      }
+    }
+    return undone;
+  }
+
   /** The import or undo that now has this one's place, which may be itself. Null if not known. */
   @Nullable KnownImport latestOf(KnownImport known) {
     KnownImport at = known;

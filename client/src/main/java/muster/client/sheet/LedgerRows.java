@@ -1,39 +1,57 @@
 package muster.client.sheet;
 
-import static muster.client.sheet.EarlierRows.IN_FILE;
-import static muster.client.sheet.EarlierRows.IN_OLDER_VERSION;
-import static muster.client.sheet.SortedRows.nextOf;
+import static muster.client.sheet.EarlierRows.IN_LAST;
 
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.stream.StreamSupport;
+import java.util.function.Predicate;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 
 /**
- * Names the added rows of a file that has neither names nor times. A count takes rows in by name,
+ * Compares and names added rows that have neither names nor times. A count takes rows in by name,
  * so a row must keep its name from one version to the next, and no other row may get it.
  *
  * <p>A row that the last version has keeps that name. Any other is named by the rows above it, so
  * units agree on a ledger that grows at its end without seeing each other's versions.
  */
 final class LedgerRows {
+  /** The tag of an old row that has kept its place among the others. */
+  private static final int IN_PLACE = 64;
+
+  /** The tag of a row of which the file has more exact copies than the last version. */
+  private static final int SURPLUS = 128;
+
+  /** The tag of a row of which the file has fewer exact copies than the last version. */
+  private static final int THINNED = 256;
+
   private static final MathContext ONE_DIGIT = new MathContext(1, RoundingMode.DOWN);
+  private static final Comparator<TableRow> BY_ORDER = Comparator.comparing(TableRow::order);
+  private static final Comparator<TableRow> BY_AMOUNT =
+      Comparator.comparingInt(TableRow::otherCells).thenComparing(TableRow::value);
+  private static final Comparator<TableRow> BY_CONTENT = BY_AMOUNT.thenComparing(TableRow::key);
 
-  private final CheckedRows rows;
-  private final String seed;
+  private final Comparison with;
+  private final AbsentRows absent;
   private final RowSorts sorts;
+  private final String seed;
+  private final SortedRows result;
 
-  LedgerRows(CheckedRows rows, String seed, RowSorts sorts) {
-    this.rows = rows;
+  LedgerRows(Comparison with, AbsentRows absent, String seed) {
+    this.with = with;
+    this.absent = absent;
+    this.sorts = with.sorts();
     this.seed = seed;
-    this.sorts = sorts;
+    result = sorts.by(TableRow.BY_LINE);
   }
 
   /**
@@ -41,40 +59,250 @@ final class LedgerRows {
    *
    * @param keepsPlaces whether records of the last version may be listed again
    */
-  void forEach(
-      EarlierRows earlier, SavingMarks marks, boolean keepsPlaces, Consumer<TableRow> action)
-      throws IOException {
-    if (!isComparable(earlier)) {
-      dateUnseen(earlier, marks, action);
-    } else if (keepsPlaces) {
-      SortedRows byLine = sorts.by(TableRow.BY_LINE);
-      compare(earlier, marks).forEach(byLine::add);
-      placeBetween(byLine, action);
-      byLine.close();
+  void forEach(boolean keepsPlaces, Consumer<TableRow> action) throws IOException {
+    if (with.last() == null && absent.isEmpty()) {
+      nameByRowsAbove(action);
+      return;
+    }
+    SortedRows news = withFreeNames();
+    KnownImport last = with.last();
+    if (last != null && !with.earlier().hasWhole(last)) {
+      long unseenRows = with.startsWithLast() ? last.about().rows() : 0;
+      for (TableRow row : news) {
+        if (unseenRows-- > 0) {
+          result.add(row.dated(last.about().lastMillis()));
+        } else {
+          absent.addNew(row);
+        }
+      }
     } else {
-      compare(earlier, marks)
-          .forEach(row -> action.accept(row.at(BigDecimal.valueOf(row.number()))));
+      compare(lastRows(), news);
+    }
+    news.close();
+    absent.date(row -> result.add(row.timeMillis() == 0 ? row : renamed(row)));
+    if (keepsPlaces) {
+      placeBetween(action);
+    } else {
+      result.forEach(row -> action.accept(row.at(BigDecimal.valueOf(row.number()))));
     }
   }
 
-  /** Whether the last version shows that some row of the file is none of its own. */
-  boolean hasFreshRow(EarlierRows earlier) throws IOException {
-    boolean[] found = {false};
-    if (isComparable(earlier)) {
-      compare(earlier, new SavingMarks(sorts))
-          .forEach(row -> found[0] |= row.tag() == LedgerChange.FRESH);
+  private void compare(SortedRows lastRows, SortedRows file) throws IOException {
+    // Among equal rows, it matters to a later edit which are the old ones.
+    long lastOnTop = file.lineAt(lastRows.size() - 1);
+    if (follow(lastRows, file, (old, row) -> row.number() <= lastOnTop && isCopy(old, row))) {
+      return;
     }
-    return found[0];
+    long firstBelow = file.lineAt(file.size() - lastRows.size());
+    if (follow(lastRows, file, (old, row) -> row.number() >= firstBelow && isCopy(old, row))
+        || follow(lastRows, file, LedgerRows::isCopy)) {
+      return;
+    }
+    SortedRows olds = sorts.by(BY_ORDER);
+    SortedRows news = sorts.by(TableRow.BY_LINE);
+    tagCopies(lastRows, file, olds, news);
+    BiPredicate<TableRow, TableRow> isEdited =
+        (old, row) -> old.addsTheSameAs(row) && old.has(THINNED) && row.has(SURPLUS);
+    if (!with.request().separate && follow(olds, news, isEdited.or(LedgerRows::isCopy))) {
+      return;
+    }
+    // Nothing shows which of several equal rows went, so none of them keeps its name.
+    SortedRows remaining = sorts.by(BY_ORDER);
+    for (TableRow old : olds) {
+      if (old.has(THINNED)) {
+        absent.add(old, AbsentRows.Source.GONE);
+      } else {
+        remaining.add(old);
+      }
+    }
+    if (!follow(remaining, news, LedgerRows::isCopy)) {
+      pairSorted(remaining, news);
+    }
+  }
+
+  /** Whether the file has a row that is the same as each old one, in their order. */
+  private static boolean fits(
+      SortedRows olds, SortedRows news, BiPredicate<TableRow, TableRow> isSame) {
+    RowCursor unmet = new RowCursor(olds);
+    for (TableRow row : news) {
+      var _ = unmet.takeIf(old -> isSame.test(old, row));
+    }
+    return unmet.peek() == null;
+  }
+
+  /** Pairs the rows if they fit, and returns whether they do. */
+  private boolean follow(SortedRows olds, SortedRows news, BiPredicate<TableRow, TableRow> isSame) {
+    if (!fits(olds, news, isSame)) {
+      return false;
+    }
+    RowCursor unpaired = new RowCursor(olds);
+    for (TableRow row : news) {
+      TableRow old = unpaired.takeIf(next -> isSame.test(next, row));
+      if (old == null) {
+        absent.addNew(row);
+        continue;
+      }
+      if (!isCopy(old, row)) {
+        with.changes().addEdited(with.at(row), old);
+      }
+      keep(old, row.at(old.order()).tagged(IN_PLACE));
+    }
+    return true;
+  }
+
+  /**
+   * Pairs exact copies wherever they are. If a new row has the other cells of an old one, the file
+   * may not have been sorted at all: the old row may have been mended where it stood, and what
+   * looks like its copy may be the new row.
+   */
+  private void pairSorted(SortedRows olds, SortedRows news) {
+    Set<Integer> gainedCells = new HashSet<>();
+    Set<List<Object>> gainedAmounts = new HashSet<>();
+    for (TableRow row : news) {
+      if (row.has(SURPLUS)) {
+        gainedCells.add(row.otherCells());
+        gainedAmounts.add(List.of(row.otherCells(), row.value()));
+      }
+    }
+    long twinMillis = Long.MAX_VALUE;
+    for (TableRow old : olds) {
+      twinMillis =
+          gainedCells.contains(old.otherCells())
+              ? Math.min(twinMillis, old.timeMillis())
+              : twinMillis;
+    }
+    boolean mayHideMend =
+        !with.request().separate
+            && fits(
+                olds,
+                news,
+                (old, row) ->
+                    isCopy(old, row) || (row.has(SURPLUS) && old.otherCells() == row.otherCells()))
+            && !eachKeyGrewAtItsEnd(olds, news);
+    if (mayHideMend) {
+      with.changes()
+          .add(
+              "Its rows have another order, and some are new. An old row may have been mended, with a new one saying what it used to say.",
+              "A key that was counted since may be in doubt. If the file was only sorted, give --separate.");
+      absent.addUnseen(twinMillis);
+    }
+    RowCursor unpaired = new RowCursor(sorts.sorted(olds, BY_CONTENT));
+    for (TableRow row : sorts.sorted(news, BY_CONTENT)) {
+      TableRow old = unpaired.takeIf(next -> BY_CONTENT.compare(next, row) == 0);
+      if (old == null
+          || (mayHideMend && gainedAmounts.contains(List.of(row.otherCells(), row.value())))) {
+        absent.addNew(row);
+      } else {
+        keep(old, row.tagged(0));
+      }
+    }
+  }
+
+  private boolean eachKeyGrewAtItsEnd(SortedRows olds, SortedRows news) {
+    Comparator<TableRow> byKey = Comparator.comparing(TableRow::key);
+    RowCursor unpaired = new RowCursor(sorts.sorted(olds, byKey));
+    for (TableRow row : sorts.sorted(news, byKey)) {
+      TableRow old = unpaired.takeIf(next -> next.key().equals(row.key()));
+      if (old != null && !isCopy(old, row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Tags the rows of both versions by how many exact copies the other has. */
+  private void tagCopies(SortedRows lastRows, SortedRows file, SortedRows olds, SortedRows news)
+      throws IOException {
+    SortedRows both = sorts.sorted(lastRows, BY_CONTENT);
+    file.forEach(both::add);
+    RowCursor ahead = new RowCursor(both);
+    RowCursor behind = new RowCursor(both);
+    for (TableRow first = ahead.peek(); first != null; first = ahead.peek()) {
+      TableRow content = first;
+      Predicate<TableRow> isCopy = row -> BY_CONTENT.compare(row, content) == 0;
+      long[] gained = {0};
+      ahead.takeWhile(isCopy, row -> gained[0] += row.has(IN_LAST) ? -1 : 1);
+      int tag = gained[0] < 0 ? THINNED : gained[0] > 0 ? SURPLUS : 0;
+      behind.takeWhile(
+          isCopy, row -> (row.has(IN_LAST) ? olds : news).add(row.tagged(row.tag() | tag)));
+    }
+    both.close();
+  }
+
+  private void keep(TableRow old, TableRow row) {
+    with.noteKept(row, old);
+    absent.addKept(row);
+    result.add(row.named(old.name()).dated(old.timeMillis()));
+  }
+
+  /** Those of the last version in their order. The rest of the earlier rows may be absent. */
+  private SortedRows lastRows() {
+    SortedRows olds = sorts.by(BY_ORDER);
+    KnownImport last = with.last();
+    boolean isLedger = last != null && last.about().addsWithoutTimes() && !last.about().byName();
+    with.forEachFact(
+        List.of(),
+        (_, earlier) -> {
+          for (TableRow row : earlier) {
+            if (row.has(IN_LAST) && isLedger && row.place() != null) {
+              olds.add(row);
+            } else if (row.has(IN_LAST | EarlierRows.IN_RIVAL)
+                && (row.has(IN_LAST) || !hasCopyInLast(row, earlier))) {
+              absent.add(row, AbsentRows.Source.GONE);
+            }
+          }
+          // Releases before 0.5 did not say what they dropped.
+          if (last != null
+              && last.about().absent() == null
+              && earlier.stream().allMatch(row -> row.has(EarlierRows.IN_OLDER))) {
+            absent.add(earlier.getFirst(), AbsentRows.Source.DROPPED);
+          }
+        });
+    return olds;
+  }
+
+  private static boolean hasCopyInLast(TableRow rival, List<TableRow> namesakes) {
+    return namesakes.stream()
+        .anyMatch(row ->
+            row.has(IN_LAST) && row.place() != null && rival.place() != null && isCopy(rival, row));
+  }
+
+  /** Release 0.4.0 stored a hash that covers the key's cells too. */
+  private static boolean isCopy(TableRow old, TableRow row) {
+    return old.addsTheSameAs(row)
+        && (old.otherCells() == row.otherCells() || old.otherCells() == row.otherCellsWithKey());
+  }
+
+  /** The file's rows by their lines, each with a name that no earlier row in sight has. */
+  private SortedRows withFreeNames() throws IOException {
+    SortedRows byName = sorts.by(TableRow.BY_FACT);
+    nameByRowsAbove(byName::add);
+    SortedRows byLine = sorts.by(TableRow.BY_LINE);
+    with.forEachFact(
+        byName,
+        (row, earlier) -> {
+          if (row != null) {
+            byLine.add(earlier.isEmpty() ? row : renamed(row));
+          }
+        });
+    byName.close();
+    return byLine;
+  }
+
+  private TableRow renamed(TableRow row) {
+    KnownImport last = with.last();
+    return row.namedByHash(
+        new Encoder().text(row.name()).text(last == null ? "" : last.identity()));
   }
 
   /** A name covers the amounts of its key so far, and the row just above. */
-  void nameByRowsAbove(Consumer<TableRow> action) throws IOException {
+  private void nameByRowsAbove(Consumer<TableRow> action) throws IOException {
     SortedRows byLine = sorts.by(TableRow.BY_LINE);
-    rows.forEach(byLine::add);
+    with.rows().forEach(byLine::add);
     SortedRows byKey = sorts.by(Comparator.comparing(TableRow::key));
     String above = "";
     for (TableRow row : byLine) {
-      byKey.add(row.named(above));
+      byKey.add(row.named(above).tagged(0));
       above = row.value() + " " + row.key();
     }
     byLine.close();
@@ -89,101 +317,14 @@ final class LedgerRows {
     byKey.close();
   }
 
-  private static boolean isComparable(EarlierRows earlier) {
-    return !earlier.last().about().byName() && earlier.hasLastWhole();
-  }
-
-  private LedgerChange compare(EarlierRows earlier, SavingMarks marks) throws IOException {
-    SortedRows byOldHash =
-        sorts.by(
-            Comparator.comparingInt(TableRow::otherCellsWithKey).thenComparingInt(TableRow::tag));
-    earlier.forEach(row -> {
-      if (row.place() != null) {
-        byOldHash.add(row);
-      }
-    });
-    avoidTakenNames(earlier, (_, _) -> true, byOldHash::add);
-    SortedRows all = sorts.by(LedgerChange.BY_CONTENT);
-    TableRow inFile = null;
-    for (TableRow row : byOldHash) {
-      inFile = row.tag() == IN_FILE ? row : inFile;
-      // A row of release 0.4.0 takes today's hash from its copy in the file.
-      int cells =
-          inFile != null && inFile.otherCellsWithKey() == row.otherCellsWithKey()
-              ? inFile.otherCells()
-              : row.otherCells();
-      all.add(row.withOtherCells(_ -> cells));
-    }
-    byOldHash.close();
-    return new LedgerChange(all, earlier, sorts, marks);
-  }
-
-  /** Without the last version's rows, only its hash can show that the file starts with them. */
-  private void dateUnseen(EarlierRows earlier, SavingMarks marks, Consumer<TableRow> action)
-      throws IOException {
-    SortedRows byLine = sorts.by(TableRow.BY_LINE);
-    avoidTakenNames(
-        earlier,
-        (holder, row) ->
-            holder.tag() == IN_OLDER_VERSION
-                && holder.place() != null
-                && holder.otherCells() != row.otherCells()
-                && holder.otherCells() != row.otherCellsWithKey(),
-        byLine::add);
-    LastVersion last = earlier.last();
-    long oldRows = last.about().rows();
-    boolean appended =
-        rows.isVersionOf(
-            last.version(), StreamSupport.stream(byLine.spliterator(), false).limit(oldRows));
-    for (TableRow row : byLine) {
-      if (appended) {
-        action.accept(oldRows-- > 0 ? row.dated(last.about().lastMillis()) : row);
-      } else {
-        action.accept(marks.backdate(row, last.oldestMillis()));
-      }
-    }
-    byLine.close();
-  }
-
-  /**
-   * Gives the file's rows, each with another name if it clashes with an earlier row that has its
-   * own.
-   */
-  private void avoidTakenNames(
-      EarlierRows earlier, BiPredicate<TableRow, TableRow> clashes, Consumer<TableRow> action)
-      throws IOException {
-    SortedRows byName =
-        sorts.by(
-            TableRow.BY_FACT
-                .thenComparing(row -> row.tag() == IN_FILE)
-                .thenComparingInt(TableRow::tag));
-    earlier.forEach(byName::add);
-    nameByRowsAbove(row -> byName.add(row.tagged(IN_FILE)));
-    TableRow holder = null;
-    for (TableRow row : byName) {
-      holder = holder == null || TableRow.BY_FACT.compare(holder, row) != 0 ? row : holder;
-      if (row.tag() == IN_FILE) {
-        boolean taken = holder.tag() != IN_FILE && clashes.test(holder, row);
-        action.accept(
-            taken
-                ? row.namedByHash(new Encoder().text(row.name()).text(earlier.last().identity()))
-                : row);
-      }
-    }
-    byName.close();
-  }
-
   /** Spreads the new and the moved rows between their neighbours that are in place. */
-  private static void placeBetween(SortedRows byLine, Consumer<TableRow> action) {
-    Iterator<TableRow> behind = byLine.iterator();
-    Iterator<TableRow> ahead = byLine.iterator();
+  private void placeBetween(Consumer<TableRow> action) {
+    Iterator<TableRow> behind = result.iterator();
+    RowCursor ahead = new RowCursor(result);
     BigDecimal low = null;
     while (behind.hasNext()) {
-      long steps = 1;
-      TableRow fixed = nextOf(ahead);
-      for (; fixed != null && fixed.tag() != LedgerChange.IN_PLACE; fixed = nextOf(ahead)) {
-        steps++;
-      }
+      long steps = 1 + ahead.takeWhile(row -> !row.has(IN_PLACE), _ -> {});
+      TableRow fixed = ahead.takeIf(_ -> true);
       BigDecimal span = BigDecimal.valueOf(steps);
       if (low == null) {
         low = fixed == null ? BigDecimal.ZERO : fixed.order().subtract(span);

@@ -2,17 +2,14 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import muster.api.secret.Encrypter;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.OutboxInspector;
 import muster.client.unit.RowHashes;
 import muster.client.unit.RowNames;
 import muster.client.unit.UnitFolder;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
-import muster.proof.log.SheetRow;
 import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +24,9 @@ final class NamesBeforeProtection {
   private final RowNames queued;
   private final Encrypter writer;
 
-  /** For a new version after these, of which the oldest is first. */
+  /** For a new version after those of these rows. */
   NamesBeforeProtection(
-      List<KnownImport> versions, ImportingUnit unit, OwnRecords own, @Nullable SavedRecords hub)
+      EarlierRows earlier, ImportingUnit unit, OwnRecords own, @Nullable SavedRecords hub)
       throws IOException {
     UnitFolder folder = own.unit();
     long firstQueued = OutboxInspector.peek(folder.disk(), folder.self().id()).saved();
@@ -43,10 +40,10 @@ final class NamesBeforeProtection {
     atHub =
         RowNames.of(take -> {
           List<KnownImport> logs =
-              versions.stream().filter(one -> one.about().op() == Op.LOG).toList();
+              earlier.versions().all().stream().filter(one -> one.about().op() == Op.LOG).toList();
           // Only a plain import has hashes of single rows.
           boolean wasPlain = logs.stream().anyMatch(one -> !one.about().someRows().isEmpty());
-          boolean isKept = logs.isEmpty() || isKeptWhole(logs.getLast(), own);
+          boolean isKept = logs.isEmpty() || earlier.wasKeptWhole(logs.getLast());
           if (hub != null && (wasPlain || !isKept)) {
             hub.visitHistory(
                 Keys.all(logs.getLast().kind()), report -> take.accept(report.toRecord()));
@@ -79,15 +76,5 @@ final class NamesBeforeProtection {
     return queued.has(kind, key, name)
         || givenOut.has(kind, key, name)
         || atHub.has(kind, key, name);
-  }
-
-  private static boolean isKeptWhole(KnownImport version, OwnRecords own) throws IOException {
-    Set<Hash> parts = LastVersion.partsOf(version, own);
-    long[] unseen = {version.about().written()};
-    own.visitKept((record, _) -> {
-      SheetRow row = record.details().row();
-      unseen[0] -= row != null && parts.contains(row.part()) ? 1 : 0;
-    });
-    return unseen[0] <= 0;
   }
 }

@@ -166,6 +166,7 @@ final class OldImportScan {
             note.rows,
             "",
             null,
+            null,
             null);
     return KnownImport.old(id, note.kind, about, end);
   }

@@ -23,8 +23,4 @@ record OldRowId(String importId, boolean undoes, int index) {
         ? new OldRowId(form.group(1), form.group(2) != null, Integer.parseInt(form.group(3)))
         : null;
   }
-
-  String text() {
-    return "import:" + importId + (undoes ? ":undo:" : ":") + index;
-  }
 }

@@ -1,172 +1,173 @@
 package muster.client.sheet;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.api.secret.KeptOpener;
 import muster.client.sheet.ImportRequest.Treatment;
-import muster.proof.log.RecordId;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops {@code set} rows that are older than a report of this unit. A unit's last record of a key
- * is its word, so such a row would hide the later report, or make it old if they agree. Readers are
- * told of any report that the outbox no longer has.
+ * Stops reports that are older than another on their key. A unit's last record of a key is its
+ * word, so such a row would hide the unit's later report, or make it old if they agree. An
+ * unchanged row must not contradict anybody's later report, nor come back if it was withdrawn.
  *
- * <p>The same holds for counts, which must not be older than their proof either.
+ * <p>Counts must not be older than the unit's others, nor than their proof.
  */
-final class OlderRows implements Closeable {
+final class OlderRows {
+  private static final String WAY_OUT =
+      "Correct such rows, or give --older skip to leave them out. If accepted, they count as true now.";
+
+  /** The tag of a report by this unit, or by an earlier holder of its name. */
+  private static final int OWN = 1;
+
+  private final Comparison with;
   private final CheckedRows rows;
-  private final UnchangedRows unchanged;
-  private final boolean asSaved;
   private final @Nullable Treatment treatment;
   private final Consumer<TableRow> taken;
 
-  /**
-   * By key, and the latest first. Each has its position as its number, a hash of its value as its
-   * cells, and its import as its tag.
-   */
+  /** By key, and the latest first. Each has the place of its import, from 1, as its number. */
   private final SortedRows reports;
 
-  /** The unit's own records that it has superseded, counted from the first that was seen. */
-  private final BitSet superseded = new BitSet();
-
   private final List<SkippedRow> skippedRows = new ArrayList<>();
-
-  private boolean seesOnlyOutbox;
-  private long firstSeen = -1;
+  private RowCursor unread = new RowCursor(List.of());
   private List<KnownImport> imports = List.of();
-  private Iterator<TableRow> unread = Collections.emptyIterator();
-  private @Nullable TableRow report;
+  private @Nullable String key;
+  private @Nullable TableRow latest;
+  private @Nullable TableRow latestOwn;
 
-  /** The last row, if it is older than the report. A later row of its key may yet come. */
+  /** The last row, if it is older than the unit's report. A later row of its key may yet come. */
   private @Nullable TableRow older;
 
-  private long seenMillis = Long.MIN_VALUE;
   private long skipped;
 
   /** It passes on the rows that are to be written. */
-  OlderRows(
-      Path scratch,
-      CheckedRows rows,
-      UnchangedRows unchanged,
-      @Nullable Treatment treatment,
-      Consumer<TableRow> taken) {
-    this.rows = rows;
-    this.unchanged = unchanged;
-    asSaved = rows.description().reportsAsSaved();
-    this.treatment = treatment;
+  OlderRows(Comparison with, Consumer<TableRow> taken) {
+    this.with = with;
+    this.rows = with.rows();
+    this.treatment = with.request().older;
     this.taken = taken;
     reports =
-        new SortedRows(
-            scratch,
-            Comparator.comparing(TableRow::key).thenComparingLong(one -> -one.timeMillis()));
+        with.sorts()
+            .by(Comparator.comparing(TableRow::key).thenComparingLong(one -> -one.timeMillis()));
   }
 
   /**
-   * Reads the unit's reports. Of imported ones, only those of {@code standing} will still count.
+   * Reads the unit's reports and, beside unchanged rows, all that a hub has.
+   *
+   * @param standing the imports whose rows will still count
    */
-  void readReports(OwnRecords own, ImportRequest request, List<KnownImport> standing)
+  void readReports(OwnRecords own, @Nullable SavedRecords hub, List<KnownImport> standing)
       throws IOException {
     imports = standing;
-    seesOnlyOutbox = own.hub() == null;
-    seenMillis = request.seenMillis;
+    ImportRequest request = with.request();
+    KnownImport last = rows.description().reportsAsSaved() ? with.last() : null;
+    long fromMillis = last == null ? rows.description().firstMillis() : Long.MIN_VALUE;
     RowOwners owners = new RowOwners(standing);
-    long firstMillis = Math.min(rows.description().firstMillis(), unchanged.oldestMillis());
-    long self = own.end().unit();
+    List<Long> holders = OwnRecords.holdersOf(own.unit());
+    List<String> sheets = with.earlier().versions().all().stream().map(KnownImport::sheet).toList();
+    OwnRecords.Superseded supersededHere = own.superseded();
     KeptOpener opener = own.opener();
-    own.visitAll((record, unit, position, withdrawn) -> {
-      firstSeen = firstSeen < 0 && unit == self ? position : firstSeen;
-      for (RecordId id : record.supersedes()) {
-        if (unit == self
-            && id.unit() == self
-            && id.position() >= firstSeen
-            && id.position() < position) {
-          superseded.set(offsetOf(id.position()));
-        }
-      }
-      if (!withdrawn
-          && record.op() == request.op
-          && record.timeMillis() > firstMillis
-          && record.kind().equals(request.kind)) {
-        int owner = owners.indexOf(record);
-        if (owner >= 0 || !RowOwners.isRow(record)) {
-          reports.add(
-              new TableRow(
-                  record.key(),
-                  "",
-                  record.timeMillis(),
-                  unit == self ? "" : " of an earlier holder of this name",
-                  position,
-                  CheckedRows.fingerprintOf(
-                      TableRow.of(Objects.requireNonNullElse(opener.open(record), record), 0, 0)),
-                  owner));
-        }
-      }
-    });
-    unread = reports.iterator();
-    report = nextReport();
+    OwnRecords.Visitor offer =
+        (record, unit, position, superseded) -> {
+          if (record.op() != request.op
+              || record.timeMillis() <= fromMillis
+              || !record.kind().equals(request.kind)
+              || superseded
+              || supersededHere.has(record, unit, position)) {
+            return;
+          }
+          SheetRow row = record.details().row();
+          int owner = owners.indexOf(record) + 1;
+          boolean isOwn = holders.contains(unit);
+          if (isOwn
+              ? owner > 0 || !RowOwners.isRow(record)
+              : row == null || !sheets.contains(row.sheet())) {
+            FieldRecord plain = opener.open(record);
+            reports.add(
+                new TableRow(
+                    record.key(),
+                    plain == null ? "" : plain.valueText(),
+                    record.timeMillis(),
+                    "",
+                    owner,
+                    unit,
+                    isOwn ? OWN : 0));
+          }
+        };
+    own.visitAll(offer);
+    if (last != null && hub != null) {
+      hub.visitDated(
+          request.kind,
+          Math.min(rows.description().firstMillis(), with.earlier().oldestMillis()),
+          Long.MAX_VALUE,
+          report -> {
+            if (report.status() == Report.Status.COUNTED) {
+              offer.visit(
+                  report.toRecord(),
+                  report.id().unit(),
+                  report.id().position(),
+                  report.superseded());
+            }
+          });
+    }
+    unread = new RowCursor(reports);
   }
 
   /** Takes the rows in the order of their keys, and then of their times. */
   void add(TableRow row) {
-    if (older != null && !older.key().equals(row.key())) {
+    if (!row.key().equals(key)) {
       finish();
+      moveTo(row.key());
     }
-    while (report != null && report.key().compareTo(row.key()) < 0) {
-      report = nextReport();
+    if (rows.timeOf(row) < with.request().seenMillis && treatment == null) {
+      throw new ImportRefusedException(
+          "%s: %s is dated %s, before the proof, so its count would swallow whatever came between."
+              .formatted(rows.path(), rows.at(row), Instant.ofEpochMilli(rows.timeOf(row))),
+          "Give a proof from before the counting. If nothing came between, give --older keep.");
     }
-    boolean isOlder =
-        report != null
-            && report.key().equals(row.key())
-            && (report.timeMillis() > rows.timeOf(row) || isOvertaken(row, report));
-    if (rows.timeOf(row) < seenMillis) {
-      requireTreatment(row);
-      isOlder = true;
+    if (rows.description().reportsAsSaved() && row.has(ReportRows.UNCHANGED | ReportRows.UNSURE)) {
+      addUnchanged(row);
+      return;
     }
+    boolean isOlder = isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
     older = isOlder && treatment == null ? row : null;
-    boolean isWithdrawn = asSaved && isWithdrawn(row);
-    if ((isOlder || isWithdrawn || isOvertakenUnseen(row)) && treatment == Treatment.SKIP) {
-      skipped++;
-      if (asSaved && skippedRows.size() < SkippedRow.MOST_LISTED) {
-        list(row, isWithdrawn);
-      }
+    if (isOlder && treatment == Treatment.SKIP) {
+      skip(row);
     } else {
       taken.accept(row);
     }
   }
 
-  /** Once all rows are added: how many were left out. */
-  long finish() {
-    if (older != null && report != null) {
-      KnownImport owner = report.tag() < 0 ? null : imports.get(report.tag());
-      throw new ImportRefusedException(
-          "%s: %s would hide a later report of \"%s\", from %s, in %s.%s"
-              .formatted(
-                  rows.path(),
-                  rows.at(older),
-                  older.key(),
-                  Instant.ofEpochMilli(report.timeMillis()),
-                  owner == null
-                      ? "seq " + report.number() + report.name()
-                      : "import " + owner.text(),
-                  rows.description().timed()
-                      ? ""
-                      : " With no --time, a row is as old as its file, or older if it has not changed."),
-          "Give --older skip to leave out such rows, or --older keep if they should win."
-              + (owner == null
-                  ? ""
-                  : " If this file corrects that import, give --replaces " + owner.id() + "."));
+  /** Call it once all rows are added. */
+  void finish() {
+    if (older != null && latestOwn != null) {
+      int owner = (int) latestOwn.number();
+      String ifCorrection =
+          owner == 0
+              ? ""
+              : " If this file corrects that import, give --replaces "
+                  + imports.get(owner - 1).id()
+                  + ".";
+      with.changes()
+          .add(
+              "%s would hide a later report: %s.%s"
+                  .formatted(with.at(older), textOf(latestOwn), ifCorrection),
+              WAY_OUT);
     }
+    older = null;
+  }
+
+  /** How many were left out. */
+  long skipped() {
     return skipped;
   }
 
@@ -174,111 +175,70 @@ final class OlderRows implements Closeable {
     return skippedRows;
   }
 
-  @Override
-  public void close() throws IOException {
-    reports.close();
-  }
-
-  private void list(TableRow row, boolean isWithdrawn) {
-    UnchangedRows.Age age = unchanged.of(row);
-    SkippedRow left =
-        SkippedRow.of(row, Math.min(rows.timeOf(row), age.sinceMillis()), isWithdrawn);
-    if (!rows.hidesValues()) {
-      skippedRows.add(left);
-    } else if (age.certain() && age.sinceMillis() == left.sinceMillis()) {
-      skippedRows.add(left.withoutHash());
+  private void addUnchanged(TableRow row) {
+    boolean isSure = row.has(ReportRows.UNCHANGED);
+    TableRow otherwise =
+        Stream.of(latestOwn, latest)
+            .filter(report ->
+                isLater(report, row) && !Objects.requireNonNull(report).value().equals(row.value()))
+            .findFirst()
+            .orElse(null);
+    boolean isStale = otherwise != null || (row.has(ReportRows.ENDED) && !isLater(latest, row));
+    if (treatment == Treatment.KEEP || (!isStale && !isSure)) {
+      taken.accept(row.dated(0));
+    } else if (!isStale) {
+      taken.accept(
+          latestOwn != null && isLater(latestOwn, row) ? row.dated(latestOwn.timeMillis()) : row);
+    } else if (treatment == Treatment.SKIP && isSure) {
+      skip(row);
+    } else {
+      with.changes()
+          .add(
+              "%s %s, and %s."
+                  .formatted(
+                      with.at(row),
+                      isSure ? "has not changed" : "may not have changed",
+                      otherwise == null
+                          ? "its report of \"" + row.key() + "\" was withdrawn or left out"
+                          : "would contradict a later report: " + textOf(otherwise)),
+              isSure
+                  ? WAY_OUT
+                  : "A row that may have changed is never left out. If it is not true now, correct it or take it out.");
+      taken.accept(row.dated(0));
     }
   }
 
-  /** Whether the unit has reported otherwise since the file came to have this row. */
-  private boolean isOvertaken(TableRow row, TableRow latest) {
-    if (!asSaved || latest.cells() == CheckedRows.fingerprintOf(row)) {
-      return false;
-    }
-    UnchangedRows.Age age = unchanged.of(row);
-    // A new file replaces an earlier one's row at any unit.
-    if (latest.timeMillis() <= age.sinceMillis()
-        || (unchanged.mayBeInherited() && latest.tag() >= 0)) {
-      return false;
-    }
-    if (!age.certain()) {
-      throw new ImportRefusedException(
-          "%s: this unit has reported on \"%s\" since it may have imported the file, and cannot tell from the earlier rows whether %s is news."
-              .formatted(rows.path(), row.key(), rows.at(row)),
-          "If that row is true now, give --older keep. If not, correct it first, or take it out."
-              + (unchanged.mayBeInherited() ? " Its earlier key may have imported the file." : "")
-              + (rows.hidesValues() ? "" : " With --hub, it looks for the earlier row there."));
-    }
-    return true;
-  }
-
-  /**
-   * Whether the row is stale by a report that the outbox lacks. Only a sure one is ever skipped.
-   */
-  private boolean isOvertakenUnseen(TableRow row) {
-    boolean isConfirmed =
-        report != null
-            && report.key().equals(row.key())
-            && report.cells() == CheckedRows.fingerprintOf(row)
-            && report.timeMillis() > unchanged.of(row).sinceMillis()
-            && !unchanged.lacksLaterReports();
-    if (!asSaved || !seesOnlyOutbox || isConfirmed || !unchanged.mayLackReportOn(row)) {
-      return false;
-    }
-    boolean wasSkipped = unchanged.wasSkipped(row);
-    if (wasSkipped && treatment == Treatment.SKIP) {
-      return true;
-    }
-    throw new ImportRefusedException(
-        "%s: %s %s This unit's outbox lacks some of its records, so the row may hide a later report."
-            .formatted(
-                rows.path(),
-                rows.at(row),
-                wasSkipped ? "was left out of the last version." : "may not have changed."),
-        "Give --hub, or --older keep if every row is true now."
-            + (wasSkipped ? " To leave it out again, give --older skip." : ""));
-  }
-
-  /** Whether the row would bring back one that was withdrawn. Only a sure one is ever skipped. */
-  private boolean isWithdrawn(TableRow row) {
-    if (treatment == Treatment.KEEP || !unchanged.isWithdrawn(row)) {
-      return false;
-    }
-    boolean certain = unchanged.of(row).certain();
-    if (certain && treatment == Treatment.SKIP) {
-      return true;
-    }
-    throw new ImportRefusedException(
-        "%s: %s %s, and the file's earlier report of \"%s\" was withdrawn."
-            .formatted(
-                rows.path(),
-                rows.at(row),
-                certain ? "has not changed" : "may not have changed",
-                row.key()),
-        "Correct that row, or take it out. If it is true now, give --older keep."
-            + (certain ? " To leave out such rows, give --older skip." : ""));
-  }
-
-  private void requireTreatment(TableRow count) {
-    if (treatment == null) {
-      throw new ImportRefusedException(
-          "%s: %s is dated %s, before the proof, so its count would swallow whatever came between."
-              .formatted(rows.path(), rows.at(count), Instant.ofEpochMilli(rows.timeOf(count))),
-          "Give a proof from before the counting. If nothing came between, give --older keep.");
-    }
-  }
-
-  private int offsetOf(long position) {
-    return Math.clamp(position - firstSeen, 0, Integer.MAX_VALUE - 1);
-  }
-
-  private @Nullable TableRow nextReport() {
-    while (unread.hasNext()) {
-      TableRow next = unread.next();
-      if (!next.name().isEmpty() || !superseded.get(offsetOf(next.number()))) {
-        return next;
+  private void skip(TableRow row) {
+    skipped++;
+    if (rows.description().reportsAsSaved() && skippedRows.size() < SkippedRow.MOST_LISTED) {
+      SkippedRow left = SkippedRow.of(row, rows.timeOf(row));
+      if (!rows.hidesValues()) {
+        skippedRows.add(left);
+      } else if (row.has(ReportRows.UNCHANGED)) {
+        skippedRows.add(left.withoutHash());
       }
     }
-    return null;
+  }
+
+  private void moveTo(String next) {
+    key = next;
+    latest = null;
+    latestOwn = null;
+    unread.takeWhile(
+        report -> report.key().compareTo(next) <= 0,
+        report -> {
+          if (report.key().equals(next)) {
+            latest = latest == null ? report : latest;
+            latestOwn = latestOwn == null && report.has(OWN) ? report : latestOwn;
+          }
+        });
+  }
+
+  private boolean isLater(@Nullable TableRow report, TableRow row) {
+    return report != null && report.timeMillis() > rows.timeOf(row);
+  }
+
+  private String textOf(TableRow report) {
+    return with.changes().textOf(report);
   }
 }

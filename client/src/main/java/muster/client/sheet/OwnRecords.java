@@ -2,7 +2,9 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import muster.api.secret.KeptOpener;
 import muster.client.outbox.KeptRecords;
@@ -10,6 +12,7 @@ import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
 import muster.proof.roster.Grants;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,11 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
   /** Takes a record, with its place. Only a hub can show that it is superseded. */
   interface Visitor {
     void visit(FieldRecord record, long unit, long position, boolean superseded);
+  }
+
+  /** Tells whether a record at some place, or its original, is one that the outbox supersedes. */
+  interface Superseded {
+    boolean has(FieldRecord record, long unit, long position);
   }
 
   /** The ids of the unit's earlier holders, oldest first, and then its own. */
@@ -51,6 +59,30 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
   /** Gives those of the outbox, in order. */
   void visitKept(KeptRecords.Visitor visitor) throws IOException {
     KeptRecords.visit(unit.disk(), 0, end.size(), visitor);
+  }
+
+  Superseded superseded() throws IOException {
+    record Place(long unit, long position) {}
+    Set<Place> places = new HashSet<>();
+    visitKept((record, at) -> {
+      for (RecordId id : record.supersedes()) {
+        // Any other of its own is on another branch.
+        if (id.unit() != end.unit() || id.position() < at) {
+          places.add(new Place(id.unit(), id.position()));
+        }
+      }
+    });
+    return (record, writer, position) -> {
+      RecordId origin = record.details().origin();
+      return places.contains(new Place(writer, position))
+          || (origin != null && places.contains(new Place(origin.unit(), origin.position())));
+    };
+  }
+
+  boolean keepsAllFrom(long position) throws IOException {
+    long[] lacked = {end.size() - position};
+    KeptRecords.visit(unit.disk(), position, end.size(), (_, _) -> lacked[0]--);
+    return lacked[0] <= 0;
   }
 
   /** Gives all of them. Those that have just been saved may come twice. */

@@ -2,12 +2,12 @@ package muster.client.sheet;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.client.count.CountBasis;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.ImportRequest.Treatment;
@@ -16,127 +16,105 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a file that are to be appended, in the order in which to append them. */
-final class PendingRows implements Closeable {
+/**
+ * The rows of a file that are to be appended, in the order in which to append them. To find them is
+ * also to find what the import would change.
+ */
+final class PendingRows implements Iterable<TableRow>, Closeable {
+  private static final String GIVE_HUB = "Give --hub, so that the unit reads what it lacks there.";
+
+  private final ImportRequest request;
+  private final CheckedRows rows;
+  private final ImportingUnit unit;
+  private final OwnRecords own;
+  private final @Nullable SavedRecords hub;
+  private final RowSorts sorts;
   private final SortedRows sorted;
-  private final boolean mayLackVersions;
   private final List<FieldRecord> endings = new ArrayList<>();
   private List<Hash> keptParts = List.of();
-  private List<SkippedRow> skippedRows = List.of();
-  private String seed = "";
-  private long keptRows;
+  private Description written = Description.UNDO;
   private long skipped;
-  private long count;
 
-  /** Makes the record of the row that has this place among them. */
-  interface Maker {
-    FieldRecord make(TableRow row, long index);
-  }
-
-  /** With {@code mayLackVersions}, a file that is new to the unit may have been imported before. */
-  PendingRows(Path scratch, @Nullable Op op, boolean mayLackVersions) {
-    this.mayLackVersions = mayLackVersions;
+  PendingRows(
+      ImportRequest request,
+      CheckedRows rows,
+      ImportingUnit unit,
+      OwnRecords own,
+      @Nullable SavedRecords hub) {
+    this.request = request;
+    this.rows = rows;
+    this.unit = unit;
+    this.own = own;
+    this.hub = hub;
+    sorts = new RowSorts(own.unit().path());
     // A unit's last record of a key is its word, so the latest must come last.
     Comparator<TableRow> byTime =
-        Comparator.comparingLong(row -> op == Op.SET ? row.timeMillis() : 0);
-    sorted = new SortedRows(scratch, byTime.thenComparingLong(TableRow::number));
+        Comparator.comparingLong(
+            row -> request.op == Op.SET && request.time != null ? row.timeMillis() : 0);
+    sorted = sorts.by(byTime.thenComparingLong(TableRow::number));
   }
 
   /** Takes all the rows but those that the sheet has already, and older ones that are skipped. */
-  void select(
-      ImportRequest request,
-      Write plan,
-      CheckedRows rows,
-      KnownImports known,
-      ImportingUnit unit,
-      OwnRecords own,
-      @Nullable SavedRecords hub)
+  void select(Write plan, KnownImports known, ImportNotes notes, ChangeList changes)
       throws IOException {
-    KnownImport replaced = plan.replaced();
+    Description about = rows.description();
+    EarlierVersions versions = EarlierVersions.of(request.kind, about, plan, known, hub);
+    UndatedAdds adds =
+        about.addsWithoutTimes() ? new UndatedAdds(request.kind, versions, known, own, hub) : null;
+    EarlierRows earlier =
+        EarlierRows.read(
+            request, versions, adds == null ? List.of() : adds.ended(), own, hub, sorts);
+    Comparison with = new Comparison(request, rows, earlier, changes, sorts);
+    long unseenMillis = listUnseen(with, notes, adds);
+
     List<KnownImport> heads = known.headsOf(request.kind, plan.sheet());
-    seed = known.seedFor(request.kind, plan.sheet(), replaced);
-    KnownImport last =
-        heads.stream()
-            .filter(head -> KeptParts.mayServe(head, rows.description()))
-            .findAny()
-            .orElse(null);
-
-    Path scratch = own.unit().path();
-
-    try (KeptParts kept = new KeptParts(scratch, last);
-        UnchangedRows unchanged = new UnchangedRows(scratch, rows);
-        OlderRows filter = new OlderRows(scratch, rows, unchanged, request.older, this::add)) {
-      unchanged.read(request, plan, known, mayLackVersions, own, hub);
-      if ((request.op == Op.SET || request.op == Op.COUNT) && request.older != Treatment.KEEP) {
-        filter.readReports(
-            unchanged.mayLackReports() ? new OwnRecords(own.unit(), own.end(), hub) : own,
-            request,
-            known.standing().stream()
-                .filter(other -> !other.equals(replaced) && !heads.contains(other))
-                .toList());
-      }
-      Consumer<TableRow> named = last == null ? filter::add : kept::addNewRow;
-      if (rows.description().addsWithoutTimes()) {
-        try (RowSorts sorts = new RowSorts(scratch)) {
-          LastVersion before = LastVersion.of(request.kind, plan, known, own, hub);
-          EarlierRows earlier = before == null ? null : EarlierRows.read(before, own, hub, sorts);
-          UndoneRows undone = new UndoneRows(rows, earlier);
-          if (!request.separate) {
-            undone.read(request, known, own, hub);
-          }
-          dateAdds(rows, earlier, undone, sorts, last != null, named);
-        }
-      } else if (request.op == Op.COUNT) {
-        rows.forEach(row -> named.accept(rows.countedAt(row, unchanged.of(row).sinceMillis())));
-      } else {
-        List<KnownImport> versions = new ArrayList<>(known.versionsOf(request.kind, plan.sheet()));
-        if (replaced != null && !replaced.old()) {
-          versions.addAll(known.versionsOf(request.kind, replaced.sheet()));
-        }
-        versions.sort(Comparator.comparingLong(KnownImport::timeMillis));
-        rows.forEachNamed(
-            seed,
-            rows.hidesNames() ? new NamesBeforeProtection(versions, unit, own, hub) : null,
-            named);
-      }
-      if (last != null) {
-        kept.compare(last, own, request.seen);
-        kept.forEachMissing(filter::add);
-      }
-      skipped = filter.finish();
-      skippedRows = filter.skippedRows();
-      CountBasis basis = request.basis;
-      if (basis != null) {
-        forEachKey(key -> endings.addAll(basis.endingSetAmounts(own.unit(), request.kind, key)));
-      }
-      keptParts = kept.parts();
-      keptRows = kept.rows();
+    String seed = known.seedFor(request.kind, plan.sheet(), plan.replaced());
+    KnownImport reused =
+        heads.stream().filter(head -> KeptParts.mayServe(head, about)).findAny().orElse(null);
+    KeptParts kept = new KeptParts(sorts, reused);
+    boolean areReports = request.op == Op.SET || request.op == Op.COUNT;
+    OlderRows older = new OlderRows(with, sorted::add);
+    if (areReports && request.older != Treatment.KEEP) {
+      older.readReports(
+          own,
+          hub,
+          known.standing().stream()
+              .filter(other -> !other.equals(plan.replaced()) && !heads.contains(other))
+              .toList());
     }
+    Consumer<TableRow> toWrite = areReports ? older::add : sorted::add;
+    Consumer<TableRow> compared = reused == null ? toWrite : kept::addNewRow;
+    Absences absent = null;
+    if (adds != null) {
+      absent = adds.forEach(with, seed, reused != null, unseenMillis, compared);
+    } else if (areReports) {
+      new ReportRows(with, OwnRecords.holdersOf(own.unit())).forEach(compared);
+    } else {
+      compareByName(with, seed, compared);
+    }
+    if (reused != null) {
+      kept.compare(reused, own, request.seen);
+      kept.forEachMissing(toWrite);
+    }
+    older.finish();
+    KnownImport last = versions.last();
+    if (request.op == Op.ADD && !changes.isEmpty() && (last == null || earlier.hasWhole(last))) {
+      with.listSums();
+    }
+
+    CountBasis basis = request.basis;
+    if (basis != null) {
+      sorted.forEach(
+          row -> endings.addAll(basis.endingSetAmounts(own.unit(), request.kind, row.key())));
+    }
+    skipped = older.skipped();
+    keptParts = kept.parts();
+    written = about.writtenAs(kept.rows() + count(), seed, older.skippedRows(), absent);
   }
 
-  /** Their records, between some others. */
-  Iterator<FieldRecord> records(
-      Iterator<FieldRecord> first, Maker maker, Iterator<FieldRecord> last) {
-    Iterator<TableRow> rows = sorted.iterator();
-    return new Iterator<>() {
-      private long index;
-
-      @Override
-      public boolean hasNext() {
-        return first.hasNext() || rows.hasNext() || last.hasNext();
-      }
-
-      @Override
-      public FieldRecord next() {
-        return first.hasNext()
-            ? first.next()
-            : rows.hasNext() ? maker.make(rows.next(), index++) : last.next();
-      }
-    };
-  }
-
-  void forEachKey(Consumer<String> action) {
-    sorted.forEach(row -> action.accept(row.key()));
+  @Override
+  public Iterator<TableRow> iterator() {
+    return sorted.iterator();
   }
 
   /** The records that supersede what counts among these rows replace. */
@@ -145,7 +123,7 @@ final class PendingRows implements Closeable {
   }
 
   long count() {
-    return count;
+    return sorted.size();
   }
 
   /** How many were left out as older than a report. */
@@ -158,51 +136,77 @@ final class PendingRows implements Closeable {
   }
 
   /** Of the version that has these rows and the kept ones. */
-  Description describe(CheckedRows rows) {
-    return rows.description().writtenAs(keptRows + count, seed, skippedRows);
+  Description description() {
+    return written;
   }
 
   @Override
   public void close() throws IOException {
-    sorted.close();
+    sorts.close();
   }
 
-  private void dateAdds(
-      CheckedRows rows,
-      @Nullable EarlierRows earlier,
-      UndoneRows undone,
-      RowSorts sorts,
-      boolean keepsPlaces,
-      Consumer<TableRow> action)
+  private void compareByName(Comparison with, String seed, Consumer<TableRow> action)
       throws IOException {
-    boolean byName = rows.description().byName();
-    LedgerRows ledger = new LedgerRows(rows, seed, sorts);
-    SavingMarks marks = new SavingMarks(sorts);
-    Consumer<TableRow> dated =
-        row ->
-            action.accept(
-                row.timeMillis() == 0 ? marks.backdate(row, undone.oldestMillisFor(row)) : row);
-    if (earlier != null) {
-      if (byName) {
-        NamedRowTimes.forEach(rows, earlier, sorts, marks, dated);
-      } else {
-        ledger.forEach(earlier, marks, keepsPlaces, dated);
-      }
-      marks.forEach(rows, earlier, action);
+    NamesBeforeProtection plain =
+        rows.hidesNames() ? new NamesBeforeProtection(with.earlier(), unit, own, hub) : null;
+    if (with.earlier().isEmpty()) {
+      rows.forEachNamed(seed, plain, action);
       return;
     }
-    if (byName) {
-      rows.forEach(dated);
-    } else {
-      ledger.nameByRowsAbove(dated);
-    }
-    if (undone.areAny()) {
-      marks.forEach(rows, action);
-    }
+    SortedRows file = sorts.by(TableRow.BY_FACT);
+    rows.forEachNamed(seed, plain, file::add);
+    new NamedRows(with, null, action).compare(file);
   }
 
-  private void add(TableRow row) {
-    sorted.add(row);
-    count++;
+  /**
+   * Lists what the unit would have to see to compare the file, and does not. Returns the time that
+   * a new row may then have had before, or {@code Long.MAX_VALUE}.
+   */
+  private long listUnseen(Comparison with, ImportNotes notes, @Nullable UndatedAdds adds)
+      throws IOException {
+    EarlierVersions versions = with.earlier().versions();
+    KnownImport last = versions.last();
+    boolean asSaved = rows.description().reportsAsSaved();
+    boolean restored = notes.mayLackImports();
+    String cause = restored ? "was restored or copied" : "has a new key";
+    if (adds != null && last == null && !request.separate && (restored || adds.lacksHolders())) {
+      throw new ImportRefusedException(
+          "This unit %s, and cannot tell whether these rows were imported and counted before."
+              .formatted(cause),
+          GIVE_HUB + " If all the rows are new, give --separate.");
+    }
+    long unseenMillis = Long.MAX_VALUE;
+    if (restored ? request.sheet != null : asSaved && notes.mayLackInheritedImports()) {
+      with.changes()
+          .add(
+              "This unit %s, so it may not know the latest version of this list.".formatted(cause),
+              GIVE_HUB);
+      unseenMillis = last == null ? unseenMillis : last.about().lastMillis();
+    }
+    for (KnownImport one :
+        Stream.concat(Stream.ofNullable(last), versions.rivals().stream()).toList()) {
+      if (!with.earlier().hasWhole(one)
+          && !(one.equals(last) && !versions.undone() && with.startsWithLast())) {
+        unseenMillis = versions.oldestMillis();
+        if (with.asks() || (asSaved && request.older != Treatment.KEEP)) {
+          with.changes()
+              .add(
+                  "It replaces import %s by %s, whose %,d rows this unit cannot compare with it."
+                      .formatted(one.id(), with.changes().nameOf(one.writer()), one.about().rows()),
+                  hub == null ? GIVE_HUB : ChangeList.IF_STALE);
+        }
+      }
+    }
+    if (asSaved
+        && last != null
+        && hub == null
+        && request.older != Treatment.KEEP
+        && !own.keepsAllFrom(last.end())) {
+      with.changes()
+          .add(
+              "This unit's outbox lacks some of its records, so a row may hide a later report.",
+              GIVE_HUB);
+    }
+    return unseenMillis;
   }
 }

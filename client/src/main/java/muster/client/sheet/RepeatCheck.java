@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.ImportRequest.Treatment;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,8 @@ record RepeatCheck(
     COPY
   }
 
-  /** The import stands, and {@code again} would replace it. */
-  Remedy remedyFor(KnownImport same, Write again) throws IOException {
+  /** The import must stand. */
+  Remedy remedyFor(KnownImport same) throws IOException {
     if (rows.description().byName() && !rows.areThoseOf(same)) {
       // It has these cells, but under other names or none.
       return Remedy.WRITE;
@@ -41,7 +41,12 @@ record RepeatCheck(
     if (same.old()) {
       return own.lackRowsOf(same) ? Remedy.WRITE : Remedy.NONE;
     }
-    if (hasFreshRow(same, again)) {
+    if (request.sheet != null
+        && request.op == Op.ADD
+        && !rows.description().byName()
+        && !same.about().byName()
+        && !rows.contents().contains(same.about().content())) {
+      // Only their other cells tell rows with no names apart.
       return Remedy.WRITE_AS_OTHER_VERSION;
     }
     List<KnownImport> heads = known.headsOf(same.kind(), same.sheet());
@@ -52,35 +57,9 @@ record RepeatCheck(
       return Remedy.WRITE;
     }
     List<Long> holders = OwnRecords.holdersOf(own.unit());
-    return heads.stream().anyMatch(head -> head.end() > 0 || holders.contains(writerOf(head)))
+    return heads.stream().anyMatch(head -> head.end() > 0 || holders.contains(head.writer()))
         ? Remedy.NONE
         : Remedy.COPY;
-  }
-
-  private boolean hasFreshRow(KnownImport same, Write again) throws IOException {
-    if (!rows.description().addsWithoutTimes()
-        || rows.description().byName()
-        || hasTheseCells(same)) {
-      return false;
-    }
-    LastVersion last = LastVersion.of(request.kind, again, known, own, hub);
-    try (RowSorts sorts = new RowSorts(own.unit().path())) {
-      if (last == null
-          || !new LedgerRows(rows, same.about().seed(), sorts)
-              .hasFreshRow(EarlierRows.read(last, own, hub, sorts))) {
-        return false;
-      }
-    }
-    if (!request.newVersion
-        && request.replaces == null
-        && known.versionsOf(same.kind(), same.sheet()).stream().anyMatch(this::hasTheseCells)) {
-      throw ImportPlanner.earlierVersion("are", same);
-    }
-    return true;
-  }
-
-  private boolean hasTheseCells(KnownImport version) {
-    return rows.contents().contains(version.about().content());
   }
 
   /** Whether a record that is no sheet record supersedes it, which leaves its rows in doubt. */
@@ -98,7 +77,7 @@ record RepeatCheck(
   }
 
   private boolean haveDeniedRow(List<KnownImport> heads) throws IOException {
-    if (heads.stream().allMatch(head -> own.unit().roster().grants(writerOf(head)) == null)) {
+    if (heads.stream().allMatch(head -> own.unit().roster().grants(head.writer()) == null)) {
       return false;
     }
     RowOwners owners = new RowOwners(heads);
@@ -111,9 +90,5 @@ record RepeatCheck(
           one -> found[0] |= one.isDenied() && owners.indexOf(one.toRecord()) >= 0);
     }
     return found[0];
-  }
-
-  private static long writerOf(KnownImport version) {
-    return RecordId.parse(version.identity()).unit();
   }
 }

@@ -15,6 +15,7 @@ import muster.client.table.SpoiltCells;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the key, value, time and name of a row, as the options say. */
 final class RowMapping {
@@ -43,7 +44,15 @@ final class RowMapping {
   private final ImportRequest request;
   private final long latestMillis;
   private final Times times;
+
+  /**
+   * With no --zone, the same in a zone that is nowhere. A time that the two read differently has
+   * none.
+   */
+  private final @Nullable Times elsewhere;
+
   private final Numerals numerals;
+  private long latestLocalMillis = Long.MIN_VALUE;
 
   RowMapping(ImportRequest request, long nowMillis) {
     this.request = request;
@@ -53,7 +62,7 @@ final class RowMapping {
       throw new ImportRefusedException(
           "This --op needs a number from each row.", "Name its column with --value.");
     }
-    ZoneId zone = Objects.requireNonNullElse(request.zone, ZoneOffset.UTC);
+    ZoneId zone = Objects.requireNonNullElse(request.zone, request.localZone);
     try {
       times =
           request.dateFormat == null ? Times.iso(zone) : Times.pattern(request.dateFormat, zone);
@@ -62,6 +71,10 @@ final class RowMapping {
           "--date-format is no pattern: " + e.getMessage() + ".",
           "Write it like d/M/yy or 'M/d/yyyy H:mm'.");
     }
+    elsewhere =
+        request.zone == null
+            ? new Times(times.format(), ZoneOffset.ofTotalSeconds(1), times.shortYears())
+            : null;
   }
 
   /** Whether it has no value, and the user has said to leave such rows out. */
@@ -144,6 +157,11 @@ final class RowMapping {
     return millis;
   }
 
+  /** The latest time so far that named no zone and was given none, or {@code Long.MIN_VALUE}. */
+  long latestLocalMillis() {
+    return latestLocalMillis;
+  }
+
   /** When the counting of a row with that time may have ended. */
   long countEndMillis(long millis, long savedMillis) {
     return times.latestMillis(millis, savedMillis);
@@ -172,9 +190,14 @@ final class RowMapping {
 
   private long parse(String column, String text) {
     try {
-      return request.dateFormat == null && MILLIS.matcher(text).matches()
-          ? Long.parseLong(text)
-          : times.millis(text);
+      if (request.dateFormat == null && MILLIS.matcher(text).matches()) {
+        return Long.parseLong(text);
+      }
+      long millis = times.millis(text);
+      if (elsewhere != null && !text.endsWith("Z") && elsewhere.millis(text) != millis) {
+        latestLocalMillis = Math.max(latestLocalMillis, millis);
+      }
+      return millis;
     } catch (Times.UnclearZoneException e) {
       throw new MalformedException(column + ": " + e.getMessage());
     } catch (MalformedException e) {

@@ -15,11 +15,12 @@ import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What tells an added row from an equal one, if it has no name and no time. It is the row's blob.
+ * What tells an added row from an equal one, if it has no name. It is the row's blob.
  *
- * @param order rises through the file. An inserted row gets a fraction, so that no other changes.
- * @param others a hash of its cells but the amount and the key. In a protected kind it is stored
- *     keyed.
+ * @param order rises through the file, or is 0 for a row with a time. An inserted row gets a
+ *     fraction, so that no other changes.
+ * @param others a hash of its cells but the amount, the key and the time. In a protected kind it is
+ *     stored keyed.
  * @param othersWithKey the same with the key, which release 0.4.0 stored in its place
  */
 record RowPlace(BigDecimal order, int others, int othersWithKey) {
@@ -27,15 +28,16 @@ record RowPlace(BigDecimal order, int others, int othersWithKey) {
       Pattern.compile(
           "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) -?[0-9]{1,18}(?: mended)?");
 
-  static RowPlace of(Row row, String amountColumn, List<String> keyCells) {
+  static final int NO_OTHER_CELLS = hashOf(List.of());
+
+  static RowPlace of(Row row, String amountColumn, List<String> keyCells, boolean ordered) {
     List<String> cells = new ArrayList<>(row.texts());
     cells.remove(row.text(amountColumn));
     cells.removeIf(String::isEmpty);
     cells.sort(null);
     int withKey = cells.hashCode();
     keyCells.forEach(cells::remove);
-    Hash others = Hash.of(new Encoder().list(cells, (cell, out) -> out.text(cell)));
-    return new RowPlace(BigDecimal.valueOf(row.number()), (int) others.w0(), withKey);
+    return new RowPlace(BigDecimal.valueOf(ordered ? row.number() : 0), hashOf(cells), withKey);
   }
 
   /** Null for any other blob. */
@@ -60,5 +62,9 @@ record RowPlace(BigDecimal order, int others, int othersWithKey) {
 
   RowPlace at(BigDecimal other) {
     return new RowPlace(other, others, othersWithKey);
+  }
+
+  private static int hashOf(List<String> cells) {
+    return (int) Hash.of(new Encoder().list(cells, (cell, out) -> out.text(cell))).w0();
   }
 }

@@ -23,6 +23,13 @@ final class RowSorts implements Closeable {
     return opened.getLast();
   }
 
+  /** A copy in another order. Equal rows stay in theirs. */
+  SortedRows sorted(SortedRows rows, Comparator<TableRow> order) {
+    SortedRows copy = by(order);
+    rows.forEach(copy::add);
+    return copy;
+  }
+
   @Override
   public void close() throws IOException {
     for (SortedRows rows : opened) {

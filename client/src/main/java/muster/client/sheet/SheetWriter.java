@@ -3,12 +3,12 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.sheet.ImportPlan.Write;
@@ -64,7 +64,7 @@ final class SheetWriter {
             .limit(Math.ceilDiv(pending.count(), partRows))
             .toList();
     List<Hash> parts = Stream.concat(pending.keptParts().stream(), added.stream()).toList();
-    Description about = pending.describe(rows);
+    Description about = pending.description();
     Set<Integer> sample = new LinkedHashSet<>(rows.sample());
     known.headsOf(kind, plan.sheet()).forEach(head -> sample.addAll(head.content().sample()));
     KnownImport replaced = plan.replaced();
@@ -95,15 +95,15 @@ final class SheetWriter {
     }
 
     last.addAll(pending.endings());
-    return pending.records(
-        Collections.emptyIterator(),
-        (row, index) ->
-            rows.record(
-                row,
-                Details.NONE
-                    .withName(row.name())
-                    .withRow(new SheetRow(plan.sheet(), added.get((int) (index / partRows))))),
-        last.iterator());
+    Iterator<TableRow> unwritten = pending.iterator();
+    Stream<FieldRecord> first =
+        LongStream.range(0, pending.count())
+            .mapToObj(index -> {
+              TableRow row = unwritten.next();
+              SheetRow part = new SheetRow(plan.sheet(), added.get((int) (index / partRows)));
+              return rows.record(row, Details.NONE.withName(row.name()).withRow(part));
+            });
+    return Stream.concat(first, last.stream()).iterator();
   }
 
   /** The record that takes an import back. */

@@ -10,9 +10,8 @@ import muster.proof.crypto.Hash;
  * @param key a hash of its key
  * @param cells {@link CheckedRows#fingerprintOf}
  * @param sinceMillis since when the file has had it
- * @param withdrawn whether it had been {@linkplain WithdrawnRows withdrawn}
  */
-record SkippedRow(long key, long cells, long sinceMillis, boolean withdrawn) {
+record SkippedRow(long key, long cells, long sinceMillis) {
   static final int MOST_LISTED = 500;
 
   /**
@@ -21,12 +20,12 @@ record SkippedRow(long key, long cells, long sinceMillis, boolean withdrawn) {
    */
   static final long AS_WRITTEN = 0;
 
-  static SkippedRow of(TableRow row, long sinceMillis, boolean withdrawn) {
-    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis, withdrawn);
+  static SkippedRow of(TableRow row, long sinceMillis) {
+    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis);
   }
 
   SkippedRow withoutHash() {
-    return new SkippedRow(key, AS_WRITTEN, sinceMillis, withdrawn);
+    return new SkippedRow(key, AS_WRITTEN, sinceMillis);
   }
 
   static long keyOf(TableRow row) {

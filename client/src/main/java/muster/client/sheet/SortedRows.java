@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.StreamSupport;
 import muster.api.secret.FileKey;
 import muster.client.outbox.DiskRefusedException;
 import muster.proof.codec.Decoder;
@@ -56,12 +57,19 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
     this.order = order;
   }
 
-  static @Nullable TableRow nextOf(Iterator<TableRow> rows) {
-    return rows.hasNext() ? rows.next() : null;
-  }
-
   long size() {
     return size;
+  }
+
+  /** The number of the row at that index, or 0 if there is none. */
+  long lineAt(long index) {
+    return index < 0
+        ? 0
+        : StreamSupport.stream(spliterator(), false)
+            .skip(index)
+            .mapToLong(TableRow::number)
+            .findFirst()
+            .orElse(0);
   }
 
   void add(TableRow row) {

@@ -2,66 +2,84 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import muster.client.table.SpoiltCells;
+import muster.proof.log.Op;
+import muster.proof.merge.Keys;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a version of a sheet in which a spreadsheet has changed keys, such as 007 to 7. Their stock
- * or their reports would move to keys that nobody reads.
+ * Lists the keys that a spreadsheet may have made of others, such as 7 of 007. Their stock or their
+ * reports would move to keys that nobody reads.
  */
 final class SpoiltKeys {
   /** A spreadsheet changes all such cells, so some are enough. */
   private static final int MAX_CELLS = 10_000;
 
+  private static final String WAY_OUT =
+      "Open the file as UTF-8 and with its keys as text, and enter those again.";
+
+  /** The file's cells that a spreadsheet could have written, and that no record in sight has. */
+  private final Set<String> suspects = new TreeSet<>();
+
+  /** For each of their forms, a cell of some record's key that could have been turned into it. */
+  private final Map<String, String> sources = new HashMap<>();
+
+  private final Set<String> forms = new HashSet<>();
+
   private SpoiltKeys() {}
 
-  /** Compares the file with the rows of those versions that the outbox has. */
-  static void requireNone(CheckedRows rows, List<KnownImport> versions, OwnRecords own)
+  /** Compares the file's keys with all that the unit has written to its kind, and a hub has. */
+  static void list(
+      String kind, CheckedRows rows, OwnRecords own, @Nullable SavedRecords hub, ChangeList changes)
       throws IOException {
-    if (versions.isEmpty()) {
-      return;
+    SpoiltKeys keys = new SpoiltKeys();
+    rows.forEachKey(key ->
+        cellsOf(key)
+            .filter(cell -> keys.suspects.size() < MAX_CELLS && SpoiltCells.mayBeSpoilt(cell))
+            .forEach(keys.suspects::add));
+    keys.suspects.forEach(cell -> keys.forms.add(SpoiltCells.formOf(cell)));
+    if (!keys.suspects.isEmpty()) {
+      own.visitKept((record, _) -> {
+        if (record.kind().equals(kind) && record.op() != Op.SHEET) {
+          keys.offer(record.key());
+        }
+      });
     }
-    RowOwners owners = new RowOwners(versions);
-    Set<String> gone = new TreeSet<>();
-    own.visitKept((record, _) -> {
-      if (gone.size() < MAX_CELLS && owners.indexOf(record) >= 0) {
-        cellsOf(record.key())
-            .filter(cell -> !SpoiltCells.spoiltFormsOf(cell).isEmpty())
-            .forEach(gone::add);
+    if (!keys.suspects.isEmpty() && hub != null) {
+      hub.visitHistory(Keys.all(kind), report -> keys.offer(report.series().key()));
+    }
+    for (String cell : keys.suspects) {
+      String source = keys.sources.get(SpoiltCells.formOf(cell));
+      if (source != null || SpoiltCells.looksSpoilt(cell)) {
+        changes.add(
+            "It has \"%s\" in a key for the first time. A spreadsheet may have made that of %s."
+                .formatted(cell, source == null ? "another" : "\"" + source + "\""),
+            WAY_OUT);
       }
-    });
-    if (!gone.isEmpty()) {
-      rows.forEachKey(key -> cellsOf(key).forEach(gone::remove));
-    }
-    if (!gone.isEmpty()) {
-      requireNoFormOf(gone, rows);
     }
   }
 
-  private static void requireNoFormOf(Set<String> gone, CheckedRows rows) {
-    Map<String, String> byForm = new HashMap<>();
-    gone.forEach(cell -> SpoiltCells.spoiltFormsOf(cell).forEach(form -> byForm.put(form, cell)));
-    rows.forEachKey(key -> {
-      for (String cell : cellsOf(key).toList()) {
-        String was = byForm.get(SpoiltCells.formOf(cell));
-        if (was != null) {
-          throw new ImportRefusedException(
-              "%s has \"%s\" in a key, and has lost the sheet's \"%s\". A spreadsheet may have changed it."
-                  .formatted(rows.path(), cell, was),
-              "Open the last version as UTF-8, with that column as text. If the change is meant, give --new-version.");
-        }
-      }
-    });
+  private void offer(String key) {
+    cellsOf(key)
+        .forEach(cell -> {
+          suspects.remove(cell);
+          for (String form : SpoiltCells.spoiltFormsOf(cell)) {
+            if (forms.contains(form)) {
+              sources.putIfAbsent(form, cell);
+            }
+          }
+        });
   }
 
   /** A key is one cell, or several with slashes between them. */
   private static Stream<String> cellsOf(String key) {
-    return Stream.concat(Stream.of(key), Stream.of(key.split("/", -1)))
-        .filter(cell -> !cell.isEmpty())
-        .distinct();
+    return key.contains("/")
+        ? Stream.concat(Stream.of(key), Stream.of(key.split("/"))).filter(cell -> !cell.isEmpty())
+        : Stream.of(key);
   }
 }

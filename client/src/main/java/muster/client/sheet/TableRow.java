@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis 0 if it is as old as a file that has no times
  * @param name what it counts once under, or ""
  * @param number its line or feature
- * @param cells a hash of all its cells
+ * @param cells a hash of all its cells or, for a row from a log, the unit that wrote it
  * @param tag what the step that sorts it needs to know of it
- * @param place null unless it is an add with no time, and no name from a column
+ * @param place null unless it is an add with no name from a column
  */
 record TableRow(
     String key,
@@ -60,6 +60,11 @@ record TableRow(
         0,
         tag,
         record.details().row() == null ? null : RowPlace.decode(record.blob()));
+  }
+
+  /** A row of 0 that only says when the rows of its key last changed. */
+  static TableRow markOf(String key) {
+    return new TableRow(key, "0", 0, "", Integer.MAX_VALUE, 0, 0);
   }
 
   static TableRow read(Decoder in) {
@@ -102,10 +107,6 @@ record TableRow(
     return placed(Objects.requireNonNull(place).at(order));
   }
 
-  TableRow numbered(long other) {
-    return new TableRow(key, value, timeMillis, name, other, cells, tag, place);
-  }
-
   TableRow withOtherCells(IntUnaryOperator change) {
     return place == null ? this : placed(place.withHashes(change));
   }
@@ -137,5 +138,14 @@ record TableRow(
 
   boolean addsTheSameAs(TableRow other) {
     return key.equals(other.key) && value.equals(other.value);
+  }
+
+  /** Every other added row of a file has a name. */
+  boolean isMark() {
+    return name.isEmpty() && value.equals("0");
+  }
+
+  long writer() {
+    return cells;
   }
 }

@@ -27,6 +27,13 @@ public final class SpoiltCells {
               + MONTH
               + "-[0-9]{2}|[0-9]{1,4}([-/.])[0-9]{1,2}\\1[0-9]{2,4}");
 
+  /** A code as a day of a month, digits lost past the fifteenth, and lost or garbled letters. */
+  private static final Pattern TELLING =
+      Pattern.compile(
+          "^(?i:[0-9]{1,2}-"
+              + MONTH
+              + ")$|^[1-9][0-9]{14}0+$|\\?\\?|\\p{L}\\?\\p{L}|[ÂÃÄÅÐÑØÙàá][\\u0080-\\u00bf\\u0152-\\u0192\\u2013-\\u2122]");
+
   /** Stands for every date, since the one that is made depends on the country and the year. */
   private static final String ANY_DATE = "";
 
@@ -38,6 +45,18 @@ public final class SpoiltCells {
   /** Whether the cell itself shows that its content is lost. */
   public static boolean isLost(String cell) {
     return LOST_CELL.matcher(cell).matches();
+  }
+
+  /** Whether a spreadsheet could have made this cell of another. */
+  public static boolean mayBeSpoilt(String cell) {
+    return NUMBER.matcher(cell).matches()
+        || SAVED_AS_DATE.matcher(cell).matches()
+        || looksSpoilt(cell);
+  }
+
+  /** Whether it is far likelier to be a spreadsheet's work than a person's. */
+  public static boolean looksSpoilt(String cell) {
+    return TELLING.matcher(cell).find();
   }
 
   /** The {@linkplain #formOf forms} of the other cells that this one may be turned into. */

@@ -398,7 +398,7 @@ class CarryTest {
     importer.run(sums().sheet("s").replaces(unnamed), ledger("b", 8));
     cluster.hub.take(depot.log().prefix(saved + 1));
     skipping.flush();
-    importer.run(sums().sheet("s"), ledger("c", 9));
+    MemoryImports.runAccepting(importer, sums().sheet("s"), ledger("c", 9));
     skipping.append(null, depot.log().records().subList(saved + 1, depot.log().size()));
     cluster.hub.loseFrom(depot.log().unit(), saved);
 

@@ -167,10 +167,10 @@ class PendingRecordsModelTest {
       lines.add("import " + row);
       String table = "item,says\n%s\nfiller,%d\n".formatted(row, lines.size());
       Path file = Files.writeString(temp.resolve("list.csv"), table);
-      MemoryImports.at(team, null, random)
-          .run(
-              new ImportRequest(kind).op(op).key("item").value("says").sheet("list"),
-              new TableFile(file, "list.csv", cluster.nowMillis()));
+      MemoryImports.runAccepting(
+          MemoryImports.at(team, null, random),
+          new ImportRequest(kind).op(op).key("item").value("says").sheet("list"),
+          new TableFile(file, "list.csv", cluster.nowMillis()));
       team.flush();
     }
 

@@ -84,8 +84,8 @@ final class PaperLedger {
             .nameBy("waybill")
             .totals(ImportRequest.Treatment.KEEP)
             .newVersion(true);
-    importer(unit, withHub)
-        .run(request, new TableFile(Files.write(file, lines), "ledger.csv", unit.nowMillis()));
+    TableFile saved = new TableFile(Files.write(file, lines), "ledger.csv", unit.nowMillis());
+    MemoryImports.runAccepting(importer(unit, withHub), request, saved);
   }
 
   void undoAt(MemoryUnit unit, boolean withHub) throws IOException {

@@ -33,7 +33,7 @@ class CountSheetsTest extends OnAnImportSite {
   @Test
   void itIsCorrectedAndUndoneAsAnySheet() throws IOException {
     u1.load("water,43~rice,60", COUNT + " --sheet shelves");
-    u1.load("water,430", COUNT + " --sheet shelves");
+    u1.agree("water,430", COUNT + " --sheet shelves");
     assertThat(site.sureValues()).isEqualTo("oil=9 rice=70 water=430");
     u1.undo("--sheet shelves");
     assertThat(site.sureValues()).isEqualTo("oil=9 rice=70 water=500");

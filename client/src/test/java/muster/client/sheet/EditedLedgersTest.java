@@ -65,7 +65,7 @@ class EditedLedgersTest extends OnAnImportSite {
 
     last.count("w", 2000);
     String rows = versions.substring(versions.lastIndexOf(' ') + 1);
-    load(last, rows + (hasNotes(rows) ? "~w,100,Fri" : "~w,100"), "");
+    load(last, rows + (hasNotes(rows) ? "~w,100,Fri" : "~w,100"), " --separate");
     assertThat(site.sureValues()).endsWith("w=2100");
   }
 
@@ -75,7 +75,6 @@ class EditedLedgersTest extends OnAnImportSite {
         "w,100~w,70 > w,30~w,100~w,70 > w,70~w,30~w,100~w,70",
         "r,5~w,100 > w,100~r,5~w,100",
         "w,100~w,70 > w,100~w,70~w,10 > w,100~w,70~w,90~w,10",
-        "w,100~r,5~w,70 > w,100~r,6~w,70~w,100",
         "w,100~r,5~w,70 > r,5~r,6~w,70~w,100 > r,5~r,6~w,70~w,100~w,100",
         "w,100,Mon~w,70,Tue > w,100,Wed~w,70,Tue~w,100,Mon",
         "r,50,WFP~w,170,Oxfam > w,170,Oxfam~r,50,WFP~w,100,Oxfam",
@@ -92,6 +91,15 @@ class EditedLedgersTest extends OnAnImportSite {
       throws IOException {
     play(route, versions);
     assertThat(site.sureValues()).endsWith("w=1100");
+  }
+
+  @Test
+  void norDoesOneBesideAMendIfTheUserSaysThatItIsNew() throws IOException {
+    play(Route.SAME_UNIT, "w,100~r,5~w,70");
+    String rows = "w,100~r,6~w,70~w,100";
+    assertThat(u0.refusal(rows, LEDGER)).contains("Line 5, \"w\" 100, may be", "--separate");
+    load(u0, rows, " --separate");
+    assertThat(site.sureValues()).isEqualTo("r=6 w=1100");
   }
 
   @Test
@@ -172,7 +180,7 @@ class EditedLedgersTest extends OnAnImportSite {
   void aRunningFigureIsAsFreshAsTheFileThatChangedIt() throws IOException {
     load(u0, "w,100", "");
     TableFile changed = site.sheet("w,120");
-    u0.load(changed, LEDGER);
+    u0.agree(changed, LEDGER);
     Imported grown = load(u0, "w,120~r,1", "");
     assertThat(grown.to() - grown.from()).isEqualTo(2);
     List<Long> times = new ArrayList<>();
@@ -247,14 +255,14 @@ class EditedLedgersTest extends OnAnImportSite {
   }
 
   @Test
-  void aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended() throws IOException {
+  void aLongLedgerOfEqualRowsListsOnlyWhatWent() throws IOException {
     List<String> rows = longLedger();
-    rows.add(rows.set(2000, "w,50"));
-    rows.add(1700, "r,9");
-    rows.subList(100, 140).clear();
-    Imported mended = load(u0, String.join("~", rows), "");
+    rows.set(2000, "w,50");
+    assertThat(u0.refusal(String.join("~", rows), LEDGER))
+        .containsOnlyOnce("It drops")
+        .containsOnlyOnce("Line ");
+    load(u0, String.join("~", rows), "");
     assertThat(site.doubts()).containsExactly("w");
-    assertThat(mended.to() - mended.from()).isLessThan(300);
   }
 
   /**
@@ -351,7 +359,11 @@ class EditedLedgersTest extends OnAnImportSite {
   }
 
   private Imported load(SiteUnit unit, String rows, String options) throws IOException {
-    return unit.load(site.table((hasNotes(rows) ? "k,v,note~" : "k,v~") + rows), LEDGER + options);
+    return unit.agree(table(rows), LEDGER + options);
+  }
+
+  private TableFile table(String rows) throws IOException {
+    return site.table((hasNotes(rows) ? "k,v,note~" : "k,v~") + rows);
   }
 
   private static boolean hasNotes(String rows) {

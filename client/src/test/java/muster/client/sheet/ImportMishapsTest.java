@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports beside kills, restores, forks, carries and lost files. */
 class ImportMishapsTest extends OnAnImportSite {
@@ -342,7 +340,11 @@ class ImportMishapsTest extends OnAnImportSite {
     String id = u0.load(rows, "add").id();
     SiteUnit heir = site.carry(u0, keep);
     assertThat(site.sureValues()).isEqualTo("a=5 b=2 c=8");
-    heir.load(rows, "add");
+    if (keep < u0.log.size()) {
+      heir.load(rows, "add");
+    } else {
+      assertThat(heir.refusal(rows, "add")).contains("has a new key");
+    }
     assertThat(heir.load(rows, "add --hub").changed()).isFalse();
     assertThat(site.sureValues()).isEqualTo("a=5 b=2 c=8");
 
@@ -355,7 +357,7 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.load("a,1~b,2~c,4", "add");
     SiteUnit heir = site.carry(u0, 2);
     assertThat(heir.refusal("a,1~b,2~c,5", "add")).contains("may be a version");
-    heir.load("d,5", "add");
+    heir.load("d,5", "add --hub");
     assertThat(heir.refusal(site.table("k,v,x~a,1,x~e,5,x"), "add --hub"))
         .contains("with one amount");
     heir.load("a,8~c,16", "add --hub");
@@ -412,12 +414,20 @@ class ImportMishapsTest extends OnAnImportSite {
     assertThat(site.values()).startsWith("oil=5 rice=50 ");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cut-off-import-doubles-counted-row.md",
-      withExceptions = AssertionError.class)
-  void soIsItWithNoHub() throws IOException {
-    aCountedRowThatACutOffHasTakenIsInDoubtInTheEditedFile("add");
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "add --sheet s", "add --name-by k"})
+  void withNoHubTheSuccessorAsksUntilItHasSeenOne(String options) throws IOException {
+    u0.load("water,100~rice,50", "add");
+    u1.count("water", 100);
+    SiteUnit heir = site.carry(u0, u0.log.size());
+    site.revoke(u0, 0);
+    assertThat(heir.refusal("water,100~oil,5", options)).contains("has a new key", "--hub");
+    heir.load("tents,3", "add --separate");
+    assertThat(heir.refusal("water,100~oil,5", options)).contains("has a new key", "--hub");
+    heir.load("soap,9", "add --hub --separate");
+    assertThat(heir.refusal("water,100~oil,5", options)).contains("taken back or cut off");
+    heir.agree("water,100~oil,5", options);
+    assertThat(site.doubts()).containsExactly("water");
   }
 
   @Test
@@ -426,7 +436,7 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.load(file, "add");
     u0.load(file, "add --undo");
     SiteUnit heir = site.carry(u0, 2);
-    heir.load(file, "add");
+    heir.load(file, "add --separate");
     assertThat(site.sureValues()).isEqualTo("water=5");
     heir.load(file, "add --undo");
     assertThat(site.sureValues()).isEqualTo("water=0");
@@ -489,7 +499,8 @@ class ImportMishapsTest extends OnAnImportSite {
                     .map(row -> row.getKey() + "," + row.getValue())
                     .collect(Collectors.joining("~")));
         u0.dying = random.nextInt(4) == 0;
-        Imported ran = Objects.requireNonNull(attemptWithHubIfRefused(file, options));
+        Imported alone = attempt(file, options);
+        Imported ran = alone != null ? alone : u0.agree(file, options + " --hub");
         done.add(new Order(file, options));
         withdrawals += standing.remove(old) ? 1 : 0;
         if (!undo) {
@@ -600,7 +611,7 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.load(file, "add");
     SiteUnit heir = site.carry(u0, 3);
     site.change(new RosterChange.SetUnit(heir.id, "north", "", List.of(0)));
-    heir.load(file, "add");
+    heir.load(file, "add --hub");
     assertThat(site.sureValues()).isEqualTo("a=1 b=2");
     heir.load(file, "add --undo");
     assertThat(site.sureValues()).isEqualTo("a=0 b=0");

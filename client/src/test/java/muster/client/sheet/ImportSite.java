@@ -74,7 +74,7 @@ final class ImportSite implements SavedRecords {
   }
 
   ImportSite(Path temp) {
-    this(temp, ReleaseLevel.V0_4);
+    this(temp, ReleaseLevel.V0_5);
   }
 
   SiteUnit unit(String name) {

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
@@ -38,7 +37,8 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R4", "open");
     for (String state : List.of("closed", "slow")) {
       TableFile edited = site.table("roads.csv", "k,v~R12,open~R30," + state + "~R4,open");
-      assertThat(u0.refusal(edited, options)).contains("line 2 would hide", "has not changed");
+      assertThat(u0.refusal(edited, options))
+          .contains("Line 2 has not changed", "\"R12\" \"closed\" (by u0");
       u0.load(edited, options + " --older skip");
       assertThat(site.sureValues()).isEqualTo("R12=closed R30=" + state + " R4=open");
     }
@@ -120,8 +120,8 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "closed");
     TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,slow");
     u0.load(edited, options + " --older skip");
-    assertThat(u0.refusal(edited, options)).contains("would hide");
-    assertThat(u0.refusal(site.resaved(edited), options)).contains("would hide");
+    assertThat(u0.refusal(edited, options)).contains("would contradict");
+    assertThat(u0.refusal(site.resaved(edited), options)).contains("would contradict");
   }
 
   @ParameterizedTest
@@ -132,7 +132,11 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile edited = site.table("roads.csv", "k,v~R12,closed~R20,open");
     u0.load(edited, options);
     u0.report("R12", "open");
-    u0.load(site.resaved(edited), options);
+    TableFile resaved = site.resaved(edited);
+    assertThat(u0.refusal(resaved, options.replace(" --older skip", "")))
+        .contains("Line 2 has not changed", "Line 3 has not changed");
+    u0.agree(
+        site.table("roads.csv", "k,v~R12,closed~R20,closed"), options.replace(" --older skip", ""));
     assertThat(site.sureValues()).isEqualTo("R12=closed R20=closed");
   }
 
@@ -142,7 +146,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "closed");
     u0.trim();
     u0.load("R12,open~R13,slow", "set --sheet roads --older skip --hub");
-    assertThat(u0.refusal("R12,open~R13,mud", "set --sheet roads")).contains("was left out");
+    assertThat(u0.refusal("R12,open~R13,mud", "set --sheet roads")).contains("or left out");
     u0.load("R12,open~R13,mud", "set --sheet roads --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=mud");
     u0.load("R12,slow~R13,dry", "set --sheet roads");
@@ -150,10 +154,10 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
-  void aSuccessorsNewFileReplacesItsOwnImportUnasked() throws IOException {
+  void aSuccessorThatHasSeenAHubReplacesItsOwnImportUnasked() throws IOException {
     u0.report("R1", "open");
     SiteUnit heir = site.carry(u0, u0.log.size());
-    heir.load(site.table("monday.csv", "k,v~R12,open"), "set");
+    heir.load(site.table("monday.csv", "k,v~R12,open"), "set --hub");
     heir.load(site.table("tuesday.csv", "k,v~R12,closed"), "set");
     assertThat(site.sureValues()).contains("R12=closed");
   }
@@ -191,7 +195,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load(site.table("roads.csv", "k,v~R12,open~R13,open"), options);
     site.unit(unit).report("R21", "open", u0.idAt(0));
     TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,closed");
-    assertThat(u0.refusal(edited, options)).contains("line 2 has not changed", "was withdrawn");
+    assertThat(u0.refusal(edited, options)).contains("Line 2 has not changed", "was withdrawn");
 
     u0.load(edited, options + " --older keep");
     u0.load(site.table("roads.csv", "k,v~R12,open~R13,slow"), options);
@@ -209,9 +213,6 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/withdrawn-undated-row-returns-at-next-edit.md",
-      withExceptions = AssertionError.class)
   void andOneWhoseWithdrawalTheImporterCannotSeeIsInDoubt() throws IOException {
     u0.load("R12,open~R13,open", "set --sheet roads");
     u1.report("R21", "open", u0.idAt(0));
@@ -235,7 +236,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "closed", u0.idAt(0));
     SiteUnit heir = site.carry(u0, 3);
     TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,slow");
-    assertThat(heir.refusal(edited, options + " --older skip")).contains("cannot tell", "--hub");
+    assertThat(heir.refusal(edited, options + " --older skip")).contains("has a new key", "--hub");
 
     heir.load(edited, options + " --older skip --hub");
     assertThat(site.values()).startsWith("R12=closed R13=slow");
@@ -247,9 +248,9 @@ class ImportedReportsTest extends OnAnImportSite {
   void aRowThatComesBackIsNeitherSkippedNorTakenForNews() throws IOException {
     u0.load("R12,closed~R13,open", "set --sheet roads");
     u0.report("R12", "open");
-    u0.load("R13,slow", "set --sheet roads");
+    u0.agree("R13,slow", "set --sheet roads");
     assertThat(u0.refusal("R12,closed~R13,slow", "set --sheet roads --older skip"))
-        .contains("cannot tell");
+        .contains("brings back");
     u0.load("R12,mud~R13,slow", "set --sheet roads");
     assertThat(site.sureValues()).isEqualTo("R12=mud R13=slow");
   }
@@ -265,7 +266,7 @@ class ImportedReportsTest extends OnAnImportSite {
     }
     u0.load(stale, "set --sheet roads --older skip");
     assertThat(u0.refusal(rows + "~S,slow", "set --sheet roads --older skip"))
-        .contains("cannot tell");
+        .contains("may not have changed");
   }
 
   @Test
@@ -274,7 +275,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.trim();
     u0.report("R12", "open");
     TableFile edited = site.sheet("R12,closed");
-    assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("cannot tell");
+    assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("cannot compare");
     u0.load(edited, "set --sheet roads --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
@@ -304,7 +305,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "closed");
     assertThat(u0.refusal(site.uploaded(file), options)).contains("a retry", "give saved");
     assertThat(site.sureValues()).isEqualTo("R12=closed R9=closed");
-    u0.load(site.resaved(file), options);
+    u0.agree(site.resaved(file), options);
     assertThat(site.sureValues()).isEqualTo("R12=open R9=closed");
   }
 
@@ -347,7 +348,7 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile file = site.table("k,v,t~B7," + state + ",2020-12-28~B8,open,2020-12-28");
     RecordId fresh = u0.report("B7", "closed");
     assertThat(u0.refusal(file, options))
-        .contains("line 2 would hide a later report of \"B7\"", "--older skip");
+        .contains("Line 2 would hide a later report: \"B7\"", "--older skip");
 
     assertThat(u0.load(file, options + " --older skip"))
         .returns(1L, Imported::rows)
@@ -411,7 +412,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R1", "open");
     assertThat(u0.load(monday, options).changed()).isFalse();
 
-    u0.load(
+    u0.agree(
         how.equals("resaved") ? site.resaved(monday) : site.sheet("R1,closed"),
         how.equals("replacing") ? "set --replaces " + first : options);
     assertThat(site.sureValues()).isEqualTo("R1=closed");
@@ -533,7 +534,7 @@ class ImportedReportsTest extends OnAnImportSite {
     }
     u0.report("R1", "closed");
     u0.write(open);
-    u0.load("R1,typo", "set --sheet s" + (skipped ? " --new-version" : ""));
+    u0.agree("R1,typo", "set --sheet s");
     u0.undo("--sheet s");
     assertThat(site.values()).isEqualTo("R1=closed");
   }
@@ -557,7 +558,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load(status, "set");
     u0.load("R1,open", "set");
     TableFile again = site.resaved(status);
-    u0.load(again, "set");
+    u0.agree(again, "set");
     u0.load(again, "set --undo");
     assertThat(u0.refusal(again, "set --undo")).contains("nothing to undo");
     assertThat(u0.refusal(site.resaved(status), "set --undo")).contains("nothing to undo");

@@ -197,9 +197,9 @@ final class LedgerStory {
       site.unit("u0").load(table, options);
       site.unit("u1").load(table, options);
     } else if (shared) {
-      site.unit("u" + random.nextInt(2)).load(table, options + " --hub --new-version");
+      site.unit("u" + random.nextInt(2)).agree(table, options + " --hub");
     } else {
-      site.unit("u0").load(table, options + " --new-version");
+      site.unit("u0").agree(table, options);
     }
     Files.delete(table.content());
     lines.forEach(line -> excuseIfMasked(line, lines));

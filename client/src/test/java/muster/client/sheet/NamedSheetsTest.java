@@ -32,7 +32,7 @@ class NamedSheetsTest extends OnAnImportSite {
   void aNewVersionReplacesTheSameOldOneAtEveryUnit() throws IOException {
     String first = u0.load("water,100~rice,7", LEDGER).id();
     u1.load("water,100~rice,7", LEDGER);
-    assertThat(u0.load("water,120", LEDGER).replaced()).isEqualTo(first);
+    assertThat(u0.agree("water,120", LEDGER).replaced()).isEqualTo(first);
     assertThat(site.sureValues()).isEqualTo("rice=0 water=120");
     assertThat(u1.load("water,100~rice,7", LEDGER).changed()).isFalse();
   }
@@ -46,7 +46,7 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(site.values()).isEqualTo("water=450");
     assertThat(site.doubts()).containsExactly("water");
 
-    u1.load(reworked, op + " --sheet s --hub");
+    u1.agree(reworked, op + " --sheet s --hub");
     assertThat(site.sureValues()).isEqualTo("water=450");
     assertThat(u0.load(reworked, op + " --sheet s --hub").changed()).isFalse();
   }
@@ -55,19 +55,19 @@ class NamedSheetsTest extends OnAnImportSite {
   void aRestoredUnitDoesNotTakeAStaleCopyForTheNewest() throws IOException {
     SiteUnit.Backup backup = u0.backup();
     u0.load("water,100", LEDGER);
-    u0.load("water,120", LEDGER);
+    u0.agree("water,120", LEDGER);
     u0.restore(backup);
 
-    assertThat(u0.refusal("water,100", LEDGER)).contains("was restored", "--hub", "--new-version");
-    assertThat(u0.refusal("water,100", LEDGER + " --hub")).contains("--new-version");
+    assertThat(u0.refusal("water,100", LEDGER)).contains("was restored", "--hub");
+    assertThat(u0.refusal("water,100", LEDGER + " --hub")).contains("an earlier version");
     assertThat(site.sureValues()).isEqualTo("water=120");
-    u0.load("water,130", LEDGER + " --hub");
-    u0.load("water,140", LEDGER);
-    assertThat(site.sureValues()).isEqualTo("water=140");
+    u0.load("water,120~water,10", LEDGER + " --hub");
+    u0.load("water,120~water,10~water,11", LEDGER);
+    assertThat(site.sureValues()).isEqualTo("water=141");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {" --hub --new-version", " --new-version"})
+  @ValueSource(strings = {" --hub", ""})
   void aRestoredUnitDoesNotCallImportedWhatItsOtherCopyUndid(String advised) throws IOException {
     u0.load("water,100", LEDGER);
     SiteUnit.Backup backup = u0.backup();
@@ -75,7 +75,7 @@ class NamedSheetsTest extends OnAnImportSite {
     u0.restore(backup);
 
     assertThat(u0.refusal("water,100", LEDGER)).contains("was restored");
-    u0.load("water,100", LEDGER + advised);
+    u0.agree("water,100", LEDGER + advised);
     assertThat(site.sureValues()).isEqualTo("water=100");
   }
 
@@ -91,22 +91,22 @@ class NamedSheetsTest extends OnAnImportSite {
   @Test
   void anEarlierVersionComesBackOnlyIfTheUserSaysSo() throws IOException {
     u0.load("water,100", LEDGER);
-    u0.load("water,120", LEDGER);
-    assertThat(u0.refusal("water,100", LEDGER)).contains("--new-version");
-    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("--new-version");
-    u0.load("water,100", LEDGER + " --new-version");
+    u0.agree("water,120", LEDGER);
+    assertThat(u0.refusal("water,100", LEDGER)).contains("an earlier version");
+    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("an earlier version");
+    u0.agree("water,100", LEDGER);
     assertThat(site.sureValues()).isEqualTo("water=100");
   }
 
   @Test
   void aStaleCopyDoesNotEndItsOwnDoubtByBeingImportedAgainWithAHub() throws IOException {
     u0.load("water,100", LEDGER);
-    u0.load("water,120", LEDGER);
+    u0.agree("water,120", LEDGER);
     u1.load("water,100", LEDGER);
-    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("--new-version");
+    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("an earlier version");
     assertThat(site.doubts()).containsExactly("water");
 
-    u1.load("water,100", LEDGER + " --hub --new-version");
+    u1.agree("water,100", LEDGER + " --hub");
     assertThat(site.sureValues()).isEqualTo("water=100");
   }
 
@@ -196,11 +196,11 @@ class NamedSheetsTest extends OnAnImportSite {
     if (knewTheUndo) {
       u1.undo("--sheet ledger --hub");
     }
-    u0.load("water,85", LEDGER);
-    u1.load("water,47", LEDGER);
+    u0.agree("water,85", LEDGER);
+    u1.agree("water,47", LEDGER);
     assertThat(site.doubts()).containsExactly("water");
 
-    u1.load("water,90", LEDGER + " --hub");
+    u1.agree("water,90", LEDGER + " --hub");
     assertThat(site.sureValues()).isEqualTo("water=90");
   }
 
@@ -247,7 +247,7 @@ class NamedSheetsTest extends OnAnImportSite {
     rows.set(555, "item1,9999,2020-01-01");
     rows.remove(3);
     Imported corrected =
-        u0.load(site.table("k,v,t~" + String.join("~", rows)), LEDGER + " --time t");
+        u0.agree(site.table("k,v,t~" + String.join("~", rows)), LEDGER + " --time t");
     assertThat(corrected.to() - corrected.from()).isEqualTo(200);
     assertThat(site.sureValues()).isEqualTo(valuesOfOneImport(rows, "add"));
   }
@@ -272,7 +272,7 @@ class NamedSheetsTest extends OnAnImportSite {
     u0.load("a,40~b,1", LEDGER);
     int before = u0.log.size();
     u0.online = false;
-    u0.load("a,50~b,2~c,9", LEDGER);
+    u0.agree("a,50~b,2~c,9", LEDGER);
     for (int size = before; size < u0.log.size(); size++) {
       site.receive(u0.id, u0.log.subList(0, size));
       assertThat(site.sureValues()).startsWith("a=40 b=1");
@@ -359,11 +359,11 @@ class NamedSheetsTest extends OnAnImportSite {
         unit.dying = draw == 5;
         String options = "add --totals keep --sheet s" + (withHub ? " --hub" : "");
         try {
-          unit.load(String.join("~", rows), options);
+          unit.agree(String.join("~", rows), options);
         } catch (ImportRefusedException unsure) {
           assertThat(withHub).isFalse();
           assertThat(unsure).hasMessageContaining("was restored");
-          unit.load(String.join("~", rows), options + " --new-version");
+          unit.agree(String.join("~", rows), options + " --separate");
         }
         sum =
             rows.stream().mapToInt(row -> Integer.parseInt(row.substring("water,".length()))).sum();

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
@@ -21,9 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Imports in version 1 records: in a cluster that is still at release 0.3, and after its upgrade.
- */
+/** Imports in version 1 records, after their cluster's upgrade. */
 class OldImportsTest extends OnAnImportSite {
   private static final String LEDGER = "k,v,day~water,100,3/2/2025~water,45,4/2/2025";
   private static final String DATED = " --time day --date-format ";
@@ -37,98 +35,32 @@ class OldImportsTest extends OnAnImportSite {
 
   /** The id is the one that 0.3 printed for this file. */
   @Test
-  void beforeTheUpgradeAnImportHasTheRecordsOfTheReleaseBefore() throws IOException {
-    String id = u0.load("water,100~rice,7", "add").id();
-    assertThat(id).isEqualTo("7ac029e95801795a");
-    assertThat(u0.log)
-        .extracting(FieldRecord::requestId)
-        .containsExactly("import:" + id + ":0", "import:" + id + ":1");
-    assertThat(u0.load("rice,7~water,100", "add").changed()).isFalse();
-    u1.load("water,100~rice,7", "add");
-    assertThat(site.doubts()).containsOnly("water", "rice");
+  void anImportWaitsForTheUpgradeAndThenKnowsTheIdOfTheReleaseBefore() throws IOException {
+    assertThat(u0.loadAsOldRelease(site.sheet("water,100~rice,7"), "add"))
+        .isEqualTo("7ac029e95801795a");
+    assertThat(u0.refusal("oil,1", "add")).contains("roster set AUTH --release");
+    site.upgrade();
+    assertThat(u0.load("rice,7~water,100", "add"))
+        .returns("7ac029e95801795a", Imported::id)
+        .returns(false, Imported::changed);
   }
 
   @Test
-  void andAnEditedCopyAtAnotherUnitIsInDoubt() throws IOException {
-    u0.load("water,100~rice,7", "add");
-    u1.load("water,100~rice,8", "add");
-    assertThat(site.doubts()).containsOnly("water", "rice");
-  }
-
-  /** The blob is the one that 0.3 makes of these two rows, with 7 for the rice. */
-  @Test
-  void alsoIfThatUnitRunsTheReleaseBefore() throws IOException {
-    byte[] sample = HexFormat.of().parseHex("0192f23325c026f936");
-    u0.write(
-        FieldRecord.of(
-            "any",
-            "rice",
-            Op.ADD,
-            0,
-            "import:" + FIRST + ":1",
-            List.of(),
-            new byte[] {'7'},
-            sample));
-    u1.load(site.table("k,v,day~water,100,2025-02-03~rice,8,2025-02-04"), "add");
-    assertThat(site.doubts()).containsExactly("rice");
-  }
-
-  @Test
-  void andASumIsCorrectedAndUndoneByOpposites() throws IOException {
-    TableFile first = site.sheet("water,100");
-    String id = u0.load(first, "add").id();
-    assertThat(u0.refusal("water,100~rice,7", "add")).contains("--replaces " + id);
-    TableFile second = site.sheet("water,120");
-    u0.load(second, "add --replaces " + id);
-    assertThat(u0.load(second, "add --replaces " + id).changed()).isFalse();
-    String undo = u0.load(second, "add --undo").id();
-    assertThat(u0.log)
-        .extracting(FieldRecord::valueText)
-        .containsExactly("100", "-100", "120", "-120");
-    assertThat(u0.log.get(1).timeMillis()).isEqualTo(first.savedMillis());
-
-    assertThat(u0.refusal(first, "add")).contains("--replaces " + undo);
-    u0.load(first, "add --replaces " + undo);
-    u0.load("water,100", "add --separate");
-    assertThat(site.sureValues()).isEqualTo("water=200");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"set", "log"})
-  void andOtherRowsByBeingSuperseded(String op) throws IOException {
-    String id = u0.load("a,2~b,2", op).id();
-    u0.load("a,1", op + " --replaces " + id);
-    u0.undo("--replaces " + u0.load("c,1", op).id());
-    assertThat(site.sureValues().replace(" b=0 c=0", "")).isEqualTo("a=1");
-  }
-
-  @Test
-  void whatVersionOneCannotSayWaitsForTheUpgrade() throws IOException {
+  void itsUndoBringsBackAReportThoughTheOutboxLacksBoth() throws IOException {
     u0.report("R1", "open");
     TableFile roads = site.sheet("R1,closed");
-    u0.load(roads, "set");
-    assertThat(u0.refusal(roads, "set --undo")).contains("other report of \"R1\"");
-    TableFile stock = site.sheet("water,5");
-    u0.load(stock, "add");
+    u0.loadAsOldRelease(roads, "set");
     u0.trim();
-    assertThat(
-            List.of(
-                u0.refusal(roads, "set --undo"),
-                u0.refusal(stock, "add --undo"),
-                u0.refusal("a,1", "add --sheet s"),
-                u0.refusal("a,1", "add --name-by k")))
-        .allMatch(text -> text.contains("roster set AUTH --release 0.4"));
     site.upgrade();
-    u0.load(roads, "set --undo");
-    u0.load(stock, "add --undo");
-    assertThat(site.sureValues()).isEqualTo("R1=open water=0");
+    u0.load(roads, "set --undo --hub");
+    assertThat(site.sureValues()).isEqualTo("R1=open");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"add", "set", "log"})
   void afterTheUpgradeItIsKnownReplacedAndUndone(String op) throws IOException {
     TableFile file = site.sheet("a,1~b,1");
-    u0.load(file, op);
+    u0.loadAsOldRelease(file, op);
     String id = upgradeWithNoNotes();
     assertThat(u0.load(file, op).changed()).isFalse();
     TableFile second = site.sheet("a,1");
@@ -140,8 +72,8 @@ class OldImportsTest extends OnAnImportSite {
 
   @Test
   void itsUndoLeavesAnotherUnitsImportOfTheFile() throws IOException {
-    u0.load("water,100", "add");
-    u1.load("water,100", "add");
+    u0.loadAsOldRelease(site.sheet("water,100"), "add");
+    u1.loadAsOldRelease(site.sheet("water,100"), "add");
     upgradeWithNoNotes();
     u0.load("water,100", "add --undo");
     assertThat(site.sureValues()).isEqualTo("water=100");
@@ -149,7 +81,7 @@ class OldImportsTest extends OnAnImportSite {
 
   @Test
   void itBecomesTheFirstVersionOfASheet() throws IOException {
-    u0.load("water,100", "add");
+    u0.loadAsOldRelease(site.sheet("water,100"), "add");
     String id = upgradeWithNoNotes();
     assertThat(u0.refusal("water,100~rice,7", "add --sheet s")).contains("--replaces " + id);
     assertThat(u0.load("water,100", "add --sheet s").replaced()).isEqualTo(id);
@@ -159,7 +91,7 @@ class OldImportsTest extends OnAnImportSite {
 
   @Test
   void itsRowsInBothLogsOfACarryAreTakenBack() throws IOException {
-    u0.load("a,1~b,2~c,4", "add");
+    u0.loadAsOldRelease(site.sheet("a,1~b,2~c,4"), "add");
     upgradeWithNoNotes();
     site.carry(u0, 1).load("a,1~b,2~c,4", "add --undo");
     assertThat(site.sureValues()).isEqualTo("a=0 b=0 c=0");
@@ -174,7 +106,7 @@ class OldImportsTest extends OnAnImportSite {
   })
   void aLedgerThatHasGrownIsKnownThoughItsTimesAreReadOtherwise(String op, String reading)
       throws IOException {
-    u0.load(site.table(LEDGER), op + DATED + "d/M/yyyy");
+    u0.loadAsOldRelease(site.table(LEDGER), op + DATED + "d/M/yyyy");
     String id = upgradeWithNoNotes();
     assertThat(u0.refusal(site.table(LEDGER + "~water,9,6/1/2025"), op + DATED + reading))
         .contains("--replaces " + id);
@@ -185,7 +117,7 @@ class OldImportsTest extends OnAnImportSite {
 
   @Test
   void aDaysSheetIsKnownByItsDate() throws IOException {
-    u0.load(site.table("k,v,day~water,41,2025-01-05"), "add --time day");
+    u0.loadAsOldRelease(site.table("k,v,day~water,41,2025-01-05"), "add --time day");
     String id = upgradeWithNoNotes();
     assertThat(u0.refusal(site.table("k,v,day~water,410,2025-01-05"), "add --time day"))
         .contains("--replaces " + id);
@@ -196,12 +128,11 @@ class OldImportsTest extends OnAnImportSite {
   void aFileThatWasReadOtherwiseDoesNotCountAgainUnderSeparate(String op, boolean hasNote)
       throws IOException {
     TableFile file = site.table(LEDGER);
-    String id = u0.load(file, op + DATED + "d/M/yyyy").id();
+    String id = u0.loadAsOldRelease(file, op + DATED + "d/M/yyyy");
     if (hasNote) {
-      site.upgrade();
-    } else {
-      upgradeWithNoNotes();
+      note(id, file, op, true);
     }
+    site.upgrade();
     String now = op + DATED + "d/M/yyyy --zone Asia/Kolkata --separate";
     assertThat(u0.refusal(site.resaved(file), now)).contains("--replaces " + id);
     if (op.equals("add")) {
@@ -213,7 +144,8 @@ class OldImportsTest extends OnAnImportSite {
 
   @Test
   void itsNamesakeInAnotherFolderIsNew() throws IOException {
-    u0.load(site.table("load.csv", "k,v~water,10"), "add --separate");
+    TableFile load = site.table("load.csv", "k,v~water,10");
+    note(u0.loadAsOldRelease(load, "add"), load, "add", false);
     site.upgrade();
     assertThat(u0.refusal(site.table("tue/load.csv", "k,v~water,10~rice,0"), "add --separate"))
         .contains("--sheet");
@@ -283,6 +215,7 @@ class OldImportsTest extends OnAnImportSite {
          "cells":"7a91f9af0b026615add71c782060ba38f089795f9ce6661a78eefe7a397e1066"}
         """
             .formatted(file.path()));
+    site.upgrade();
     assertThat(u0.load(file, "add"))
         .returns(SECOND, Imported::id)
         .returns(false, Imported::changed);
@@ -299,11 +232,26 @@ class OldImportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("rice=3");
   }
 
-  /** Returns the id of the first import, of which the unit now has only the records. */
-  private String upgradeWithNoNotes() throws IOException {
-    u0.loseNotes();
+  /** Returns the id of the first import, of which the unit has only the records. */
+  private String upgradeWithNoNotes() {
     site.upgrade();
     return Objects.requireNonNull(OldRowId.of(u0.log.getFirst())).importId();
+  }
+
+  /** Writes the note that 0.3 kept of the import with which the log ends. */
+  private void note(String id, TableFile file, String op, boolean timed) throws IOException {
+    Files.writeString(
+        Files.createDirectories(u0.folder().path().resolve("imports")).resolve(id + ".json"),
+        """
+        {"file":"%s","file_millis":%d,"kind":"any","op":"%s","timed":%b,"cells":"%s","rows":%d,"to":%6$d}
+        """
+            .formatted(
+                file.path(),
+                file.savedMillis(),
+                op.toUpperCase(Locale.ROOT),
+                timed,
+                Hash.ZERO.hex(),
+                u0.log.size()));
   }
 
   private static FieldRecord water(int amount, String row) {

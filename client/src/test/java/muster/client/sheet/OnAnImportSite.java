@@ -20,7 +20,7 @@ abstract class OnAnImportSite {
   }
 
   ReleaseLevel release() {
-    return ReleaseLevel.V0_4;
+    return ReleaseLevel.V0_5;
   }
 
   static TableFile savedAt(TableFile file, long millis) {

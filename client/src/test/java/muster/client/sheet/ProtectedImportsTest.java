@@ -111,10 +111,10 @@ class ProtectedImportsTest extends OnAnImportSite {
     u0.load("C-1,ill", "log --sheet s");
     TableFile beforeMend = site.sheet("C-1,ill~C-2,wel");
     u0.load(beforeMend, "log --sheet s");
-    u0.load("C-1,ill~C-2,well", "log --sheet s");
-    assertThat(u1.refusal("C-1,ill", "log --sheet s --hub")).contains("--new-version");
-    assertThat(u1.refusal(beforeMend, "log --sheet s --hub")).contains("--new-version");
-    assertThat(u1.load("C-1,well~C-2,well", "log --sheet s --hub").changed()).isTrue();
+    u0.agree("C-1,ill~C-2,well", "log --sheet s");
+    assertThat(u1.refusal("C-1,ill", "log --sheet s --hub")).contains("an earlier version");
+    assertThat(u1.refusal(beforeMend, "log --sheet s --hub")).contains("an earlier version");
+    assertThat(u1.agree("C-1,well~C-2,well", "log --sheet s --hub").changed()).isTrue();
   }
 
   private static List<Object> hashesOfCells(SiteUnit unit) {

@@ -67,7 +67,7 @@ class RepeatedImportsTest extends OnAnImportSite {
     u0.load(site.table("k,v,waybill~w,50,WB1"), options);
     u0.count("w", 1000);
     u1.load(site.table("k,v,waybill~w,50,WB1~w,50,WB2"), options);
-    u1.load(site.table("k,v,waybill~w,50,WB2"), options);
+    u1.agree(site.table("k,v,waybill~w,50,WB2"), options);
     u1.count("w", 2000);
     u0.load(site.table("k,v,waybill~w,50,WB2~w,7,WB3"), options);
     assertThat(site.sureValues()).isEqualTo("w=2007");
@@ -98,7 +98,7 @@ class RepeatedImportsTest extends OnAnImportSite {
     u0.load(first, "add --sheet s");
     u0.count("w", 900);
     TableFile second = site.table("k,v,day~w,-100,Tue~w,-100,Wed");
-    assertThat(u0.load(second, "add --sheet s").changed()).isTrue();
+    assertThat(u0.agree(second, "add --sheet s").changed()).isTrue();
     assertThat(site.values()).isEqualTo("w=800");
     assertThat(u0.load(second, "add --sheet s").changed()).isFalse();
     assertThat(u0.refusal(first, "add --sheet s")).contains("an earlier version");
@@ -125,7 +125,7 @@ class RepeatedImportsTest extends OnAnImportSite {
   void aRenamingRevivesNoVersionOfAnotherUnit() throws IOException {
     u0.load("water,5000", "add --sheet a");
     u1.load("water,5000", "add --sheet a");
-    String rename = "add --sheet b --hub --replaces " + u0.load("water,500", "add --sheet a").id();
+    String rename = "add --sheet b --hub --replaces " + u0.agree("water,500", "add --sheet a").id();
     u0.load("water,500", rename);
     assertThat(site.sureValues()).isEqualTo("water=500");
     assertThat(u0.load("water,500", rename).changed()).isFalse();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,17 +63,62 @@ class ResavedSheetsTest extends OnAnImportSite {
   })
   void aVersionWithAChangedKeyIsRefusedUnlessThatIsMeant(String key, String saved)
       throws IOException {
-    for (String options : new String[] {"add --sheet stock", "set --sheet reports"}) {
+    for (String options : new String[] {"add --sheet stock", "set --kind road --sheet reports"}) {
       u0.load(key + ",100", options);
       assertThat(u0.refusal(saved + ",100~tents,5", options)).contains("A spreadsheet may have");
-      assertThat(u0.load(saved + ",100~tents,5", options + " --new-version").changed()).isTrue();
+      assertThat(u0.agree(saved + ",100~tents,5", options).changed()).isTrue();
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"008,100", "007,100~7,5", "#7,100~NA,5~5E12,1"})
-  void otherChangesOfKeysPass(String rows) throws IOException {
+  @ValueSource(strings = {"008,100", "#7,100~NA,5~5E12,1"})
+  void otherChangesOfKeysAreNotBlamedOnOne(String rows) throws IOException {
     u0.load("007,100", "add --sheet s");
-    assertThat(u0.load(rows, "add --sheet s").changed()).isTrue();
+    assertThat(u0.refusal(rows, "add --sheet s")).doesNotContain("spreadsheet");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u0,add", "u0,add --sheet s", "u1,add --hub", "u1,log --sheet s --hub"})
+  void aFirstVersionIsComparedWithEveryKeyInSight(String unit, String options) throws IOException {
+    u0.report("007", "stocked");
+    SiteUnit clerk = site.unit(unit);
+    assertThat(clerk.refusal("7,-400", options)).contains("\"7\"", "made that of \"007\"");
+    clerk.agree("7,-400", options);
+    assertThat(clerk.load("7,1~8,2", "log --sheet other --separate").changed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4-Mar", "depot/cafÃ©", "????", "Ð²Ð¾Ð´Ð°", "123456789012345000"})
+  void aKeyThatShowsItsDamageNeedsNoOtherInSight(String key) throws IOException {
+    assertThat(u0.refusal(key + ",1", "add")).contains("A spreadsheet may have");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"7", "2027-01-05", "São Tomé", "à côté", "Åland", "who?", "5012345678900"})
+  void aSoundOnePasses(String key) throws IOException {
+    assertThat(u0.load(key + ",1", "add").changed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2027-01-05 14:30,''", "2027-01-05,''", "5/1/27 14:30,' --date-format d/M/yy_H:mm'"})
+  void aTimeWithNoZoneNeedsOne(String time, String format) throws IOException {
+    TableFile file = site.table("k,v,t~a,1,2027-01-04T10:00:00+05:45~b,1," + time);
+    TableFile alone = site.table("k,v,t~b,1," + time);
+    assertThat(u0.refusal(format.isEmpty() ? file : alone, "add --no-zone --time t" + format))
+        .contains("name no zone", "--zone");
+    u0.load(alone, "add --time t --zone Asia/Kathmandu" + format);
+    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis()))
+        .hasToString(time.contains(":") ? "2027-01-05T08:45:00Z" : "2027-01-04T18:15:00Z");
+  }
+
+  @Test
+  void theComputersOwnZoneServesUnaskedOnlyForRowsOfEarlierDays() throws IOException {
+    String options = "add --sheet s --no-zone --time t --local-zone Asia/Kathmandu";
+    u0.load(site.table("k,v,t~a,1,2027-01-05 14:30"), options);
+    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis()))
+        .hasToString("2027-01-05T08:45:00Z");
+    assertThat(u0.refusal(site.table("k,v,t~a,1,2027-01-05 14:30~a,2,2027-01-31 23:00"), options))
+        .contains("are read as Asia/Kathmandu");
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -70,7 +71,10 @@ final class SiteUnit implements ImportingUnit {
     this.id = id;
   }
 
-  /** Imports the columns k and v, with an op and then options as the command spells them. */
+  /**
+   * Imports the columns k and v, with an op and then options as the command spells them. Times are
+   * in UTC unless they say otherwise.
+   */
   Imported load(@Nullable TableFile file, String options) throws IOException {
     List<String> words = List.of(options.split(" "));
     Importer importer =
@@ -96,6 +100,47 @@ final class SiteUnit implements ImportingUnit {
 
   Imported load(String rows, String options) throws IOException {
     return load(site.sheet(rows), options);
+  }
+
+  /** The same, but it accepts whatever is listed. */
+  Imported agree(TableFile file, String options) throws IOException {
+    try {
+      return load(file, options);
+    } catch (ImportRefusedException e) {
+      if (e.acceptCode() == null) {
+        throw e;
+      }
+      return load(file, options + " --accept " + e.acceptCode());
+    }
+  }
+
+  Imported agree(String rows, String options) throws IOException {
+    return agree(site.sheet(rows), options);
+  }
+
+  /** Writes a file's rows as releases 0.1 to 0.3 did, and returns the id of that import. */
+  String loadAsOldRelease(TableFile file, String options) throws IOException {
+    ImportRequest request = request(List.of(options.split(" ")));
+    try (CheckedRows rows = new CheckedRows(request, file, site.temp, site.tick())) {
+      rows.read(_ -> {});
+      String id = rows.description().content();
+      List<TableRow> all = new ArrayList<>();
+      rows.forEach(all::add);
+      all.sort(TableRow.BY_LINE);
+      for (TableRow row : all) {
+        write(
+            FieldRecord.of(
+                ImportSite.KIND,
+                row.key(),
+                Objects.requireNonNull(request.op),
+                rows.timeOf(row),
+                "import:" + id + ":" + all.indexOf(row),
+                List.of(),
+                row.value().getBytes(UTF_8),
+                new byte[0]));
+      }
+      return id;
+    }
   }
 
   Imported undo(String options) throws IOException {
@@ -266,7 +311,15 @@ final class SiteUnit implements ImportingUnit {
         case "--key" -> request.key(rest.next().split("&"));
         case "--value" -> request.value(rest.next());
         case "--whole-row" -> request.value(null);
-        case "--time" -> request.time(rest.next());
+        case "--time" ->
+            request
+                .time(rest.next())
+                .zone(
+                    words.contains("--zone")
+                        ? request.zone
+                        : words.contains("--no-zone") ? null : ZoneOffset.UTC);
+        case "--local-zone" -> request.localZone(ZoneId.of(rest.next()));
+        case "--accept" -> request.accept(rest.next());
         case "--name-by" -> request.nameBy(rest.next().split(",", -1));
         case "--date-format" -> request.dateFormat(rest.next().replace('_', ' '));
         case "--zone" -> request.zone(ZoneId.of(rest.next()));
@@ -284,7 +337,7 @@ final class SiteUnit implements ImportingUnit {
         case "--replaces" -> request.replaces(rest.next());
         case "--separate" -> request.separate(true);
         case "--dry-run" -> request.dryRun(true);
-        case "--undo", "--hub", "--seen" -> {}
+        case "--undo", "--hub", "--seen", "--no-zone" -> {}
         default -> throw new AssertionError(words);
       }
     }

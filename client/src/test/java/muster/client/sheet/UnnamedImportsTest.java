@@ -134,7 +134,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("A=4 B=0");
 
     assertThat(u0.refusal("A,7", "add --replaces " + first)).contains("--replaces " + second);
-    u0.load("A,40~B,-2", "add --replaces " + second);
+    u0.agree("A,40~B,-2", "add --replaces " + second);
     assertThat(site.sureValues()).isEqualTo("A=40 B=-2");
   }
 
@@ -208,7 +208,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     String undo = u0.load(tuesday, "add --undo").id();
 
     assertThat(u0.refusal(monday, "add")).contains("--replaces " + undo);
-    u0.load("water,100", "add --replaces " + undo);
+    u0.agree("water,100", "add --replaces " + undo);
     assertThat(u0.load(monday, "add").changed()).isFalse();
     assertThat(u0.load(tuesday, "add").changed()).isFalse();
     u0.load("water,70", "add --separate");
@@ -220,7 +220,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     TableFile file = site.table("stock.csv", "k,v~water,1000");
     u0.load(file, "add");
     u0.load(file, "add --undo");
-    u0.load(site.table("stock.csv", "k,v~water,100"), "add");
+    u0.agree(site.table("stock.csv", "k,v~water,100"), "add");
     assertThat(site.sureValues()).isEqualTo("water=100");
   }
 
@@ -359,7 +359,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     }
     String name = random.nextBoolean() ? "in.csv" : "mended.csv";
     String again = random.nextBoolean() ? "add" : "add --sheet mended";
-    u0.load(site.table(name, "by,k,v~WFP,water,100~MSF,tents,7"), again);
+    u0.agree(site.table(name, "by,k,v~WFP,water,100~MSF,tents,7"), again);
     assertThat(site.doubts()).containsExactly("water");
   }
 
@@ -371,7 +371,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.count("water", 100);
     u0.load(wrong, "add --undo");
     u0.load(site.table("in.csv", "k,v~rice,100"), "add --sheet s");
-    u0.load(site.table("in.csv", "k,v~rice,100~water,100"), "add --sheet s");
+    u0.agree(site.table("in.csv", "k,v~rice,100~water,100"), "add --sheet s");
     assertThat(site.doubts()).containsExactly("water");
 
     u0.count("water", 100);
@@ -393,10 +393,13 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(wrong, daily + " --undo");
     u0.load(site.table("today.csv", "w,k,v~WB-3,water,20"), daily);
     u0.count("water", 20);
-    u0.load(site.table("today.csv", "w,k,v~WB-4,water,100"), daily);
-    assertThat(site.sureValues()).isEqualTo("rce=0 rice=5 water=120");
+    TableFile like = site.table("today.csv", "w,k,v~WB-4,water,100");
+    assertThat(u0.refusal(like, daily)).contains("taken back", "--separate");
+    u0.load(like, daily + " --separate");
+    u0.load(site.table("today.csv", "w,k,v~WB-5,tents,100"), daily);
+    assertThat(site.sureValues()).isEqualTo("rce=0 rice=5 tents=100 water=120");
 
-    u0.load(site.table("today.csv", "w,k,v~WB-1,rice,5"), daily);
+    u0.agree(site.table("today.csv", "w,k,v~WB-1,rice,5"), daily);
     assertThat(site.doubts()).containsExactly("rice");
   }
 
@@ -426,7 +429,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(monday, "add");
     u0.count("water", 100);
     u0.load(monday, "add --undo");
-    u0.load("water,100~tents,7", options);
+    u0.agree("water,100~tents,7", options);
     assertThat(site.doubts()).containsExactly("water");
   }
 

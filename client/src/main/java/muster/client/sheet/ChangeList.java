@@ -1,0 +1,140 @@
+package muster.client.sheet;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an import would do that it must not do unasked. The steps of an import work as if all of it
+ * were accepted, and add to this list. Nothing is written unless the user has given its code.
+ */
+final class ChangeList {
+  static final String IF_STALE = "If this is a stale copy or the wrong file, import the right one.";
+
+  private static final int MOST_SHOWN = 50;
+
+  private static final int CODE_DIGITS = 10;
+
+  private final Roster roster;
+  private final List<String> shown = new ArrayList<>();
+  private final List<String> sums = new ArrayList<>();
+  private final Set<String> advice = new LinkedHashSet<>();
+  private Hash digest = Hash.ZERO;
+  private long changes;
+  private long changedSums;
+
+  ChangeList(Roster roster) {
+    this.roster = roster;
+  }
+
+  /** The text must be the same each time that the file is imported into the same sheet. */
+  void add(String change, String wayOut) {
+    digest = Hash.of(new Encoder().hash(digest).text(change));
+    advice.add(wayOut);
+    if (changes++ < MOST_SHOWN) {
+      shown.add(change);
+    }
+  }
+
+  void addDropped(String row) {
+    add("It drops " + row + ".", IF_STALE);
+  }
+
+  /** Lists a row that does not count now. {@code at} names a row of the file. */
+  void addReturned(String at, String row) {
+    add("%s brings back %s.".formatted(at, row), IF_STALE);
+  }
+
+  /** Lists a row with no name that adds the same as an earlier one, but has other cells. */
+  void addEdited(String at, TableRow earlier) {
+    add(
+        "%s is taken for %s, though its other cells differ.".formatted(at, textOf(earlier)),
+        "If those are two deliveries, the file needs both rows. With --name-by, other cells may be edited freely.");
+  }
+
+  void addSum(String key, BigInteger before, BigInteger after) {
+    if (changedSums++ < MOST_SHOWN) {
+      sums.add(
+          "The rows of \"%s\" add up to %,d now, and would add up to %,d."
+              .formatted(key, before, after));
+    }
+  }
+
+  boolean isEmpty() {
+    return changes == 0;
+  }
+
+  /** How the list names one of the {@link EarlierRows}. */
+  String textOf(TableRow earlier) {
+    return textOf(
+        earlier.key(),
+        earlier.value(),
+        earlier.has(EarlierRows.BY_NAME) ? earlier.name() : "",
+        earlier.timeMillis(),
+        earlier.writer());
+  }
+
+  String textOf(String key, String value, String name, long millis, long writer) {
+    return "\"%s\"%s%s (by %s, %s)"
+        .formatted(
+            key,
+            value.isEmpty()
+                ? ""
+                : " " + (value.length() > 60 ? value.substring(0, 60) + "..." : value),
+            name.isEmpty() ? "" : " named " + name,
+            nameOf(writer),
+            Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS));
+  }
+
+  String nameOf(long unit) {
+    UnitInfo info = roster.unit(unit);
+    return info == null ? "another unit" : info.name();
+  }
+
+  /**
+   * Throws unless the user has accepted just this list, or none is needed.
+   *
+   * @param state all else on which the outcome depends: the file, the options and the sheet
+   */
+  void requireAccepted(@Nullable String given, String path, Encoder state) {
+    String code = Fingerprint.digits(state.hash(digest)).substring(0, CODE_DIGITS);
+    if (given == null ? isEmpty() : given.equalsIgnoreCase(code)) {
+      return;
+    }
+    String outdated =
+        given == null
+            ? ""
+            : "The file, the options or the sheet have changed since the code %s was given. "
+                .formatted(given);
+    if (isEmpty()) {
+      throw new ImportRefusedException(outdated.strip(), "The file now needs no --accept.");
+    }
+    StringJoiner reason = new StringJoiner("\n  ");
+    reason.add(outdated + path + " is not imported unasked, for these reasons:");
+    shown.forEach(reason::add);
+    if (changes > MOST_SHOWN) {
+      reason.add("There are %,d more such changes.".formatted(changes - MOST_SHOWN));
+    }
+    sums.forEach(reason::add);
+    if (changedSums > MOST_SHOWN) {
+      reason.add("%,d more sums would change.".formatted(changedSums - MOST_SHOWN));
+    }
+    throw new ImportRefusedException(
+        reason.toString(),
+        String.join(" ", advice)
+            + "\nTo import exactly what is listed, give --accept "
+            + code
+            + ".",
+        code);
+  }
+}

@@ -1,0 +1,103 @@
+package muster.client.sheet;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.StreamSupport;
+import muster.proof.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** A file beside the earlier versions of its sheet, and the list of what it would change. */
+record Comparison(
+    ImportRequest request,
+    CheckedRows rows,
+    EarlierRows earlier,
+    ChangeList changes,
+    RowSorts sorts) {
+  /** Takes the file's row with some key and name, or null, and the earlier rows with those. */
+  interface FactVisitor {
+    void visit(@Nullable TableRow row, List<TableRow> earlier);
+  }
+
+  @Nullable KnownImport last() {
+    return earlier.versions().last();
+  }
+
+  /** Whether the user has yet to say that the rows which count now should make way. */
+  boolean asks() {
+    return request.sheet != null && request.replaces == null;
+  }
+
+  boolean listsDropped() {
+    return asks() && !earlier.versions().undone();
+  }
+
+  /** How the list starts a sentence about a row of the file. */
+  String at(TableRow row) {
+    return rows.listed(row);
+  }
+
+  /** Takes a row of the file that the last version has too. */
+  void noteKept(TableRow row, TableRow old) {
+    if (asks() && earlier.versions().undone()) {
+      changes.addReturned(at(row), changes.textOf(old) + ", which was taken back");
+    }
+  }
+
+  /** Goes through both in the order of their keys and names, which the file's rows must have. */
+  void forEachFact(Iterable<TableRow> file, FactVisitor visitor) {
+    RowCursor news = new RowCursor(file);
+    RowCursor olds = new RowCursor(earlier);
+    while (news.peek() != null || olds.peek() != null) {
+      TableRow old = olds.peek();
+      TableRow row = news.takeIf(next -> old == null || TableRow.BY_FACT.compare(next, old) <= 0);
+      TableRow fact = Objects.requireNonNullElse(row, old);
+      List<TableRow> namesakes = new ArrayList<>();
+      olds.takeWhile(next -> TableRow.BY_FACT.compare(next, fact) == 0, namesakes::add);
+      namesakes.removeIf(one -> one.isMark() || one.has(EarlierRows.IN_ENDED));
+      if (row != null || !namesakes.isEmpty()) {
+        visitor.visit(row, namesakes);
+      }
+    }
+  }
+
+  /** With no rows to compare, only its hash can show that the file has the last version on top. */
+  boolean startsWithLast() {
+    KnownImport last = last();
+    if (last == null || rows.description().reportsAsSaved()) {
+      return false;
+    }
+    SortedRows byLine = sorts.by(TableRow.BY_LINE);
+    rows.forEach(byLine::add);
+    return rows.isVersionOf(
+        Hash.fromHex(last.version()),
+        StreamSupport.stream(byLine.spliterator(), false).limit(last.about().rows()));
+  }
+
+  /** Lists what each sum of the sheet's rows is, and would be. */
+  void listSums() {
+    SortedRows amounts = sorts.by(Comparator.comparing(TableRow::key));
+    rows.forEach(row -> amounts.add(row.tagged(0)));
+    for (TableRow old : earlier) {
+      if (old.has(EarlierRows.IN_LAST) && !old.value().isEmpty() && !earlier.versions().undone()) {
+        amounts.add(old);
+      }
+    }
+    RowCursor unread = new RowCursor(amounts);
+    for (TableRow first = unread.peek(); first != null; first = unread.peek()) {
+      String key = first.key();
+      BigInteger[] sums = {BigInteger.ZERO, BigInteger.ZERO};
+      unread.takeWhile(
+          row -> row.key().equals(key),
+          row -> {
+            int which = row.has(EarlierRows.IN_LAST) ? 0 : 1;
+            sums[which] = sums[which].add(new BigInteger(row.value()));
+          });
+      if (!sums[0].equals(sums[1])) {
+        changes.addSum(key, sums[0], sums[1]);
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import muster.client.sheet.ImportPlan.Write;
+import muster.proof.merge.Keys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The imports that a file is compared with.
+ *
+ * @param all every known version of its sheet that has rows, oldest first
+ * @param last the one that counts or, after an undo, counted last
+ * @param rivals others that nothing has replaced, and that the file would
+ * @param undone whether an undo has taken {@code last} back
+ */
+record EarlierVersions(
+    List<KnownImport> all, @Nullable KnownImport last, List<KnownImport> rivals, boolean undone) {
+  static EarlierVersions of(
+      String kind, Description file, Write plan, KnownImports known, @Nullable SavedRecords hub)
+      throws IOException {
+    KnownImport replaced = plan.replaced();
+    Set<String> sheets = new LinkedHashSet<>(List.of(plan.sheet()));
+    if (replaced != null && !replaced.old() && replaced.kind().equals(kind)) {
+      sheets.add(replaced.sheet());
+    }
+    List<KnownImport> all = new ArrayList<>();
+    sheets.forEach(sheet -> all.addAll(known.versionsSinceRenaming(kind, sheet)));
+    List<KnownImport> heads =
+        sheets.stream()
+            .flatMap(sheet -> known.headsOf(kind, sheet).stream())
+            .sorted(Comparator.comparingLong(KnownImport::timeMillis))
+            .toList();
+    KnownImport newest = heads.isEmpty() ? null : heads.getLast();
+    boolean undone = newest != null && newest.undoes() && newest.about().renamedTo() == null;
+    if (undone && hub != null) {
+      // Another unit may have imported what was undone.
+      hub.visitHistory(
+          Keys.one(kind, plan.sheet()),
+          report -> {
+            if (report.details().sheet() != null) {
+              all.add(KnownImport.of(report.toRecord(), report.id(), 0));
+            }
+          });
+    }
+    if (newest == null && file.reportsAsSaved()) {
+      // Each saving of reports with no --sheet is an import of its own.
+      known.all().stream()
+          .filter(one -> !one.old() && !one.hasGivenName() && one.kind().equals(kind))
+          .filter(one -> one.about().reportsAsSaved() && one.about().path().equals(file.path()))
+          .forEach(all::add);
+    }
+    all.removeIf(KnownImport::undoes);
+    all.sort(Comparator.comparingLong(KnownImport::timeMillis));
+    List<KnownImport> standing = heads.stream().filter(head -> !head.undoes()).toList();
+    if (standing.isEmpty()) {
+      return new EarlierVersions(all, all.isEmpty() ? null : all.getLast(), List.of(), undone);
+    }
+    // Of several imports of one version, the oldest gives the rows that count.
+    String version = standing.getLast().version();
+    KnownImport last =
+        standing.stream().filter(one -> one.version().equals(version)).findFirst().orElseThrow();
+    List<KnownImport> rivals =
+        standing.stream().filter(one -> !one.version().equals(version)).toList();
+    return new EarlierVersions(all, last, rivals, undone);
+  }
+
+  /** Whether another unit has imported some version, whose rows only a hub has. */
+  boolean areShared() {
+    Set<String> own =
+        all.stream()
+            .filter(one -> one.end() > 0)
+            .map(KnownImport::version)
+            .collect(Collectors.toSet());
+    return all.stream().anyMatch(one -> !own.contains(one.version()))
+        || (last != null
+            && last.encoded() != null
+            && !last.content().earlier().stream()
+                .limit(KnownImports.MAX_EARLIER - 1)
+                .allMatch(version -> own.contains(version.hex())));
+  }
+
+  /** No row of any of them is older than this. */
+  long oldestMillis() {
+    return all.stream().mapToLong(one -> one.about().firstMillis()).min().orElse(Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,185 @@
+package muster.client.sheet;
+
+import static muster.client.sheet.EarlierRows.IN_LAST;
+import static muster.client.sheet.EarlierRows.IN_RIVAL;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares reports and counts with their sheet's earlier versions, key by key. A changed row is a
+ * new report. An unchanged one says nothing new, so it keeps its time.
+ */
+final class ReportRows {
+  /** The tag of a report with no time that the file has had since the time that it now has. */
+  static final int UNCHANGED = 1;
+
+  /** The same, but its earlier value cannot be read, so it may as well have changed. */
+  static final int UNSURE = 2;
+
+  /** Added to either, if the earlier row was withdrawn, overruled or left out. */
+  static final int ENDED = 4;
+
+  private final Comparison with;
+  private final ChangeList changes;
+  private final CheckedRows rows;
+  private final boolean asSaved;
+  private final List<Long> holders;
+  private final RowCursor unread;
+  private final Map<Long, SkippedRow> skipped = new HashMap<>();
+  private final boolean skippedMore;
+  private @Nullable TableRow held;
+
+  /** What the earlier versions said of one key. Of each sort it has the latest row. */
+  private final class Past {
+    @Nullable TableRow last;
+    @Nullable TableRow rival;
+    @Nullable TableRow own;
+
+    /** One with the file's value, and one with the time of the row that was left out. */
+    @Nullable TableRow same;
+
+    @Nullable TableRow skippedAs;
+    long supersededMillis = Long.MIN_VALUE;
+
+    Past(String key, String value, @Nullable SkippedRow left) {
+      unread.takeWhile(
+          old -> old.key().equals(key),
+          old -> {
+            last = old.has(IN_LAST) ? later(last, old) : last;
+            rival = old.has(IN_RIVAL) ? later(rival, old) : rival;
+            own = holders.contains(old.writer()) ? later(own, old) : own;
+            same = old.value().equals(value) ? later(same, old) : same;
+            skippedAs = left != null && left.sinceMillis() == old.timeMillis() ? old : skippedAs;
+            if (old.has(EarlierRows.SUPERSEDED)) {
+              supersededMillis = Math.max(supersededMillis, old.timeMillis());
+            }
+          });
+    }
+
+    private static TableRow later(@Nullable TableRow one, TableRow other) {
+      return one != null && one.timeMillis() > other.timeMillis() ? one : other;
+    }
+  }
+
+  ReportRows(Comparison with, List<Long> holders) {
+    this.with = with;
+    this.holders = holders;
+    changes = with.changes();
+    rows = with.rows();
+    asSaved = rows.description().reportsAsSaved();
+    unread = new RowCursor(with.earlier());
+    KnownImport last = with.last();
+    if (last != null && last.about().skipped() != null) {
+      last.about().skipped().forEach(row -> skipped.put(row.key(), row));
+    }
+    skippedMore = last != null && last.about().leftOut() > skipped.size();
+  }
+
+  /** Gives the rows in the order of their keys, and then of their times. */
+  void forEach(Consumer<TableRow> action) {
+    rows.forEach(row -> {
+      if (held != null) {
+        action.accept(held.key().equals(row.key()) ? held : judged(held));
+      }
+      held = row.tagged(0);
+    });
+    action.accept(judged(Objects.requireNonNull(held)));
+    dropWhile(_ -> true);
+  }
+
+  private void dropWhile(Predicate<String> isLacked) {
+    for (TableRow next = unread.peek();
+        next != null && isLacked.test(next.key());
+        next = unread.peek()) {
+      Past past = new Past(next.key(), "", null);
+      TableRow gone = past.last != null ? past.last : past.rival;
+      if (gone != null && with.listsDropped()) {
+        changes.addDropped(changes.textOf(gone));
+      }
+    }
+  }
+
+  /** Takes the latest row of a key. */
+  private TableRow judged(TableRow row) {
+    dropWhile(key -> key.compareTo(row.key()) < 0);
+    SkippedRow left = skipped.isEmpty() ? null : skipped.get(SkippedRow.keyOf(row));
+    Past past = new Past(row.key(), row.value(), left);
+    TableRow last = past.last;
+    boolean isSame = last != null && last.value().equals(row.value());
+    if (isSame) {
+      with.noteKept(row, Objects.requireNonNull(last));
+    }
+    if (with.request().op == Op.COUNT) {
+      return last != null && isSame ? rows.countedAt(row, last.timeMillis()) : row;
+    }
+    if (left != null) {
+      return asSaved ? skippedAgain(row, left, past.skippedAs) : row;
+    }
+    if (with.asks()) {
+      listIfStale(row, past);
+    }
+    if (!asSaved || (last == null && !skippedMore)) {
+      return row;
+    }
+    if (last == null) {
+      return row.dated(1).tagged(UNSURE);
+    }
+    int ended = past.supersededMillis >= last.timeMillis() ? ENDED : 0;
+    return isSame || last.value().isEmpty()
+        ? row.dated(last.timeMillis()).tagged((isSame ? UNCHANGED : UNSURE) | ended)
+        : row;
+  }
+
+  private static TableRow skippedAgain(TableRow row, SkippedRow left, @Nullable TableRow written) {
+    boolean isHidden = left.cells() == SkippedRow.AS_WRITTEN;
+    if (isHidden && (written == null || written.value().isEmpty())) {
+      return row.dated(left.sinceMillis()).tagged(UNSURE | ENDED);
+    }
+    long cells =
+        isHidden ? CheckedRows.fingerprintOf(Objects.requireNonNull(written)) : left.cells();
+    return cells == CheckedRows.fingerprintOf(row)
+        ? row.dated(left.sinceMillis()).tagged(UNCHANGED | ENDED)
+        : row;
+  }
+
+  /** Lists a row that only seems to have changed, since the file has missed a later version. */
+  private void listIfStale(TableRow row, Past past) {
+    TableRow last = past.last;
+    TableRow rival = past.rival;
+    if (last == null && rival == null && past.same != null && asSaved && !skippedMore) {
+      changes.addReturned(
+          with.at(row), changes.textOf(past.same) + ", which an earlier version dropped");
+    }
+    boolean isNewer = !asSaved && rival != null && row.timeMillis() > rival.timeMillis();
+    if (rival != null && !isNewer && !rival.value().equals(row.value())) {
+      listReplaced(row, rival, "of a rival version");
+    }
+    if (last == null || with.earlier().versions().undone()) {
+      return;
+    }
+    boolean differs = !last.value().equals(row.value());
+    if (rows.timeOf(row) < last.timeMillis() && (differs || !asSaved)) {
+      listReplaced(row, last, "though that is later");
+    } else if (differs
+        && (asSaved || row.timeMillis() == last.timeMillis())
+        && !holders.contains(last.writer())) {
+      TableRow known = past.own != null ? past.own : past.same;
+      if (known != null && known.value().equals(row.value())) {
+        listReplaced(row, last, "with what an earlier version said");
+      }
+    }
+  }
+
+  private void listReplaced(TableRow row, TableRow other, String how) {
+    changes.add(
+        "%s replaces %s, %s.".formatted(with.at(row), changes.textOf(other), how),
+        ChangeList.IF_STALE);
+  }
+}
