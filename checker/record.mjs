@@ -12,6 +12,14 @@ export const idText = ({ unit, position, root }) => `${unit.toString(16)}-${posi
 export const idBytes = ({ unit, position, root }) => join(i64(unit), varint(position), root);
 export const seriesBytes = ({ kind, key, op }) => join(bytes(kind), bytes(key), [OPS.indexOf(op)]);
 
+export const isMasked = ({ root }) => root.subarray(0, 8).toString('latin1') === 'masked!!';
+
+/** What a masked origin states of its original. */
+export function outlineOf({ op, time, requestId, row, value }) {
+  const part = row ? Buffer.from(row.part, 'hex') : Buffer.alloc(32);
+  return sha256([OPS.indexOf(op)], i64(time), bytes(requestId), part, bytes(['add', 'count'].includes(op) ? value : '')).subarray(0, 8);
+}
+
 const hashText = (r) => hex(r.hash());
 
 function name(r, max = 256) {

@@ -159,7 +159,7 @@ function crossedCount({ records, series, sum }) {
   );
   const second = records.version > 1 ? secondLoads({ series, sum }) : new Set();
   const corrections = new Set(standing.filter((add) => (sum.isLate(add) || sum.takesIn(add)) && !second.has(add)).flatMap(({ superseders }) => superseders));
-  const known = new Set(series.standing.flatMap(({ text, identity }) => [text, identity]));
+  const known = new Set(series.standing.flatMap(({ ids }) => ids));
   const crosses = (add) => add.amount !== 0n && (sum.isLate(add) || (add.row && rowIsLost) || corrections.has(add));
   const cancelsAcross = (add) => add.role === 'cancel' && (corrections.has(add) || add.supersedes.some((id) => !known.has(idText(id))));
   return sum.added.filter((add) => crosses(add) || cancelsAcross(add));
@@ -167,7 +167,7 @@ function crossedCount({ records, series, sum }) {
 
 function lostMoves({ series, sum }) {
   const named = new Set(sum.winner?.count.records.map(idText));
-  const stands = ({ text }) => series.standing.some((record) => [record.text, record.identity].includes(text));
+  const stands = ({ text }) => series.standing.some((record) => record.ids.includes(text));
   return series.records.filter((record) => named.has(record.text) && sum.isCovered(record) && record.time > sum.winner.time && !stands(record));
 }
 

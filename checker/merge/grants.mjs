@@ -1,4 +1,5 @@
 // "Grants" in docs/queries.md.
+import { isMasked } from '../record.mjs';
 
 const RIGHTS = ['writes', 'supersedes', 'counts'];
 const has = (areas, kind, key) => areas.some((area) => ['*', kind].includes(area.kind) && key.startsWith(area.prefix));
@@ -18,7 +19,7 @@ export const together = (grants) =>
 
 /** What a record uses up of a quota. */
 export function chargeFor({ quotaBytes, origin, id, protection, attachments, value }, version) {
-  if (version === 1 || origin?.unit !== id.unit) return quotaBytes;
+  if (version === 1 || !origin || (origin.unit !== id.unit && !isMasked(origin))) return quotaBytes;
   const ofEncryption = protection ? 384 + 96 * (attachments?.count ?? 0) + Math.min(value.length, protection.length) : 0;
   return Math.max(16, quotaBytes - 50 - ofEncryption);
 }

@@ -1,10 +1,10 @@
 // "Which records count" in docs/queries.md.
-import { idText } from '../record.mjs';
+import { idText, isMasked, outlineOf } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';
 import { formLineOf, linesOf } from './forms.mjs';
 import { allows, canSupersede, chargeFor, includes, together } from './grants.mjs';
-import { byId, groupBy } from './order.mjs';
+import { byId, groupBy, idOrder } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
 export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
@@ -84,6 +84,7 @@ export class Records {
         ...(this.version > 1 && formLineOf(parsed)),
         text,
         identity: idText(parsed.origin ?? parsed.id),
+        ids: [text, idText(parsed.origin ?? parsed.id)],
         seriesName: seriesName(parsed.kind, parsed.key, isAmount ? 'add' : parsed.op),
         amount: isAmount ? BigInt(parsed.value.toString()) : null,
         supersedes: parsed.listed.filter((id) => !isMark(id)),
@@ -161,12 +162,28 @@ export class Records {
       record.stands = record.uses[0] === record;
       record.status = record.stands ? 'counted' : 'repeat';
     }
+    this.#resolveMaskedOrigins();
     const standing = this.all.filter(({ stands }) => stands);
     const copies = groupBy(standing, (record) => record.origin && record.seriesName + record.identity);
     for (const record of standing.filter(({ origin }) => origin)) {
       const original = this.#byId.get(record.identity);
       const originalStands = original?.stands && !original.origin && original.series === record.series;
       record.isSpare = originalStands || copies.get(record.seriesName + record.identity)[0] !== record;
+    }
+  }
+
+  /** Gives each copy with a masked origin the identity for which that stands. */
+  #resolveMaskedOrigins() {
+    const masked = this.all.filter(({ origin }) => origin && isMasked(origin));
+    if (masked.length === 0) return;
+    const sourceOf = ({ origin, id }) => origin ?? id;
+    const placeOf = (record, outline) => [record.seriesName, sourceOf(record).unit, sourceOf(record).position, outline.toString('hex')].join();
+    const originals = this.all.filter(({ origin, stands }) => !origin || (stands && !isMasked(origin)));
+    originals.sort((a, b) => !a.stands - !b.stands || idOrder(sourceOf(a), sourceOf(b)));
+    const byPlace = groupBy(originals, (record) => placeOf(record, outlineOf(record)));
+    for (const copy of masked) {
+      const [original] = byPlace.get(placeOf(copy, copy.origin.root.subarray(8, 16))) ?? [];
+      if (original) Object.assign(copy, { origin: sourceOf(original), identity: original.identity, ids: [...copy.ids, original.identity] });
     }
   }
 
@@ -184,7 +201,7 @@ export class Records {
 
   /** Each has the record that supersedes, and the unit whose word it takes away. */
   #supersessionsOf(record, copies) {
-    const names = [record.text, record.identity, ...copies.map(({ text }) => text)];
+    const names = [...new Set([record, ...copies].flatMap(({ ids }) => ids))];
     const author = record.id.unit;
     const found = names.flatMap((text) => this.#listing.get(text) ?? []).map(({ by }) => ({ by, author }));
     // An id has a hash of its record, so these steps cannot loop.

@@ -42,8 +42,7 @@ export function sumBy(records, series, winner) {
     wasThereOrACopy(add) ||
     mending.has(add) ||
     coversARetryOf(add) ||
-    ids.has(add.text) ||
-    ids.has(add.identity) ||
+    add.ids.some((id) => ids.has(id)) ||
     names.has(add.name ?? add.requestId);
   const facts = new Set(adds(series.standing).filter(isTakenIn).map(factOf));
   const takesIn = (add) => facts.has(factOf(add));

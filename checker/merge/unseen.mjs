@@ -7,7 +7,7 @@ import { MAX_RENAMINGS, adds, factOf, liveCounts } from './sums.mjs';
 
 const isLive = ({ status, namesake }) => status === 'counted' || namesake;
 const textsOf = ({ name, requestId }) => [name, requestId].filter(Boolean);
-const lists = ({ count }, add) => count.records.some((id) => [add.text, add.identity].includes(idText(id)));
+const lists = ({ count }, add) => count.records.some((id) => add.ids.includes(idText(id)));
 
 const mayHaveSeen = (sum, add) => sum.isLate(add) || sum.coversItOrACopy(add) || sum.coversARetryOf(add);
 

@@ -39,7 +39,8 @@ function history(seed) {
   const some = (choices) => choices.filter(() => below(2) === 0).join(',');
   const story = new Story();
   const label = () => any([...story.labels.keys()]);
-  const labels = () => [...new Set([label(), label(), label()].slice(below(3)))].join(',');
+  const orItsOrigin = (one) => (story.labels.get(one).origin && story.labels.size % 3 === 0 ? `^${one}` : one);
+  const labels = () => [...new Set([label(), label(), label()].slice(below(3)))].map(orItsOrigin).join(',');
   const key = () => (below(4) > 0 ? KEYS[0] : any(KEYS.slice(0, 2 + below(KEYS.length - 1))));
   const log = () => any([...story.logs.keys()]);
   const value = () => (seed >= SEEDS ? randomValue(any) : any(['"open"', '"closed"', '5']));
@@ -59,7 +60,7 @@ function history(seed) {
     () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1'])}`)} ` +
       `${maybe(3, () => `records=${labels()}`)} ${maybe(3, () => `checked=${labels()}`)} ${any([row(), supersedes(), id(), ''])}`,
     () => `add ${key()} ${any([`-5 role=take ${any([id(), `id=${TAKE}:0`])} ${name()}`, `0 role=cancel supersedes=${label()}`])}`,
-    () => `copy ${label()}`,
+    () => `copy ${label()} ${story.labels.size % 2 === 0 ? 'masked' : ''}`,
     () => `${any(['set', 'log'])} ${key()} ${value()} ${name()} ${id()} ${supersedes()} sealed=${any(['x', 'y'])}${maybe(2, () => `,${below(2)}`)} ${maybe(2, () => 'number')}`,
     () => `add ${key()} ${below(3)} ${name()} ${id()} sealed=${any(['x', 'y'])}`,
     () => `set ${key()} ${value()} ${name()} ${id()} ${supersedes()} device=${1 + below(2)},${below(4)}${maybe(3, () => `,${below(6)}`)}`,

@@ -1,7 +1,7 @@
 // Turns the lines of a transcript into logs. merge/src/test/resources/transcripts/README.md has the language.
 import { MAX_VARINT, bytes, i64, join, list, parse, sha256, varint } from '../codec.mjs';
 import { Records } from '../merge/records.mjs';
-import { idBytes, OPS, ROLES, record } from '../record.mjs';
+import { idBytes, isMasked, OPS, outlineOf, ROLES, record } from '../record.mjs';
 import { Roster } from '../roster.mjs';
 import { logRoot } from '../trees.mjs';
 import { GENESIS, enrol, revoke, setGrants, setRelease, unitId } from './forge.mjs';
@@ -68,7 +68,7 @@ export class Story {
     const log = this.logs.get(name);
     const given = fieldsOf(words);
     const time = 10 * (this.labels.size + 1);
-    const fields = op === 'copy' ? this.#copyOf(this.labels.get(key)) : { time, kind: 'k', ...given, op, key, value };
+    const fields = op === 'copy' ? this.#copyOf(this.labels.get(key), value === 'masked') : { time, kind: 'k', ...given, op, key, value };
     const encoded = this.#encode(fields);
     const made = { ...parseRecord(encoded), encoded, fields, label, log };
     log.records.push(made);
@@ -76,8 +76,10 @@ export class Story {
     this.labels.set(label, made);
   }
 
-  #copyOf({ fields: { v1, ...fields }, id }) {
-    return { origin: id, ...fields, ...(v1 === undefined ? {} : { role: ROLES[3] }) };
+  #copyOf(original, masks) {
+    const { fields: { v1, origin = original.id, ...fields } } = original;
+    const masked = { ...origin, root: join('masked!!', outlineOf(original), origin.root.subarray(0, 16)) };
+    return { origin: masks && !isMasked(origin) ? masked : origin, ...fields, ...(v1 === undefined ? {} : { role: ROLES[3] }) };
   }
 
   #encode({ v1, op, kind, key, time, id = '', supersedes, value, blob = '', ...details }) {
@@ -111,6 +113,6 @@ export class Story {
   }
 
   #ids(labels, alter = (id) => id) {
-    return list(items(labels).map((label) => idBytes(alter(this.labels.get(label).id))));
+    return list(items(labels).map((label) => idBytes(alter(label.startsWith('^') ? this.labels.get(label.slice(1)).origin : this.labels.get(label).id))));
   }
 }

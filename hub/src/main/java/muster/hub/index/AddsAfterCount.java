@@ -145,12 +145,9 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
 
     Predicate<Posting> heeded = other -> isHeeded(other, covers, verdicts);
 
-    RecordId origin = verdicts.originOf(add);
-
     FactLabel byName = FactLabel.ofName(series, own.nameOrRequestId());
     return tracer.anyWith(series, byName, true, heeded)
-        || tracer.anyWithOrigin(series, source.idAt(add.address()), true, heeded)
-        || (origin != null && tracer.anyWithOrigin(series, origin, true, heeded))
+        || verdicts.idsOf(add).anyMatch(id -> tracer.anyWithOrigin(series, id, true, heeded))
         || hasCoveredRetry(add, covers, verdicts);
   }
 

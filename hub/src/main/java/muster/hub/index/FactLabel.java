@@ -32,6 +32,11 @@ record FactLabel(Bytes bytes) {
     return of(out);
   }
 
+  /** What those start with whose origins have that unit and position. */
+  static FactLabel ofOriginsAt(byte[] series, Slot slot) {
+    return of(start(series, IDENTITY).i64(slot.unit()).varint(slot.position()));
+  }
+
   /** What all of those in a series start with. */
   static FactLabel ofAnyOrigin(byte[] series) {
     return of(start(series, IDENTITY));

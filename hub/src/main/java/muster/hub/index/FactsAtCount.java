@@ -77,6 +77,9 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
               ? verdicts.originOf(listed)
               : null;
       if (verdicts.anyWithIdentity(series, id, wanted)
+          || (id.isMasked()
+              && tracer.anyCopyAtAll(
+                  series, id, copy -> verdicts.anyWithIdentity(series, verdicts.identityOf(copy), wanted)))
           || (origin != null && verdicts.anyWithIdentity(series, origin, wanted))) {
         return true;
       }
@@ -160,7 +163,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
                         mayHaveSeen(one, own)
                             || covers()
                                 .inclusions(own)
-                                .has(source.idAt(one.address()), source.read(one.address())))
+                                .has(own.idsOf(one), source.read(one.address())))
                 || (add.has(Trait.NAMED)
                     && own.tracer()
                         .anyAtAll(
@@ -178,7 +181,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
     return Inclusions.textsOf(source.read(add.address()))
             .anyMatch(text ->
                 verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true, live))
-        || Stream.of(source.idAt(add.address()), verdicts.identityOf(add))
+        || verdicts.idsOf(add)
             .anyMatch(id -> verdicts.tracer().anyWithOrigin(series, id, true, live));
   }
 

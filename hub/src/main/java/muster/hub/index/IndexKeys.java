@@ -232,6 +232,11 @@ final class IndexKeys {
     return new Encoder(96).raw(labelled(label)).bool(includers).toByteArray();
   }
 
+  /** Above every key of that label. */
+  static byte[] pastLabelled(FactLabel label) {
+    return new Encoder(96).raw(labelled(label)).u8(2).toByteArray();
+  }
+
   static byte[] heavy(byte[] series) {
     return retagged(series, HEAVY);
   }

@@ -187,6 +187,18 @@ final class LinkResolver {
     return found != null && Arrays.equals(found.series(), series) ? found : null;
   }
 
+  /** The frontier's records of a series at a slot, of any status. */
+  List<Posting> allAt(byte[] series, Slot slot) {
+    note(slot);
+    UnitScope unit = scope.unit(slot.unit());
+    return (unit == null ? List.<Span>of() : unit.all())
+        .stream()
+            .filter(span -> span.start() <= slot.position() && slot.position() < span.end())
+            .map(span -> source.postingAt(new RecordAddress(span.segment(), slot.position())))
+            .filter(one -> Arrays.equals(one.series(), series))
+            .toList();
+  }
+
   /**
    * Whether a standing record that passes a test lists the id of this one, and may supersede the
    * target by that.
@@ -208,7 +220,7 @@ final class LinkResolver {
   }
 
   /**
-   * Whether a copy of that record passes a test, and is not excluded.
+   * Whether a copy that states that origin passes a test, and is not excluded.
    *
    * @param includers whether to look instead at the counts that include the record
    */
@@ -220,7 +232,7 @@ final class LinkResolver {
         unlessDenied(series, test));
   }
 
-  /** Whether a copy of that record in the frontier passes a test, and is not denied. */
+  /** Whether a copy in the frontier that states that origin passes a test, and is not denied. */
   boolean anyCopyAtAll(byte[] series, RecordId origin, Predicate<Posting> test) {
     note(Slot.of(origin));
     byte[] prefix = IndexKeys.labelled(FactLabel.ofOrigin(series, origin), false);

@@ -97,9 +97,7 @@ record ListedLogs(RecordAddress count, boolean checked) {
   /** The same for the record or any copy of it that is not denied. */
   boolean hasItOrACopy(Posting record, Verdicts verdicts) {
     return has(record, verdicts)
-        || verdicts
-            .tracer()
-            .anyCopyAtAll(
+        || verdicts.anyCopyAtAll(
                 record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts));
   }
 

@@ -1,9 +1,13 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import muster.proof.crypto.Hash;
+import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +54,24 @@ final class Relations implements AutoCloseable {
   /** Whether a series has a copy, or a count that includes a record by its id. */
   boolean hasOrigins(byte[] series) {
     return origins.test(series);
+  }
+
+  /** The masked ids at a slot, or the others, that any copy or count of the series states. */
+  List<RecordId> originsAt(byte[] series, Slot slot, boolean masked) {
+    if (!hasOrigins(series)) {
+      return List.of();
+    }
+    byte[] prefix = IndexKeys.labelled(FactLabel.ofOriginsAt(series, slot));
+    List<RecordId> found = new ArrayList<>(0);
+    byte[] key = seekerFor(prefix).moveTo(prefix);
+    while (key != null && IndexKeys.startsWith(key, prefix)) {
+      RecordId id = new RecordId(slot.unit(), slot.position(), Hash.fromBytes(key, prefix.length));
+      if (id.isMasked() == masked) {
+        found.add(id);
+      }
+      key = seekerFor(prefix).moveTo(IndexKeys.pastLabelled(FactLabel.ofOrigin(series, id)));
+    }
+    return found;
   }
 
   /**

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.proof.codec.Bytes;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -179,7 +181,33 @@ final class Verdicts {
 
   /** Whether a standing copy of that record in the series passes a test. */
   boolean anyCopyOf(byte[] series, RecordId origin, Predicate<Posting> test) {
-    return tracer.anyWithOrigin(series, origin, false, copy -> stands(copy) && test.test(copy));
+    return anyCopyOrMasked(
+        series,
+        origin,
+        (stated, wanted) ->
+            tracer.anyWithOrigin(series, stated, false, copy -> stands(copy) && wanted.test(copy)),
+        test);
+  }
+
+  /** The same for any copy in the frontier that is not denied. */
+  boolean anyCopyAtAll(byte[] series, RecordId origin, Predicate<Posting> test) {
+    return anyCopyOrMasked(
+        series, origin, (stated, wanted) -> tracer.anyCopyAtAll(series, stated, wanted), test);
+  }
+
+  /** Searches the copies that state that origin, and those whose masked one stands for it. */
+  private boolean anyCopyOrMasked(
+      byte[] series,
+      RecordId origin,
+      BiPredicate<RecordId, Predicate<Posting>> search,
+      Predicate<Posting> test) {
+    if (search.test(origin, test)) {
+      return true;
+    }
+    Predicate<Posting> wanted = copy -> origin.equals(originOf(copy)) && test.test(copy);
+    return !origin.isMasked()
+        && source.relations().originsAt(series, Slot.of(origin), true).stream()
+            .anyMatch(masked -> search.test(masked, wanted));
   }
 
   List<Posting> standingWith(byte[] series, FactLabel label) {
@@ -238,16 +266,17 @@ final class Verdicts {
     if (!isFlagged(record)) {
       return false;
     }
-    RecordId origin = originOf(record);
-    if (origin != null && tracer.anySuperseding(origin, tracer.targetOf(record), test)) {
+    Predicate<RecordId> isListed = id -> tracer.anySuperseding(id, tracer.targetOf(record), test);
+    if (originsOf(record).anyMatch(isListed)) {
       return true;
     }
     Predicate<Posting> superseded =
         copy ->
             (source.version() != QueryVersion.V1 || stands(copy))
-                && tracer.anySuperseding(copy.address(), record, test);
+                && (tracer.anySuperseding(copy.address(), record, test)
+                    || Stream.ofNullable(statedOriginOf(copy)).filter(RecordId::isMasked).anyMatch(isListed));
     return source.relations().hasOrigins(record.series())
-        && tracer.anyCopyAtAll(record.series(), identityOf(record), superseded);
+        && anyCopyAtAll(record.series(), identityOf(record), superseded);
   }
 
   /** The records that have the right to supersede it and list it, whether or not they stand. */
@@ -272,7 +301,22 @@ final class Verdicts {
             .isFlagged(record.series(), unit, record.position(), record.position());
   }
 
+  /** For a masked one, the identity for which it stands. */
   @Nullable RecordId originOf(Posting record) {
+    RecordId stated = statedOriginOf(record);
+    return stated == null ? null : new MaskedOrigins(this).resolve(record.series(), stated);
+  }
+
+  /** Its id and origins, by any of which another record may mean it. */
+  Stream<RecordId> idsOf(Posting record) {
+    return Stream.concat(Stream.of(source.idAt(record.address())), originsOf(record));
+  }
+
+  private Stream<RecordId> originsOf(Posting record) {
+    return Stream.of(originOf(record), statedOriginOf(record)).filter(Objects::nonNull).distinct();
+  }
+
+  private @Nullable RecordId statedOriginOf(Posting record) {
     return record.has(Trait.COPY) ? source.read(record.address()).details().origin() : null;
   }
 

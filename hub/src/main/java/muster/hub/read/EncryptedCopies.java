@@ -6,6 +6,7 @@ import java.util.Objects;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.RecordId;
 import muster.protocol.replica.Branch;
 import muster.protocol.share.Attached;
@@ -36,7 +37,8 @@ public final class EncryptedCopies {
     long end = Math.min(originals.size(), copies.size());
     for (long position = originals.sharedSize(copies, end); position < end; position++) {
       FieldRecord copy = copies.read(position, position + 1, 1).getFirst();
-      if (copy.details().origin() == null) {
+      RecordId origin = copy.details().origin();
+      if (origin == null) {
         return;
       }
       if (copy.isProtected() && !copy.details().attachments().isEmpty()) {
@@ -48,8 +50,9 @@ public final class EncryptedCopies {
         if (index >= 0
             && index < encrypted.size()
             && !original.isProtected()
-            && Objects.requireNonNullElse(original.details().origin(), id)
-                .equals(copy.details().origin())) {
+            && (origin.isMasked()
+                ? MaskedOrigin.fits(origin, original)
+                : Objects.requireNonNullElse(original.details().origin(), id).equals(origin))) {
           found.add(Attached.of(copies.unit(), position, copy, encrypted.get(index)));
         }
       }

@@ -16,6 +16,7 @@ import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Device;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
@@ -121,6 +122,9 @@ class BoundedReadsTest {
     ONE_NAME_FOR_ALL(w -> w.append(0, w.n, i -> named(add(i), 0))),
     DATED_FAR_AHEAD_NOW_AND_THEN(w -> w.append(0, w.n, i -> add(i % 10 == 0 ? 1L << 40 : i % 900))),
     CARRIED(w -> w.append(0, w.n, i -> add(i)).append(1, w.n, i -> add(i).copyOf(w.id(0, i)))),
+    ENCRYPTED_LATE_BESIDE_THE_ORIGINALS(w ->
+        w.append(0, w.n, i -> add(i))
+            .fork(0, 0, w.n, i -> add(i).copyOf(MaskedOrigin.of(w.id(0, i), add(i), 0, 0)))),
     ENTRIES_ALL_SUPERSEDED(
         w -> w.append(0, w.n, i -> entry(i)).append(1, w.n, i -> note(w.id(0, i))));
 

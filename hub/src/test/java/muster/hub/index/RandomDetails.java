@@ -17,6 +17,7 @@ import muster.proof.log.Details;
 import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -67,6 +68,7 @@ final class RandomDetails {
   private final int labels;
   private final int amounts;
   private final RandomQuestions fields;
+  private boolean masks;
 
   /** The caller adds each record that it is given to these lists. */
   RandomDetails(Random random, List<RecordId> ids, List<FieldRecord> written, boolean withFields) {
@@ -86,6 +88,12 @@ final class RandomDetails {
     labels = pick(List.of(4, 40, 200));
   }
 
+  /** Has many records be copies, most of them with masked origins that later ones may list. */
+  void maskOrigins() {
+    masks = true;
+    percent.put(Feature.COPY, 30);
+  }
+
   FieldRecord next(List<FieldRecord> log) {
     if (!log.isEmpty() && isDecisionOrTake(log.getLast()) && random.nextBoolean()) {
       return plain(KIND, "a", Op.ADD, log.getLast().timeMillis(), "", "-7");
@@ -99,7 +107,8 @@ final class RandomDetails {
     if (!ids.isEmpty() && has(Feature.COPY)) {
       int original = random.nextInt(random.nextBoolean() ? ids.size() : Math.min(3, ids.size()));
       RecordId origin = random.nextInt(8) == 0 ? pick(ids) : ids.get(original);
-      return written.get(original).copyOf(origin);
+      FieldRecord copy = written.get(original).copyOf(origin);
+      return masks && random.nextInt(3) > 0 ? masked(copy) : copy;
     }
     if (has(Feature.SHEET)) {
       return second(sheetName(), Op.SHEET, Details.NONE.withSheet(sheet()));
@@ -206,7 +215,16 @@ final class RandomDetails {
         last.unit(), last.position() + 1, random.nextInt(30) == 0 ? hash(1) : last.root());
   }
 
+  private FieldRecord masked(FieldRecord copy) {
+    RecordId origin = MaskedOrigin.of(copy.details().origin(), copy, random.nextInt(2), 0);
+    return copy.with(copy.details().withOrigin(origin));
+  }
+
   private RecordId recentId() {
+    RecordId origin = masks ? pick(written).details().origin() : null;
+    if (origin != null) {
+      return origin;
+    }
     return pick(random.nextBoolean() ? ids : ids.subList(Math.max(0, ids.size() - 6), ids.size()));
   }
 

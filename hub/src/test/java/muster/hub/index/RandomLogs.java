@@ -143,11 +143,23 @@ public final class RandomLogs {
     return new RandomLogs(seed, true, true, "phone/%d/files");
   }
 
+  /** See {@link RandomDetails#maskOrigins}. */
+  static RandomLogs withMaskedOrigins(long seed) {
+    return new RandomLogs(seed, true, false, "request-%d", true);
+  }
+
   private RandomLogs(long seed, boolean withDetails, boolean withFields, String oddIds) {
+    this(seed, withDetails, withFields, oddIds, false);
+  }
+
+  private RandomLogs(long seed, boolean withDetails, boolean withFields, String oddIds, boolean masks) {
     this.oddIds = oddIds;
     random = new Random(new Random(seed).nextLong());
     grantDice = new Random(new Random(~seed).nextLong());
     details = withDetails ? new RandomDetails(random, ids, written, withFields) : null;
+    if (masks) {
+      details.maskOrigins();
+    }
     int longest = withDetails ? pick(List.of(6, 25, 120)) : 120;
     int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
     keyCount = 1 + random.nextInt(KEYS.size());

@@ -144,6 +144,25 @@ class SecondVersionTwinTest {
     }
   }
 
+  /** What a masked origin stands for changes as its original, or a true copy, comes or is cut off. */
+  @Test
+  void andWhenCopiesHaveMaskedOrigins() {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+      RandomLogs logs = RandomLogs.withMaskedOrigins(seed);
+      Index index = logs.index(new MemoryHome());
+      Cut at = logs.below(logs.all());
+      at = seed % 3 == 0 ? logs.limited(at) : at;
+      for (int step = 0; step < 15; step++) {
+        at = logs.grown(at);
+        IndexTest.catchUp(index, logs.holdings(seed % 2 == 0 ? logs.all() : at));
+
+        compare(index, new Query.Values(KEY, Page.FIRST), at, seed);
+        compare(index, new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD), at, seed);
+        compare(index, query(logs), at, seed);
+      }
+    }
+  }
+
   /** Each step changes one record's worth, which is where a kept verdict is most easily wrong. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -147,10 +147,9 @@ final class CountCoverage {
   private boolean isListed(PlacedRecord add) {
     return coversARetryOf(add)
         || (!listed.isEmpty()
-            && Stream.of(
-                    LookupKey.of(add.record().nameOrRequestId()),
-                    LookupKey.of(add.id()),
-                    LookupKey.of(add.identity()))
+            && Stream.concat(
+                    Stream.of(LookupKey.of(add.record().nameOrRequestId())),
+                    add.ids().map(LookupKey::of))
                 .anyMatch(listed::has));
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -143,7 +144,7 @@ public final class FrontierRecords {
 
   /** The copies in its series that have its identity, but for denied ones. */
   Stream<PlacedRecord> allCopiesOf(PlacedRecord record) {
-    return listed(held.copiesOf(record.identity()))
+    return withOrigin(record.identity())
         .filter(copy -> copy.series().equals(record.series()) && !unit(copy.unit()).isDenied(copy));
   }
 
@@ -175,11 +176,12 @@ public final class FrontierRecords {
   }
 
   PlacedRecord at(long address) {
-    return held.at(address);
+    return resolved(held.at(address));
   }
 
   @Nullable PlacedRecord find(RecordId id) {
-    return unit(id.unit()).find(id);
+    PlacedRecord found = unit(id.unit()).find(id);
+    return found == null ? null : resolved(found);
   }
 
   /** Whether it is not denied, excluded or a repeat. */
@@ -189,17 +191,17 @@ public final class FrontierRecords {
 
   /** The standing records of its series that have its identity. It is among them if it stands. */
   Stream<PlacedRecord> copiesOf(PlacedRecord record) {
-    RecordId origin = record.details().origin();
+    RecordId origin = record.origin();
     PlacedRecord original = origin == null ? record : find(origin);
     return Stream.concat(
             Stream.ofNullable(original).filter(one -> one.details().origin() == null),
-            listed(held.copiesOf(record.identity())))
+            withOrigin(record.identity()))
         .filter(one -> one.series().equals(record.series()) && stands(one));
   }
 
   /** Whether it is the id or the origin of a standing record of the series. */
   boolean namesStanding(RecordId id, Series series) {
-    return Stream.concat(Stream.ofNullable(find(id)), listed(held.copiesOf(id)))
+    return Stream.concat(Stream.ofNullable(find(id)), withOrigin(id))
         .anyMatch(one -> one.series().equals(series) && stands(one));
   }
 
@@ -212,10 +214,10 @@ public final class FrontierRecords {
 
   /** The standing records that supersede it, its origin or a copy. Some may come twice. */
   Stream<PlacedRecord> superseding(PlacedRecord record) {
-    List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
+    List<RecordId> ids = new ArrayList<>(record.ids().toList());
     allCopiesOf(record)
         .filter(copy -> version() != QueryVersion.V1 || stands(copy))
-        .forEach(copy -> ids.add(copy.id()));
+        .forEach(copy -> copy.ids().forEach(ids::add));
     return ids.stream().distinct().flatMap(this::superseding).filter(by -> mayEnd(by, record));
   }
 
@@ -286,7 +288,35 @@ public final class FrontierRecords {
   }
 
   private Stream<PlacedRecord> listed(Stream<PlacedRecord> records) {
-    return records.filter(record -> unit(record.unit()).lists(record));
+    return records.filter(this::isListed).map(this::resolved);
+  }
+
+  private boolean isListed(PlacedRecord record) {
+    return unit(record.unit()).lists(record);
+  }
+
+  /** The copies that state that origin, or a masked one that stands for it. */
+  private Stream<PlacedRecord> withOrigin(RecordId origin) {
+    return Stream.concat(
+        listed(held.copiesOf(origin)),
+        origin.isMasked()
+            ? Stream.empty()
+            : listed(held.copiesAt(origin, true)).filter(copy -> origin.equals(copy.origin())));
+  }
+
+  /** The record with the identity for which its origin stands, if that is masked. */
+  private PlacedRecord resolved(PlacedRecord copy) {
+    RecordId masked = copy.origin();
+    if (masked == null || !masked.isMasked()) {
+      return copy;
+    }
+    return Stream.concat(
+            unit(masked.unit()).allAt(masked.position()).filter(one -> one.origin() == null),
+            held.copiesAt(masked, false).filter(one -> isListed(one) && stands(one)))
+        .filter(one -> one.series().equals(copy.series()) && MaskedOrigin.fits(masked, one.record()))
+        .min(Comparator.comparing((PlacedRecord one) -> !stands(one)).thenComparing(PlacedRecord::identity))
+        .map(one -> copy.withOrigin(one.identity()))
+        .orElse(copy);
   }
 
   private List<Series> lowest(Keys keys, Predicate<Series> wanted) {

@@ -103,6 +103,7 @@ public final class HeldRecords {
     RecordId origin = record.details().origin();
     if (origin != null) {
       byOrigin.add(LookupKey.of(origin), address);
+      byOrigin.add(LookupKey.ofOriginsAt(origin, origin.isMasked()), address);
     }
     if (sheet != null) {
       sheet.replaces().forEach(old -> byReplaced.add(LookupKey.of(series.kind(), old), address));
@@ -137,7 +138,8 @@ public final class HeldRecords {
     HeldLog log = logs.get((int) in.varint());
     RecordId id = RecordId.read(in);
     String oldTakeId = in.optional(text -> text.text(FieldRecord.MAX_BYTES));
-    return new PlacedRecord(address, log, id, FieldRecord.read(in), oldTakeId);
+    FieldRecord record = FieldRecord.read(in);
+    return new PlacedRecord(address, log, id, record, oldTakeId, record.details().origin());
   }
 
   Stream<PlacedRecord> of(Series series) {
@@ -177,6 +179,11 @@ public final class HeldRecords {
 
   Stream<PlacedRecord> copiesOf(RecordId origin) {
     return byOrigin.isEmpty() ? Stream.empty() : found(byOrigin, LookupKey.of(origin));
+  }
+
+  /** The copies whose origins have the unit and position of that id, and are masked or are not. */
+  Stream<PlacedRecord> copiesAt(RecordId id, boolean masked) {
+    return byOrigin.isEmpty() ? Stream.empty() : found(byOrigin, LookupKey.ofOriginsAt(id, masked));
   }
 
   Stream<PlacedRecord> replacing(String kind, OldImport old) {

@@ -17,10 +17,8 @@ public record Inclusions(Set<String> names, Set<RecordId> records) {
     return Stream.of(add.details().name(), add.requestId()).filter(text -> !text.isEmpty());
   }
 
-  public boolean has(RecordId id, FieldRecord add) {
-    RecordId origin = add.details().origin();
-    return names.contains(add.nameOrRequestId())
-        || records.contains(id)
-        || (origin != null && records.contains(origin));
+  /** The ids are all by which the add may be meant. */
+  public boolean has(Stream<RecordId> ids, FieldRecord add) {
+    return names.contains(add.nameOrRequestId()) || ids.anyMatch(records::contains);
   }
 }

@@ -40,7 +40,7 @@ final class ListedEntries {
   /** Whether the record, or its origin, is in an entry that the frontier has. */
   boolean surelyHas(PlacedRecord record) {
     long position = record.id().position();
-    RecordId origin = record.details().origin();
+    RecordId origin = record.origin();
     return held.getOrDefault(record.unit(), List.of()).stream()
             .anyMatch(one -> position < one.size() && position < one.log().sharedWith(record.log()))
         || (origin != null && surelyHas(origin));

@@ -13,6 +13,10 @@ final class LookupKey {
     return Hash.of(new Encoder().u8(0).i64(id.unit()).varint(id.position()).hash(id.root()));
   }
 
+  static Hash ofOriginsAt(RecordId id, boolean masked) {
+    return Hash.of(new Encoder().u8(20).i64(id.unit()).varint(id.position()).bool(masked));
+  }
+
   static Hash of(String text) {
     return Hash.of(new Encoder().u8(1).text(text));
   }

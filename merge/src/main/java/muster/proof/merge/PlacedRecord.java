@@ -2,6 +2,7 @@ package muster.proof.merge;
 
 import java.math.BigInteger;
 import java.util.Objects;
+import java.util.stream.Stream;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
@@ -12,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * A record that {@link HeldRecords} kept, and where it lies.
  *
  * @param oldTakeId what {@link OldTakes#next} gave for it
+ * @param origin the record's own or, once {@link FrontierRecords} has given it, the identity for
+ *     which a masked one stands
  */
 public record PlacedRecord(
-    long address, HeldLog log, RecordId id, FieldRecord record, @Nullable String oldTakeId) {
+    long address, HeldLog log, RecordId id, FieldRecord record, @Nullable String oldTakeId, @Nullable RecordId origin) {
   public long unit() {
     return id.unit();
   }
@@ -29,7 +32,16 @@ public record PlacedRecord(
 
   /** What it shares with its copies. */
   RecordId identity() {
-    return Objects.requireNonNullElse(details().origin(), id);
+    return Objects.requireNonNullElse(origin, id);
+  }
+
+  /** By any of these another record may mean it. Some may come twice. */
+  Stream<RecordId> ids() {
+    return Stream.of(id, identity(), Objects.requireNonNullElse(details().origin(), id));
+  }
+
+  PlacedRecord withOrigin(RecordId other) {
+    return new PlacedRecord(address, log, id, record, oldTakeId, other);
   }
 
   boolean isOfDevice() {

@@ -196,13 +196,12 @@ public final class UnitBranches {
 
   /** Null unless the frontier has that record, and it was kept. */
   @Nullable PlacedRecord find(RecordId id) {
-    for (int i = 0; i < logs.size(); i++) {
-      PlacedRecord there = at(i, id.position());
-      if (there != null && there.id().equals(id)) {
-        return there;
-      }
-    }
-    return null;
+    return allAt(id.position()).filter(there -> there.id().equals(id)).findFirst().orElse(null);
+  }
+
+  /** Each entry's record at that position, if it was kept. */
+  Stream<PlacedRecord> allAt(long position) {
+    return indexes().boxed().flatMap(branch -> Stream.ofNullable(at(branch, position)));
   }
 
   int count() {

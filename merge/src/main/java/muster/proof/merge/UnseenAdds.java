@@ -47,7 +47,7 @@ public final class UnseenAdds {
         factsOf(
             Stream.concat(
                 cutOff,
-                standing().filter(one -> mayHaveSeen(one) || own.has(one.id(), one.record()))));
+                standing().filter(one -> mayHaveSeen(one) || own.has(one.ids(), one.record()))));
     seenLoads = records.newTable();
     standing()
         .filter(one -> !one.details().name().isEmpty() && mayHaveSeen(one))
@@ -167,7 +167,7 @@ public final class UnseenAdds {
   private static Stream<Hash> handlesOf(PlacedRecord add) {
     return Stream.concat(
         textsOf(add).map(LookupKey::ofFold),
-        Stream.of(add.id(), add.identity()).map(LookupKey::of));
+        add.ids().map(LookupKey::of));
   }
 
   private static Stream<String> textsOf(PlacedRecord add) {

@@ -20,6 +20,7 @@ import muster.proof.log.Details;
 import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -122,9 +123,20 @@ final class Transcript {
     Written original = words.get(2).equals("copy") ? written(words.get(3)) : null;
     FieldRecord record =
         original == null ? record(words) : original.log.records().getLast().copyOf(original.id());
+    RecordId origin = record.details().origin();
+    if (origin != null && words.contains("masked") && !origin.isMasked()) {
+      Hash root = origin.root();
+      record = record.with(record.details().withOrigin(MaskedOrigin.of(origin, record, root.w0(), root.w1())));
+    }
     TestLog log = requireNonNull(logs.get(words.get(1))).plus(List.of(record));
     logs.put(words.get(1), log);
     labels.put(words.getFirst().replace(":", ""), new Written(words.get(1), log));
+  }
+
+  private RecordId idOf(String label) {
+    return label.startsWith("^")
+        ? requireNonNull(written(label.substring(1)).log.records().getLast().details().origin())
+        : written(label).id();
   }
 
   private void grant(long unit, Map<String, String> fields) {
@@ -167,7 +179,7 @@ final class Transcript {
         op,
         Long.parseLong(fields.getOrDefault("time", String.valueOf(10 * labels.size() + 10))),
         fields.getOrDefault("id", ""),
-        each(fields.get("supersedes"), label -> written(label).id()),
+        each(fields.get("supersedes"), this::idOf),
         words.get(4).getBytes(UTF_8),
         HexFormat.of().parseHex(fields.getOrDefault("blob", "")),
         fields.containsKey("v1") ? null : details(op, words.get(4), fields));
@@ -195,7 +207,7 @@ final class Transcript {
             : new Count(
                 each(fields.get("covers"), entry),
                 each(fields.get("names"), name -> name),
-                each(fields.get("records"), label -> written(label).id()),
+                each(fields.get("records"), this::idOf),
                 each(fields.get("checked"), entry)),
         List.of(),
         device(each(fields.get("device"), Long::valueOf)),

@@ -43,6 +43,11 @@ public record RecordId(long unit, long position, Hash root) implements Comparabl
     return unit == UnitId.ROSTER && position == 0 && root.w0() == TAG_MAGIC;
   }
 
+  /** Whether it is a {@link MaskedOrigin}, which is no record's own id. */
+  public boolean isMasked() {
+    return root.w0() == MaskedOrigin.MAGIC;
+  }
+
   /** Those of the ids that are no tags. */
   public static List<RecordId> withoutTags(List<RecordId> ids) {
     return ids.isEmpty() ? ids : ids.stream().filter(id -> !id.isTag()).toList();

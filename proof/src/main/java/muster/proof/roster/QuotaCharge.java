@@ -22,7 +22,7 @@ public final class QuotaCharge {
   public static long of(long writer, FieldRecord record) {
     Details details = record.details();
     RecordId origin = details.origin();
-    if (origin == null || origin.unit() != writer) {
+    if (origin == null || (origin.unit() != writer && !origin.isMasked())) {
       return WriteGrant.bytesOf(record);
     }
     long freeBytes = ORIGIN_BYTES;
