@@ -67,7 +67,7 @@ public final class HubCommand implements Callable<Integer> {
             listen == null ? null : address("--listen", listen),
             apiListener().withOrigins(origins.checked()));
     HubFolder folder = HubFolder.open(dir);
-    HubParts parts = HubParts.real(folder).withLinks(new DecisionCheck());
+    HubParts parts = HubParts.real(folder);
     HubProcess.run(folder, options, parts, hub -> announce(folder, hub));
     return Exit.FAILED;
   }

@@ -94,13 +94,6 @@ public final class DecisionProtection {
     return rulesLackedByUnsealed(record, roster);
   }
 
-  /** Whether a hub can tell that it would give a kind away, which it cannot for a sealed one. */
-  public static boolean isSeenToLackRules(FieldRecord record, Roster roster) {
-    return mayLackRules(record, roster)
-        && !isSealed(record)
-        && !rulesLackedByUnsealed(record, roster).isEmpty();
-  }
-
   private static boolean mayLackRules(FieldRecord record, Roster roster) {
     return record.kind().equals(Decision.KIND)
         && record.blobLength() > 0

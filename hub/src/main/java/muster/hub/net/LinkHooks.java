@@ -2,8 +2,6 @@ package muster.hub.net;
 
 import io.netty.channel.Channel;
 import java.util.function.Consumer;
-import muster.proof.log.FieldRecord;
-import muster.proof.roster.Roster;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +26,5 @@ public interface LinkHooks extends DatagramHooks {
    */
   default @Nullable Message outgoing(Remote remote, Message message) {
     return message;
-  }
-
-  /**
-   * Whether a record from a unit of an old release quotes what the roster hides in another kind.
-   * Only the client library can read a decision. It is called on any thread.
-   */
-  default boolean quotesHiddenField(FieldRecord record, Roster roster) {
-    return false;
   }
 }

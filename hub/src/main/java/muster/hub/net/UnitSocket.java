@@ -1,16 +1,12 @@
 package muster.hub.net;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import muster.api.secret.Exposure;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
-import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
 import muster.protocol.wire.AttachmentMessage;
@@ -38,9 +34,6 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
    */
   private static final long REFUSAL_MILLIS = 3_000;
 
-  /** These send what they have queued as it is, whatever the roster protects. */
-  private static final Pattern OLD_RELEASES = Pattern.compile("0\\.(3\\..*|4\\.0)");
-
   final long id;
   final UnitInfo unit;
   private final Hash cluster;
@@ -48,9 +41,6 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   private final Links links;
   private final Consumer<UnitSocket> closed;
   private final AtomicInteger waitingBytes = new AtomicInteger();
-  private final boolean runsOldRelease;
-  private volatile boolean turnedAway;
-  private volatile long unitsRosterSize;
   private @Nullable UnitOutlet outlet;
 
   UnitSocket(
@@ -66,8 +56,6 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
     this.connection = connection;
     this.links = links;
     this.closed = closed;
-    String release = links.versions().getOrDefault(unit.key(), PeerVersion.UNKNOWN).version();
-    this.runsOldRelease = release != null && OLD_RELEASES.matcher(release).matches();
   }
 
   /** The hub sends no datagram until the unit has, and then answers where that came from. */
@@ -117,29 +105,8 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
     closed.accept(this);
   }
 
-  /** No head of the unit then reaches the hub, so readers are told that it is silent. */
-  private boolean refusesAsExposed(List<FieldRecord> records) {
-    Roster roster = links.roster().get();
-    for (FieldRecord record : records) {
-      boolean quotes = roster != null && links.hooks().quotesHiddenField(record, roster);
-      if (quotes
-          || (roster != null
-              && Exposure.showsTooMuch(roster, record, unitsRosterSize > roster.entry().size()))) {
-        turnedAway = true;
-        Refused refusal =
-            new Refused(
-                Refused.Cause.BUSY,
-                "%s is protected, and this unit would show too much of it; upgrade the unit, and its records will be sent"
-                    .formatted(quotes ? "a kind that a decision judges" : record.kind()));
-        links.threads().onLoop(() -> send(refusal, Wire.encode(refusal)));
-        return true;
-      }
-    }
-    return false;
-  }
-
   private void check(byte[] frame, int bytes) {
-    if (turnedAway || !connection.isOpen()) {
+    if (!connection.isOpen()) {
       return;
     }
     try {
@@ -150,14 +117,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
           || message instanceof OwnLogMessage.OfUnit)) {
         throw new MalformedException("that message is not one from a unit");
       }
-      if (message instanceof UnitMessage.Hello hello) {
-        unitsRosterSize = hello.roster().size();
-      }
       if (message instanceof UnitMessage.Append append) {
-        // An answer to a fill wants no receipts, and has only records that hubs took before.
-        if (runsOldRelease && append.wantsReceipts() && refusesAsExposed(append.run().records())) {
-          return;
-        }
         append.run().records().forEach(FieldRecord::leafHash);
         var _ = append.run().head().verifies(cluster, unit.key());
       }
