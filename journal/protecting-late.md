@@ -27,6 +27,8 @@ The note has the log's new end, so `status` does not call a half-replaced outbox
 
 ## Hiding the origin
 
+These attempts failed. [Masking origins](masking-origins.md) has the fix, which is the second of them with a rule to go with it.
+
 An origin is a root of the plain log. Its holder can test a guess of the first replaced value, and with that one known, of the next.
 A hub must be able to match a copy with its original, so either the match ignores the secret, or the original has something that cannot be guessed.
 

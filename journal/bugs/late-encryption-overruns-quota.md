@@ -1,6 +1,6 @@
 # Late encryption overruns a quota
 
-Status: fixed in part
+Status: fixed
 
 **Found by** a tester, with the script `late-encryption-overruns-quota`. It came with [late protection](../protecting-late.md), and release 0.4.0 does not have it.
 
@@ -22,6 +22,6 @@ Status: fixed in part
 
 **Cost.** A thief who marks records as such copies has up to about 430 bytes of each for 16. A quota never kept those off the disks. A reader of 0.4.0 still sees the backlog's end as denied.
 
-**What is left.** A record that was carried from another unit and is then encrypted late keeps that origin, and pays for its encryption after it was admitted.
-`flush` reports the denials, and a higher quota makes the records count. `AwayUnitTest.soDoesWhatItCarriedFromAnotherUnit` is expected to fail.
-Making encryption free for every copy [was tried and undone](old-quota-count-rejects-honest-denial.md). A fix needs a mark on the record that 0.4.0 never wrote.
+**Carried records.** One that was carried from another unit and then encrypted late kept that origin, and paid for its encryption after it was admitted.
+Making encryption free for every copy [was tried and undone](old-quota-count-rejects-honest-denial.md), and a fix needed a mark that 0.4.0 never wrote. A [masked origin](../masking-origins.md) is one, so from level 0.5 such a copy is charged as the unit's own.
+`AwayUnitTest.soDoesWhatItCarriedFromAnotherUnit` and a transcript test it.

@@ -1,6 +1,6 @@
 # Late encryption leaves a queued count in doubt
 
-Status: open
+Status: fixed
 
 **Found by** a tester, with the script `queued-count-doubted-after-late-encryption`.
 
@@ -9,7 +9,7 @@ The sum is right, but in doubt as `lacked_records` until the first hub is back.
 
 **Cause.** The count's `covers` names a root of the plain log, which the other hubs lack.
 
-**No fix has been tried.** Putting the new log's root in the count's copy would make it differ from an original that some hub may hold. The likelier fix is in `ListedEntries` and the JavaScript checker:
-an entry is held if the record at its last position is a copy whose origin has that root.
+**Fix.** `CoveredEnds` puts the new log's root in the count's copy. That had been turned down because the copy would differ from an original that some hub may hold. It does no harm: beside its original the copy is spare, and a count that covers a copy has seen the original too.
+A rule that finds the entry by a copy's origin was the other idea. It could not work once origins are masked.
 
-**Test.** `AwayUnitTest.aQueuedCountOfReplacedRecordsIsNotInDoubt`, which is expected to fail.
+**Test.** `AwayUnitTest.aQueuedCountOfReplacedRecordsIsNotInDoubt`.

@@ -16,3 +16,8 @@ The unit's folder is the same whether or not 0.4.0 exported it. So to leave all 
 **Test.** `launch/upgrade/protected.test.mjs`, "an export replaces nothing". `AwayUnitTest.whatAnOldReleaseExportedToAnotherFolderStaysAsItIs` is expected to fail.
 
 **Cost.** If any kind is protected, a unit's export reads the start of each file in its folder.
+
+**Why no fix is possible at the unit.** With release 0.4.0, one queued record was exported from a folder, and a copy of that folder was only flushed with no hub in reach.
+Each command added the same 12 bytes to the outbox, and no file. The two folders then differed only where the outbox notes the time at which its file was made.
+So an upgraded unit must treat both alike. It either sends plain records that never left, which cannot be undone, or forks a log that did, which counts nothing twice and which `resolve` settles.
+The contest could be spared in the merge, by letting a report end those whose copies precede it on another branch. That would remove a doubt from signed answers for the sake of one upgrade, and was not built.

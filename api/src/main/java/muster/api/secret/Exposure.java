@@ -18,20 +18,6 @@ public final class Exposure {
 
   private Exposure() {}
 
-  /**
-   * For a unit of an old release. One that is ahead of this roster may rightly seal to a key that
-   * is not on it yet.
-   */
-  public static boolean showsTooMuch(Roster roster, FieldRecord record, boolean writerIsAhead) {
-    return roster.protectionLackedBy(record) != null
-        || lacksSeal(roster, record)
-        || showsHashesOfRows(roster, record)
-        || mayShowHashOfCells(roster, record)
-        || showsHiddenField(roster, record)
-        || (ruleSinceDrop(roster, record) != null
-            && (!writerIsAhead || knowsKeyOf(roster, record)));
-  }
-
   /** Whether it is a sheet record of a protected kind, with plain hashes of single rows. */
   public static boolean showsHashesOfRows(Roster roster, FieldRecord record) {
     return record.op() == Op.SHEET
@@ -45,6 +31,13 @@ public final class Exposure {
         && record.blobLength() > 0
         && roster.protection(record.kind()) != null
         && record.details().row() != null;
+  }
+
+  /** Whether it is such a row with some of its cells in the clear, each on a line of its blob. */
+  public static boolean showsCells(Roster roster, FieldRecord record) {
+    return mayShowHashOfCells(roster, record)
+        && !record.isProtected()
+        && new String(record.blob(), UTF_8).contains("\n");
   }
 
   /** Whether it is only erasable, though its kind is sealed. */
@@ -86,13 +79,5 @@ public final class Exposure {
     // The key of another branch may have had any readers.
     ProtectKind own = now == null ? roster.protection(record.kind()) : null;
     return own == null || own.key() == null ? null : own;
-  }
-
-  private static boolean knowsKeyOf(Roster roster, FieldRecord record) {
-    RecordProtection has = record.details().protection();
-    RecordProtection.Sealing sealing = has == null ? null : has.sealing();
-    return sealing != null
-        && roster.protectionChanges().stream()
-            .anyMatch(change -> change.key() != null && change.key().id() == sealing.keyId());
   }
 }

@@ -3,6 +3,9 @@ package muster.cli.phone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
@@ -63,8 +66,29 @@ record NotedRecord(
   }
 
   boolean supersedes(NotedRecord other) {
-    return supersedes.contains(other.id)
-        || (other.origin != null && supersedes.contains(other.origin));
+    return other.isAmong(namesIn(supersedes.stream()));
+  }
+
+  /** Whether it is one of those that {@link #namesIn} has given. */
+  boolean isAmong(Set<String> names) {
+    return isAmong(id, names) || (origin != null && isAmong(origin, names));
+  }
+
+  static boolean isAmong(String id, Set<String> names) {
+    return names.contains(id) || names.contains(placeOf(id));
+  }
+
+  /**
+   * The ids, and the places of the masked ones. A note keeps the id that a record was queued with,
+   * which later records list by its masked origin once the unit has encrypted it.
+   */
+  static Set<String> namesIn(Stream<String> ids) {
+    return ids.flatMap(id -> RecordId.parse(id).isMasked() ? Stream.of(id, placeOf(id)) : Stream.of(id))
+        .collect(Collectors.toSet());
+  }
+
+  private static String placeOf(String id) {
+    return id.substring(0, id.lastIndexOf('-'));
   }
 
   /** The unit's log just after it. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
@@ -137,12 +136,9 @@ record SubmissionNote(String key, Original original, List<Step> steps) {
   List<NotedRecord> standing(int number, LongPredicate isDenied) {
     List<NotedRecord> all = writtenBy(0, number);
     Set<String> ended =
-        all.stream()
+        NotedRecord.namesIn(all.stream()
             .filter(record -> !record.supersedes().isEmpty() && !isDenied.test(record.position()))
-            .flatMap(record -> record.supersedes().stream())
-            .collect(Collectors.toSet());
-    return all.stream()
-        .filter(record -> !ended.contains(record.id()) && !ended.contains(record.origin()))
-        .toList();
+            .flatMap(record -> record.supersedes().stream()));
+    return all.stream().filter(record -> !record.isAmong(ended)).toList();
   }
 }

@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.cli.phone.FormRules.Fact;
 import muster.cli.phone.FormRules.Target;
 import muster.proof.log.Attachment;
@@ -231,12 +232,13 @@ final class SubmissionRecords {
   /** A stray of an earlier version goes with the record beside which it stands. */
   private void replace(StrayRecords.Stray stray) {
     List<NotedRecord> written = sent.note().writtenBy(0, sent.number());
-    if (stray.number() >= sent.number()
-        || written.stream()
-            .anyMatch(old ->
-                old.id().equals(stray.id())
-                    || stray.id().equals(old.origin())
-                    || old.supersedes().contains(stray.id()))) {
+    Set<String> known =
+        NotedRecord.namesIn(
+            written.stream()
+                .flatMap(old ->
+                    Stream.concat(Stream.of(old.id(), old.origin()), old.supersedes().stream()))
+                .filter(Objects::nonNull));
+    if (stray.number() >= sent.number() || NotedRecord.isAmong(stray.id(), known)) {
       return;
     }
     List<RecordId> beside =

@@ -12,12 +12,15 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
@@ -44,6 +47,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
 import muster.proof.merge.Retries;
 import muster.proof.roster.Roster;
 import muster.proof.roster.WriteGrant;
@@ -522,15 +526,37 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(query().json().path("results")).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-copies-confirm-a-guess.md",
-      withExceptions = AssertionError.class)
-  void norDoesItsSheetRecordConfirmAGuessOfAllRows(@TempDir Path outside) throws IOException {
-    List<FieldRecord> plain = importAndThenSeal(outside, "--op=log");
+  @ParameterizedTest
+  @ValueSource(strings = {"--op=log", "--op=set"})
+  void norDoesItsSheetRecordConfirmAGuessOfAllRows(String op, @TempDir Path outside)
+      throws IOException {
+    FieldRecord plain = importAndThenSeal(outside, op + " --sheet=ward").getLast();
+    Files.writeString(outside.resolve("ward.csv"), "C-3,Eve,1\n", StandardOpenOption.APPEND);
+    String hub = op.equals("--op=log") ? " --hub=" + site.dir("h0") : "";
+    importFrom(outside, op + " --sheet=ward --wait=60s" + hub).exitedWith(0);
 
-    assertThat(log().getLast().details().sheet().version())
-        .isNotEqualTo(plain.getLast().details().sheet().version());
+    JsonNode about = ApiJson.MAPPER.readTree(plain.blob());
+    assertThat(everythingSent("u0"))
+        .doesNotContain(plain.details().sheet().version().hex().substring(0, 8))
+        .doesNotContain(about.required("content").asText(), about.required("cells").asText());
+    assertThat(query().json().path("results")).hasSize(3);
+    assertThat(query().json().path("doubts")).isEmpty();
+  }
+
+  @Test
+  void norDoesAnAddedRowKeepTheCellsThatMayBeWaybills() throws IOException {
+    try (Unit unit = away()) {
+      unit.append(
+          record(WATER.formatted(5))
+              .with(Details.NONE.withRow(new SheetRow("ledger", Hash.ZERO)))
+              .withBlob(("1 0123abcd 0\n#" + NAME).getBytes(UTF_8)));
+    }
+    site.sign("kind", "supply", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    Stream.of("h1", "h2").forEach(hub -> muster("query", site.dir(hub), "--kind=supply", "--fresh=60s"));
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertNoFolderHasTheName();
   }
 
   @ParameterizedTest
@@ -625,9 +651,6 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/queued-count-doubted-after-late-encryption.md",
-      withExceptions = AssertionError.class)
   void aQueuedCountOfReplacedRecordsIsNotInDoubt() throws IOException {
     protect("--erasable");
     try (Unit unit = away()) {
@@ -670,9 +693,6 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-encryption-overruns-quota.md",
-      withExceptions = AssertionError.class)
   void soDoesWhatItCarriedFromAnotherUnit() throws IOException {
     long other = UnitFolder.read(site.dir("u1"), UnitOptions.defaults()).self().id();
     List<FieldRecord> carried = new ArrayList<>();
@@ -696,18 +716,81 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-copies-confirm-a-guess.md",
-      withExceptions = AssertionError.class)
   void anOriginConfirmsNoGuess() throws IOException {
     protect("--seal=u1");
-    FieldRecord report = record(REPORT);
+    List<RecordId> ids = queueAReportAndACorrection();
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    site.append("u0", "60s", correcting(ids.getLast(), 300)).exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(300);
+    assertNoRootWasSent("u0", ids);
+  }
+
+  @Test
+  void norDoesOneThatASuccessorWrites() throws IOException {
+    protect("--seal=u1");
+    List<RecordId> ids = queueAReportAndACorrection();
+    site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--request", site.keygen("heir"), "--name=u0").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("heir", 0).exitedWith(0);
+    muster("carry", site.dir("u0"), site.dir("heir")).exitedWith(0);
+    site.append("heir", "60s", correcting(ids.getLast(), 300)).exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(300);
+    assertNoRootWasSent("heir", ids);
+  }
+
+  @Test
+  void anOldIdStillWorksAfterARestoreFromBeforeItWasQueued() throws IOException {
+    protect("--seal=u1");
+    site.copy("u0", "backup");
+    List<RecordId> ids = queueAReportAndACorrection();
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    muster("flush", site.dir("backup"), "--wait=60s").exitedWith(0);
+    site.append("backup", "60s", correcting(ids.getLast(), 300)).exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(300);
+    assertNoRootWasSent("backup", ids);
+  }
+
+  @Test
+  void aRetryOfACorrectionIsStillOneOnceItHasBeenSealed() throws IOException {
+    protect("--erasable");
+    site.add("u0", "60s", 1).exitedWith(0);
+    protect("--seal=u1");
+    String correction;
     try (Unit unit = away()) {
-      unit.append(report);
+      RecordId wrong = unit.append(record(REPORT));
+      correction = REPORT.replace("'r1'", "'r2','supersedes':['" + wrong + "']");
+      unit.append(record(correction));
     }
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    site.append("u0", "60s", correction).exitedWith(0);
 
-    assertThat(log().getFirst().details().origin().root()).isNotEqualTo(report.leafHash());
+    assertThat(query().out()).doesNotContain("reused_id");
+    assertThat(opened()).filteredOn(entry -> !entry.path("superseded").asBoolean()).hasSize(1);
+  }
+
+  private List<RecordId> queueAReportAndACorrection() throws IOException {
+    try (Unit unit = away()) {
+      RecordId report = unit.append(record(REPORT));
+      RecordId wrong = unit.append(record(WATER.formatted(7_000)));
+      return List.of(report, wrong, unit.append(record(correcting(wrong, 20))));
+    }
+  }
+
+  private void assertNoRootWasSent(String unit, List<RecordId> plainIds) throws IOException {
+    assertThat(everythingSent(unit))
+        .isNotEmpty()
+        .doesNotContain(plainIds.stream().map(id -> id.root().hex().substring(0, 16)).toList());
+  }
+
+  /** Each record of the log in hexadecimal, and its blob as text. */
+  private String everythingSent(String unit) throws IOException {
+    return log(unit).stream()
+        .map(record -> HexFormat.of().formatHex(record.toArray()) + new String(record.blob(), UTF_8))
+        .collect(Collectors.joining());
   }
 
   @Test
@@ -826,9 +909,13 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   private List<FieldRecord> log() throws IOException {
+    return log("u0");
+  }
+
+  private List<FieldRecord> log(String unit) throws IOException {
     List<FieldRecord> records = new ArrayList<>();
     KeptRecords.visit(
-        UnitFolder.read(site.dir("u0"), UnitOptions.defaults()).disk(),
+        UnitFolder.read(site.dir(unit), UnitOptions.defaults()).disk(),
         0,
         Long.MAX_VALUE,
         (record, _) -> records.add(record));

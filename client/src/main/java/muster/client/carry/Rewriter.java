@@ -7,11 +7,12 @@ import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
-import muster.client.outbox.Copier;
+import muster.client.outbox.GivenOut;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.ReplacedIds;
 import muster.client.sheet.Importer;
 import muster.client.unit.LogVisitor;
-import muster.client.unit.RowHashes;
+import muster.client.unit.ProtectedCopier;
 import muster.client.unit.SecondOutbox;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
@@ -19,8 +20,6 @@ import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.disk.Disk;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +63,7 @@ public final class Rewriter {
       }
       require(obstacle, "no current hub has shown where its saved log ends");
       Entry savedEnd = unit.entry();
+      ReplacedIds replaced;
       try (Outbox old = Outbox.open(folder.disk(), unit.id(), Long.MAX_VALUE)) {
         if (Entry.of(unit.id(), old.queued()).equals(savedEnd)) {
           return new Rewritten(savedEnd.size(), savedEnd.size(), unit.status());
@@ -75,15 +75,19 @@ public final class Rewriter {
                     from, Math.min(savedEnd.size(), from + RECORDS_PER_WAIT), wait, visitor);
               }
             };
-        RowHashes hashes = new RowHashes(folder.disk(), 0, folder.key(), unit.roster());
+        ProtectedCopier copier =
+            new ProtectedCopier(
+                folder.disk(), 0, GivenOut.size(folder.disk(), old), folder.key(), unit.roster());
         unit.appendCarried(
             savedEnd,
-            copies(folder.disk(), old, savedEnd, saved, unit.roster(), notes)
-                .map(hashes::hideIn)
+            originals(folder.disk(), old, savedEnd, saved, unit.roster(), notes)
+                .map(copier::copy)
                 .iterator());
+        replaced = copier.replaced();
       }
       require(unit.settle(wait), "the copies are not saved");
       Importer.forgetImports(folder);
+      replaced.write(folder.disk());
       second.replaceLogOf(folder, unit.entry().size());
       // Last, since until now these notes were all that kept the originals' files.
       unit.forgetLostFiles(savedEnd.size());
@@ -91,13 +95,11 @@ public final class Rewriter {
     }
   }
 
-  /** Copies of all that an outbox keeps, and that hubs whose log ends there may lack. */
-  public static Stream<FieldRecord> copies(
+  /** All that an outbox keeps, and that hubs whose log ends there may lack. */
+  public static Stream<CarriedLog.Original> originals(
       Disk disk, Outbox old, Entry savedEnd, SavedLog saved, Roster roster, Consumer<String> notes)
       throws IOException {
-    if (!roster.allows(ReleaseLevel.V0_4)) {
-      throw RecordVersions.needsRelease("To write records again under the same key");
-    }
+    RecordVersions.requireSecond(roster, "`carry`");
     // Only a forced change of hubs can have left saved records behind.
     long onAnotherBranch = roster.lastForcedEpoch() > 0 ? 0 : old.saved();
     boolean forked = old.place(savedEnd).isLost();
@@ -108,7 +110,7 @@ public final class Rewriter {
     misleading.compareWith(saved);
 
     CarriedLog log = new CarriedLog(disk, old, savedEnd.unit(), from, notes);
-    return misleading.spared(forked ? log.allWithRows() : log.all(), notes).map(new Copier()::copy);
+    return misleading.spared(forked ? log.allWithRows() : log.all(), notes);
   }
 
   private static void require(@Nullable String obstacle, String lack) throws IOException {

@@ -15,10 +15,10 @@ import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.CarriedLog.Original;
-import muster.client.outbox.Copier;
+import muster.client.outbox.GivenOut;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.unit.RowHashes;
+import muster.client.unit.ProtectedCopier;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
@@ -26,7 +26,6 @@ import muster.io.disk.FolderLock;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
@@ -92,6 +91,7 @@ public final class SuccessorCarry {
   public Outbox.Span carryTo(OwnLog successor, Appender out) throws IOException {
     UnitFolder folder = successor.folder();
     Entry cutOff = cutOff(folder);
+    RecordVersions.requireSecond(folder.roster(), "`carry`");
     try (Outbox outbox = Outbox.open(old.disk(), cutOff.unit(), Long.MAX_VALUE)) {
       Lineage lineage = outbox.place(cutOff);
       if (lineage != Lineage.ON_LOG && lineage != Lineage.NOT_KEPT) {
@@ -99,14 +99,13 @@ public final class SuccessorCarry {
             "The log in " + old + " does not go on from the cut-off.",
             "Nothing was written. Name the copy of the folder that wrote the records which stand.");
       }
-      RowHashes hashes = new RowHashes(old.disk(), cutOff.size(), folder.key(), folder.roster());
-      Copier copier = new Copier();
-      Iterator<FieldRecord> copies =
-          originals(outbox, successor, cutOff)
-              .map(original -> copyOf(original, copier, cutOff, folder.roster()))
-              .map(hashes::hideIn)
-              .iterator();
-      return out.append(skipCarried(successor, copies), copies);
+      ProtectedCopier copier =
+          new ProtectedCopier(
+              old.disk(), cutOff.size(), GivenOut.size(old.disk(), outbox), folder.key(), folder.roster());
+      Iterator<FieldRecord> copies = originals(outbox, successor, cutOff).map(copier::copy).iterator();
+      Outbox.Span carried = out.append(skipCarried(successor, copies), copies);
+      copier.replaced().write(folder.disk());
+      return carried;
     }
   }
 
@@ -135,18 +134,6 @@ public final class SuccessorCarry {
           all.accept(next);
         }),
         notes);
-  }
-
-  /** Until release 0.4 a copy cannot name its original, so no other record may name that. */
-  private static FieldRecord copyOf(Original original, Copier copier, Entry cutOff, Roster roster) {
-    if (roster.allows(ReleaseLevel.V0_4)) {
-      return copier.copy(original);
-    }
-    if (original.record().supersedes().stream()
-        .anyMatch(id -> id.unit() == cutOff.unit() && id.position() >= cutOff.size())) {
-      throw RecordVersions.needsRelease("To carry records that supersede each other");
-    }
-    return original.record().withoutTags();
   }
 
   private Entry cutOff(UnitFolder successor) {

@@ -80,6 +80,13 @@ public final class RecordVersions {
     return record.withVersion(1);
   }
 
+  /** Refuses what needs records of version 2, unless the roster allows those. */
+  public static void requireSecond(Roster roster, String what) {
+    if (!roster.allows(ReleaseLevel.V0_4)) {
+      throw needsRelease(what);
+    }
+  }
+
   /** For what hubs of the release before cannot store, or would misread. */
   public static RefusedException needsRelease(String what) {
     return new RefusedException(

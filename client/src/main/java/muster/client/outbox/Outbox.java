@@ -237,13 +237,15 @@ public final class Outbox implements UnitLog, Closeable {
   /**
    * Replaces each record from a position on with its copy, all or none, and queues those. No hub
    * may have the originals, or the log forks.
+   *
+   * @param replaced to which the copier adds. It is stored with the copies
    */
-  public void replaceFrom(long from, Replacer copier) throws IOException {
+  public void replaceFrom(long from, Replacer copier, ReplacedIds replaced) throws IOException {
     appending.lock();
     syncing.lock();
     try {
       sync();
-      rewrite(from, (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst());
+      rewrite(from, (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst(), replaced);
       idCheck.reopen(appended.size());
       sync();
     } finally {
@@ -252,7 +254,7 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  private synchronized void rewrite(long from, Replacer copier) throws IOException {
+  private synchronized void rewrite(long from, Replacer copier, ReplacedIds replaced) throws IOException {
     requireSoleWriter();
     if (closing) {
       throw new IOException(CLOSED);
@@ -264,7 +266,7 @@ public final class Outbox implements UnitLog, Closeable {
     Place end;
     try {
       UnsentRewrite.finish(disk);
-      end = rewrite.draft(Objects.requireNonNull(segments.startOf(from)), queued);
+      end = rewrite.draft(Objects.requireNonNull(segments.startOf(from)), queued, replaced);
       idCheck.uncoverFrom(from, queued.size());
     } catch (IOException | RuntimeException e) {
       UnsentRewrite.finish(disk);
@@ -288,12 +290,6 @@ public final class Outbox implements UnitLog, Closeable {
     dirty = true;
   }
 
-  /** Whether that is a record which {@link #replaceFrom} has put in place of an entry's last. */
-  public static boolean replacesLastOf(Entry entry, FieldRecord record) {
-    return new RecordId(entry.unit(), entry.size() - 1, entry.root())
-        .equals(record.details().origin());
-  }
-
   /** Compares an entry, by its root, with the queued log and with what that has replaced. */
   public Lineage place(Entry entry) throws IOException {
     if (entry.unit() != unit) {
@@ -314,7 +310,8 @@ public final class Outbox implements UnitLog, Closeable {
       return Lineage.OFF_LOG;
     }
     Stretch last = stretch(entry.size() - 1, entry.size(), 1);
-    return last != null && last.records().stream().anyMatch(one -> replacesLastOf(entry, one))
+    RecordId origin = ReplacedIds.read(disk).current(new RecordId(unit, entry.size() - 1, entry.root()));
+    return last != null && last.records().stream().anyMatch(one -> origin.equals(one.details().origin()))
         ? Lineage.ON_LOG
         : Lineage.OFF_LOG;
   }

@@ -65,7 +65,7 @@ final class UnsentRewrite {
     disk.syncFolder();
     for (String name : names) {
       String segment = name.substring(DRAFT.length());
-      if (names.contains(READY) && Segment.isNamed(segment)) {
+      if (names.contains(READY) && (Segment.isNamed(segment) || segment.equals(ReplacedIds.FILE_NAME))) {
         disk.rename(name, segment);
       } else if (!name.equals(READY)) {
         disk.delete(name);
@@ -77,7 +77,7 @@ final class UnsentRewrite {
   }
 
   /** Drafts the files from that one to the end of the log, and returns where the new log ends. */
-  Place draft(long firstStart, Peaks queued) throws IOException {
+  Place draft(long firstStart, Peaks queued, ReplacedIds replaced) throws IOException {
     for (long start : Segment.filledStarts(disk)) {
       if (start >= firstStart) {
         draftFile(start, start == firstStart);
@@ -86,6 +86,7 @@ final class UnsentRewrite {
     if (!oldLog.equals(queued)) {
       throw damaged();
     }
+    replaced.write(disk, DRAFT + ReplacedIds.FILE_NAME);
     disk.syncFolder();
     return end;
   }

@@ -254,7 +254,13 @@ final class CheckedRows implements Closeable {
 
   /** What this unit's import of these rows has as its version, whether or not it was protected. */
   List<Hash> versions() {
-    return List.of(version(), versionOf(rowHashes));
+    return List.of(version(), versionOf(rowHashes), versionOfLateCopy());
+  }
+
+  /** What a plain import of these rows has become, if the unit has encrypted it since. */
+  private Hash versionOfLateCopy() {
+    Hash plain = versionOf(rowHashes);
+    return hiding == null ? plain : RowHashes.keyedVersion(plain, hiding);
   }
 
   /**
@@ -275,6 +281,7 @@ final class CheckedRows implements Closeable {
     }
     Hash its = Hash.fromHex(other.version());
     return sameButForFirstWord(its, versionOf(rowHashes))
+        || sameButForFirstWord(its, versionOfLateCopy())
         || its.equals(version())
         || its.equals(versionOfSaving(other.about()));
   }

@@ -15,6 +15,7 @@ import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.OtherCopies;
+import muster.client.outbox.ReplacedIds;
 import muster.client.unit.UnitFolder;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -45,6 +46,7 @@ final class ImportNotes {
    * @param unread whether some of the log was lost before it was noted
    * @param othersRead the end of what other copies of the unit wrote, when a hub last showed it
    * @param holdersRead whether a hub has shown the logs of the earlier holders of its name
+   * @param replaced the size of {@link ReplacedIds}, which grows when records get other ids
    */
   private record Stored(
       long size,
@@ -53,17 +55,20 @@ final class ImportNotes {
       boolean unread,
       long othersRead,
       boolean holdersRead,
+      int replaced,
       List<KnownImport> imports) {}
 
   private final UnitFolder unit;
+  private final int replaced;
   private KnownImports known = new KnownImports(List.of());
   private Entry covered;
   private boolean unread;
   private long othersRead;
   private boolean holdersRead;
 
-  private ImportNotes(UnitFolder unit) {
+  private ImportNotes(UnitFolder unit) throws IOException {
     this.unit = unit;
+    replaced = ReplacedIds.read(unit.disk()).size();
     covered = Entry.empty(unit.self().id());
   }
 
@@ -78,7 +83,7 @@ final class ImportNotes {
     boolean exists = unit.disk().list().contains(FILE_NAME);
     Stored stored = exists ? parse(unit.disk().readAll(FILE_NAME)) : null;
     boolean mayHaveImported = exists;
-    if (stored != null && stored.size <= end.size()) {
+    if (stored != null && stored.size <= end.size() && stored.replaced == notes.replaced) {
       Entry covered = new Entry(end.unit(), stored.size, Hash.fromHex(stored.root));
       if (log.place(covered) != Lineage.OFF_LOG) {
         notes.covered = covered;
@@ -209,6 +214,7 @@ final class ImportNotes {
                   unread,
                   othersRead,
                   holdersRead,
+                  replaced,
                   known.all()));
       unit.disk().replace(FILE_NAME, new Encoder().hash(Hash.of(json)).raw(json).toByteArray());
     } catch (IOException e) {

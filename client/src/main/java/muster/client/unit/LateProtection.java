@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import muster.api.secret.Exposure;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RefusedException;
-import muster.client.outbox.Copier;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
@@ -192,21 +192,22 @@ public final class LateProtection {
 
   private void replaceFrom(long from, Roster roster, List<Roster> otherBranches)
       throws IOException {
-    RowHashes hashes = new RowHashes(folder.disk(), from, folder.key(), roster);
+    ProtectedCopier copier = new ProtectedCopier(folder.disk(), from, from, folder.key(), roster);
+    CoveredEnds ends = new CoveredEnds(folder.disk(), Objects.requireNonNull(outbox.peaksAt(from)));
     Protector protector =
         new Protector(
             folder.key(), from, outbox, attachments.staged(), attachments::isLost, otherBranches);
     List<NotedRecords> noted = new ArrayList<>();
-    Copier copier = new Copier();
     QuotaUse.forgetBeyond(from, folder);
     try {
       outbox.replaceFrom(
           from,
           (record, id) ->
               noteFiles(
-                  protector.protectCopy(hashes.hideIn(copier.copy(record, id)), roster),
+                  ends.applyTo(protector.protectCopy(copier.copy(record, id), roster), id),
                   id,
-                  noted));
+                  noted),
+          copier.replaced());
     } catch (IOException | RuntimeException e) {
       if (outbox.failure() == null) {
         for (NotedRecords each : noted) {

@@ -3,8 +3,10 @@ package muster.client.unit;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import muster.api.secret.Encrypter;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -35,10 +37,12 @@ final class LogReader {
   }
 
   private final long unit;
+  private final SigningKey key;
   private final Outbox outbox;
   private final Hubs hubs;
 
-  LogReader(long unit, Outbox outbox, Hubs hubs) {
+  LogReader(long unit, SigningKey key, Outbox outbox, Hubs hubs) {
+    this.key = key;
     this.unit = unit;
     this.outbox = outbox;
     this.hubs = hubs;
@@ -78,7 +82,7 @@ final class LogReader {
     Stretch shown = firstOf(last, entry.size(), deadline);
     if (shown != null) {
       return Entry.of(unit, shown.after()).equals(entry)
-              || Outbox.replacesLastOf(entry, shown.records().getLast())
+              || replaces(shown.records().getLast(), new RecordId(unit, last, entry.root()))
           ? Lineage.ON_LOG
           : Lineage.OFF_LOG;
     }
@@ -86,6 +90,27 @@ final class LogReader {
       throw new LogUnreadException(last);
     }
     return kept;
+  }
+
+  /**
+   * The origin that another copy of the unit has given the record with that id, as a hub shows it
+   * in time, or else the id itself.
+   */
+  RecordId asReplacedElsewhere(RecordId id, Deadline deadline) throws IOException {
+    Stretch shown =
+        id.unit() == unit && outbox.hasMissed(id.position())
+            ? firstOf(id.position(), id.position() + 1, deadline)
+            : null;
+    FieldRecord there = shown == null ? null : shown.records().getLast();
+    return there != null && replaces(there, id)
+        ? Objects.requireNonNull(there.details().origin())
+        : id;
+  }
+
+  private boolean replaces(FieldRecord copy, RecordId id) {
+    RecordId origin = copy.details().origin();
+    return origin != null
+        && origin.equals(origin.isMasked() ? ProtectedCopier.mask(id, copy, new Encrypter(key)) : id);
   }
 
   /**

@@ -85,12 +85,6 @@ final class OwnLogRequests implements LogReader.Hubs {
         .orElse(null);
   }
 
-  /** Whether the hub in use is too old to be asked. */
-  boolean isAtOldHub() {
-    long link = driver.link();
-    return link >= 0 && !driver.takesQuestions(link);
-  }
-
   /** Where a hub's copy of a branch ends. The unit has signed a head that covers it. */
   record End(Peaks log, boolean isShortOfHead) {}
 

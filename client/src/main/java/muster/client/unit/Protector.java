@@ -19,7 +19,6 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.RecordProtection;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
@@ -73,6 +72,7 @@ final class Protector {
         || Exposure.showsHiddenField(roster, record)
         || Exposure.ruleSinceDrop(roster, record) != null
         || Exposure.showsHashesOfRows(roster, record)
+        || Exposure.showsCells(roster, record)
         || !DecisionProtection.rulesLackedBy(record, key, roster).isEmpty()
         || (!otherBranches.isEmpty()
             && otherBranches.stream()
@@ -87,15 +87,9 @@ final class Protector {
   }
 
   private static boolean showsMoreThan(Roster roster, FieldRecord record) {
-    RecordProtection has = record.details().protection();
-    if (has == null) {
-      return roster.protectionLackedBy(record) != null && !mustStayPlain(record);
-    }
-    ProtectKind rule =
-        has.sealing() == null && record.recordKey() != null
-            ? roster.protection(record.kind())
-            : null;
-    return rule != null && rule.key() != null;
+    return record.isProtected()
+        ? Exposure.lacksSeal(roster, record)
+        : roster.protectionLackedBy(record) != null && !mustStayPlain(record);
   }
 
   /** The merge reads the blob of an amount that was imported in version 1, to find its repeats. */

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
@@ -25,12 +27,15 @@ import muster.proof.log.SheetVersion;
 import muster.proof.roster.Roster;
 
 /**
- * Takes the plain hashes of single rows out of the copies of imports that were made before their
+ * Takes the plain hashes of rows out of the copies of imports that were made before their
  * kind was protected. Not thread-safe.
  */
 public final class RowHashes {
   /** In the blob of an added row. */
   private static final Pattern OTHER_CELLS = Pattern.compile("(?<= )[0-9a-f]{8}(?= )");
+
+  /** The digits of a version with which an import's id ends. */
+  private static final int ID_DIGITS = 8;
 
   private final Encrypter writer;
   private final Roster roster;
@@ -38,11 +43,14 @@ public final class RowHashes {
   /** For each part of such an import, whether its rows are named by a hash. */
   private final Map<Hash, Boolean> namedByHash = new HashMap<>();
 
+  /** Those digits of each version that has been keyed, and what they have become. */
+  private final Map<String, String> idEndings = new HashMap<>();
+
   /** Hubs have these already, and tell a withdrawn entry by them. */
   private final RowNames sent;
 
   /** For the imports that an outbox has from a position on. */
-  public RowHashes(Disk outbox, long from, SigningKey writer, Roster roster) throws IOException {
+  RowHashes(Disk outbox, long from, SigningKey writer, Roster roster) throws IOException {
     this.writer = new Encrypter(writer);
     this.roster = roster;
     if (!roster.protections().isEmpty()) {
@@ -61,22 +69,60 @@ public final class RowHashes {
     return HexFormat.of().toHexDigits(writer.tag(new Encoder().text("").text(plain)));
   }
 
+  /** What the copy of a sheet record has for a version that covers hidden values. */
+  public static Hash keyedVersion(Hash plain, Encrypter writer) {
+    return new Hash(
+        keyed(plain.w0(), writer),
+        keyed(plain.w1(), writer),
+        keyed(plain.w2(), writer),
+        keyed(plain.w3(), writer));
+  }
+
+  /** Keys the hashes of all rows together, in a sheet record that still has those of single rows. */
+  FieldRecord hideWholeFileIn(FieldRecord copy) {
+    ObjectNode description = (ObjectNode) descriptionIn(copy);
+    description.put("cells", keyed(description.path("cells").asLong(), writer));
+    String content = description.path("content").asText();
+    if (content.matches("[0-9a-f]{16}")) {
+      long hidden = keyed(HexFormat.fromHexDigitsToLong(content), writer);
+      description.put("content", HexFormat.of().toHexDigits(hidden));
+    }
+    FieldRecord described = copy.withBlob(description.toString().getBytes(UTF_8));
+    if (description.path("op").asText().matches("(?i)add|count")) {
+      // Its version covers only keys, names, times and amounts, and other units compare it.
+      return described;
+    }
+    SheetVersion sheet = Objects.requireNonNull(copy.details().sheet());
+    Hash version = keyedVersion(sheet.version(), writer);
+    idEndings.put(sheet.version().hex().substring(0, ID_DIGITS), version.hex().substring(0, ID_DIGITS));
+    // A return follows its own version.
+    List<Hash> follows =
+        sheet.follows().stream().map(one -> one.equals(sheet.version()) ? version : one).toList();
+    return described.with(copy.details().withSheet(sheet.as(version, follows)));
+  }
+
   /** Whether it is a row of such an import, which only its sheet record can tell. */
   boolean areIn(FieldRecord record) {
     SheetRow row = record.details().row();
     return row != null && namedByHash.containsKey(row.part());
   }
 
-  public FieldRecord hideIn(FieldRecord copy) {
+  FieldRecord hideIn(FieldRecord copy) {
+    if (Exposure.showsCells(roster, copy)) {
+      return hideIn(copy.withBlob(new String(copy.blob(), UTF_8).split("\n", 2)[0].getBytes(UTF_8)));
+    }
     if (Exposure.showsHashesOfRows(roster, copy)) {
       JsonNode description = descriptionIn(copy);
       if (description.path(Exposure.SOME_ROWS) instanceof ArrayNode hashes) {
         hashes.removeAll();
       }
       if (description instanceof ObjectNode fields) {
-        fields.remove("skipped");
+        fields.remove(List.of("skipped", "absent"));
       }
       return copy.withBlob(description.toString().getBytes(UTF_8));
+    }
+    if (copy.op() == Op.SHEET && !idEndings.isEmpty()) {
+      return hideNewIdIn(copy);
     }
     SheetRow row = copy.details().row();
     Boolean isNamedByHash = row == null ? null : namedByHash.get(row.part());
@@ -95,6 +141,19 @@ public final class RowHashes {
       return copy.with(copy.details().withName(keyedName(name, writer)));
     }
     return copy;
+  }
+
+  /** The undo that a renaming leaves has the id of the import under its new name. */
+  private FieldRecord hideNewIdIn(FieldRecord sheet) {
+    JsonNode description = descriptionIn(sheet);
+    String id = description.path("renamed_to").asText();
+    int cut = Math.max(0, id.length() - ID_DIGITS);
+    String ending = idEndings.get(id.substring(cut));
+    if (ending == null) {
+      return sheet;
+    }
+    ((ObjectNode) description).put("renamed_to", id.substring(0, cut) + ending);
+    return sheet.withBlob(description.toString().getBytes(UTF_8));
   }
 
   private String keyedDigits(String plain) {

@@ -93,7 +93,7 @@ public final class Unit implements Closeable {
     this.outbox = outbox;
     this.attachments = attachments;
     this.driver = new Driver(folder, options, outbox, attachments, writing);
-    this.log = new LogReader(id(), outbox, driver.ownLog());
+    this.log = new LogReader(id(), folder.key(), outbox, driver.ownLog());
     this.forks =
         new ForkReader(
             new Signer(roster().cluster(), id(), folder.key()), outbox, log, driver.ownLog());
@@ -594,13 +594,14 @@ public final class Unit implements Closeable {
         new Protector(
             folder.key(), id(), outbox, attachments.staged(), _ -> false, driver.otherBranches());
     GrantCheck grants = new GrantCheck(folder, outbox);
+    CurrentIds ids = new CurrentIds(folder, outbox, log);
     NotedRecords noted =
         new NotedRecords(
             mapped(
                 fitting(records),
                 record ->
                     grants.admit(
-                        lastCheck.apply(protector.protect(record, roster(), copies)),
+                        lastCheck.apply(ids.protect(record, roster(), one -> protector.protect(one, roster(), copies))),
                         roster(),
                         copies)),
             attachments,
@@ -653,8 +654,7 @@ public final class Unit implements Closeable {
 
   private void finishRestoring() throws IOException {
     try {
-      // A hub of 0.4.0 names the branches only in its welcome, from which they have been noted.
-      if (isRestored() && (driver.ownLog().isAtOldHub() || forks.find(ASK_HUBS_WAIT) != null)) {
+      if (isRestored() && forks.find(ASK_HUBS_WAIT) != null) {
         outbox.sync();
         Files.deleteIfExists(folder.path().resolve(UnitBackup.MARK));
       }

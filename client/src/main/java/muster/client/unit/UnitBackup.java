@@ -65,7 +65,7 @@ public final class UnitBackup {
       if (lock == null) {
         throw new IOException("Another backup to " + target + " is under way.");
       }
-      FolderDisk.at(part).open(MARK).close();
+      mark(part);
       copyBesideData(unit.path(), part);
       OutboxInspector.Sizes sizes =
           OutboxBackup.copy(unit.disk(), FolderDisk.at(part.resolve(DATA)), unit.self().id());
@@ -86,6 +86,13 @@ public final class UnitBackup {
     } finally {
       deleteTree(part);
     }
+  }
+
+  /** Has a folder that was copied in some other way be treated as a backup is. */
+  public static void mark(Path unit) throws IOException {
+    FolderDisk disk = FolderDisk.at(unit);
+    disk.open(MARK).close();
+    disk.syncFolder();
   }
 
   /** What a killed backup left has the unit's key, and takes the room that the next one needs. */

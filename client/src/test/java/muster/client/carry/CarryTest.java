@@ -16,6 +16,7 @@ import muster.client.MemoryImports;
 import muster.client.MemoryUnit;
 import muster.client.WholeLog;
 import muster.client.input.RefusedException;
+import muster.client.outbox.Copier;
 import muster.client.outbox.IdInUseException;
 import muster.client.sheet.ImportRequest;
 import muster.client.sheet.Importer;
@@ -281,16 +282,12 @@ class CarryTest {
   }
 
   @Test
-  void beforeRelease04OnlyRecordsThatNameNoOtherAreCarried() throws IOException {
+  void beforeRelease04NothingIsCarried() throws IOException {
     cluster = new MemoryCluster(temp.resolve("old"), ReleaseLevel.V0_3);
-    desk = cluster.enrol("desk");
     depot = cluster.enrol("depot");
     depot.save(ADD.formatted(5));
-    assertThat(succeed(depot, 0).log().records()).isEqualTo(depot.log().records());
 
-    RecordId first = desk.save(ADD.formatted(1));
-    desk.save(ADD.formatted("-1,'supersedes':['" + first + "']"));
-    assertThatThrownBy(() -> succeed(desk, 0)).hasMessageContaining("--release 0.4");
+    assertThatThrownBy(() -> succeed(depot, 0)).hasMessageContaining("needs a cluster at release 0.4");
   }
 
   @Test
@@ -528,13 +525,14 @@ class CarryTest {
     WholeLog end = atSavedEnd.log();
     atSavedEnd.appendCarried(
         end.entry(),
-        Rewriter.copies(
+        Rewriter.originals(
                 stuck.folder().disk(),
                 stuck.outbox(),
                 end.entry(),
                 end::visit,
                 cluster.roster(),
                 _ -> {})
+            .map(new Copier()::copy)
             .iterator());
     atSavedEnd.flush();
   }

@@ -27,6 +27,7 @@ import muster.client.model.DepotTruth.Meaning;
 import muster.client.model.DepotTruth.Move;
 import muster.client.model.DepotTruth.Returned;
 import muster.client.model.DepotTruth.Road;
+import muster.client.outbox.Copier;
 import muster.client.outbox.IdInUseException;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
@@ -373,13 +374,14 @@ final class Depot {
     restore(unit, true);
     Entry end = unit(unit).end();
     Iterator<FieldRecord> copies =
-        Rewriter.copies(
+        Rewriter.originals(
                 stuck.folder().disk(),
                 stuck.outbox(),
                 end,
                 unit(unit).log()::visit,
                 cluster.roster(),
                 this::tell)
+            .map(new Copier()::copy)
             .iterator();
     write(unit, Op.LOG, null, () -> unit(unit).appendCarried(end, copies));
     if (random.nextBoolean()) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
@@ -38,7 +39,7 @@ class UnsentRewriteTest {
         FieldRecord record = KeyedRecords.entry("casualty", "p1", n, n < 4 ? 550_000 : 9, random);
         outbox.append(List.of(record).iterator(), ids::add);
         before.add(record);
-        after.add(n < FROM ? record : record.copyOf(ids.getLast()));
+        after.add(n < FROM ? record : copy(record, ids.getLast()));
       }
       outbox.sync();
       outbox.markSaved(1);
@@ -50,7 +51,7 @@ class UnsentRewriteTest {
   void theLogGoesOnFromTheCopiesAndKnowsTheOldEntries() throws IOException {
     try (Outbox outbox = open(disk)) {
       Entry oldEnd = Entry.of(UNIT, outbox.queued());
-      outbox.replaceFrom(FROM, FieldRecord::copyOf);
+      replace(outbox);
       outbox.append(oldEnd, List.of(before.getLast()).iterator(), null);
       outbox.sync();
       after.add(before.getLast());
@@ -95,6 +96,8 @@ class UnsentRewriteTest {
         assertThat(log).isIn(after, done ? after : before);
         assertThat(peeked).isEqualTo(new OutboxInspector.Sizes(RECORDS, 1, again.queued().root()));
         outcomes.add(log.equals(after));
+        assertThat(ReplacedIds.read(left).current(ids.getLast()).isMasked())
+            .isEqualTo(log.equals(after));
       }
       assertThat(left.list()).noneMatch(UnsentRewrite::owns);
       if (!struck) {
@@ -117,7 +120,7 @@ class UnsentRewriteTest {
       long failAt = failing.calls() + call;
       failing.dieAtCall(failAt);
       try {
-        outbox.replaceFrom(RECORDS, (record, id) -> record.copyOf(id).withBlob(new byte[1]));
+        outbox.replaceFrom(RECORDS, (record, id) -> record.copyOf(id).withBlob(new byte[1]), ReplacedIds.read(failing));
         assertThat(outbox.digestOf("r1")).isNotEqualTo(Retries.digest(plain));
       } catch (IOException _) {
         // Either log may stand.
@@ -133,9 +136,24 @@ class UnsentRewriteTest {
     }
   }
 
-  private static boolean replaces(Outbox outbox) {
+  private void replace(Outbox outbox) throws IOException {
+    ReplacedIds replaced = ReplacedIds.read(disk);
+    outbox.replaceFrom(
+        FROM,
+        (record, id) -> {
+          replaced.add(id, copy(record, id).details().origin());
+          return copy(record, id);
+        },
+        replaced);
+  }
+
+  private static FieldRecord copy(FieldRecord record, RecordId id) {
+    return record.copyOf(MaskedOrigin.of(id, record, 1, 2));
+  }
+
+  private boolean replaces(Outbox outbox) {
     try {
-      outbox.replaceFrom(FROM, FieldRecord::copyOf);
+      replace(outbox);
       return true;
     } catch (IOException _) {
       return false;

@@ -21,6 +21,7 @@ import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -289,6 +290,7 @@ class OutboxModelTest {
   private LogReader reader(boolean linked) {
     return new LogReader(
         UNIT,
+        SigningKey.fromSeed(new byte[32]),
         outbox,
         new LogReader.Hubs() {
           @Override

@@ -381,10 +381,6 @@ public final class FieldRecord {
         .withRecordKey(recordKey);
   }
 
-  public FieldRecord withoutTags() {
-    return listing(supersedes());
-  }
-
   public byte[] value() {
     return from(bodyStart).bytes(MAX_BYTES);
   }

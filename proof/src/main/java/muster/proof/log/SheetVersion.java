@@ -36,6 +36,11 @@ public record SheetVersion(
     sample = limited(sample, "marks");
   }
 
+  /** The same rows under another version, or following others. */
+  public SheetVersion as(Hash otherVersion, List<Hash> otherFollows) {
+    return new SheetVersion(otherVersion, parts, otherFollows, replaces, unnamed, sample);
+  }
+
   /** Whether its rows come back after another version, or an undo, had replaced them. */
   public boolean isReturn() {
     return follows.contains(version);

@@ -1,0 +1,91 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import muster.api.secret.Encrypter;
+import muster.api.secret.Exposure;
+import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Copier;
+import muster.client.outbox.ReplacedIds;
+import muster.io.disk.Disk;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetVersion;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+
+/**
+ * Copies the records of one log, in order, so that no copy has a hash of what the roster now hides.
+ * An id is a hash of all earlier records too. So from the first such record that has not left the
+ * unit, every origin is masked. Not thread-safe.
+ */
+public final class ProtectedCopier {
+  private final Copier copier = new Copier();
+  private final SigningKey key;
+  private final Encrypter writer;
+  private final Roster roster;
+  private final long givenOut;
+  private final RowHashes hashes;
+  private final ReplacedIds replaced;
+  private boolean masks;
+
+  /**
+   * @param from the position in that outbox of the first record to be copied
+   * @param givenOut how many of its records have left it as they are
+   */
+  public ProtectedCopier(Disk outbox, long from, long givenOut, SigningKey key, Roster roster)
+      throws IOException {
+    this.key = key;
+    this.roster = roster;
+    this.givenOut = givenOut;
+    writer = new Encrypter(key);
+    hashes = new RowHashes(outbox, from, key, roster);
+    replaced = ReplacedIds.read(outbox);
+  }
+
+  /** The old outbox's table, with all that has been masked since. */
+  public ReplacedIds replaced() {
+    return replaced;
+  }
+
+  public FieldRecord copy(CarriedLog.Original original) {
+    return copy(original.record(), original.id());
+  }
+
+  /** The copy has yet to be encrypted. */
+  FieldRecord copy(FieldRecord record, RecordId id) {
+    masks =
+        masks
+            || (roster.allows(ReleaseLevel.V0_5)
+                && id.position() >= givenOut
+                && (Protector.isExposed(record, key, roster, List.of()) || hashes.areIn(record)));
+    FieldRecord copy = copier.copy(record, id);
+    if (!masks) {
+      return hashes.hideIn(copy);
+    }
+    RecordId origin = Objects.requireNonNull(copy.details().origin());
+    RecordId masked = origin.isMasked() ? origin : mask(origin, copy, writer);
+    replaced.add(id, masked);
+    if (!origin.isMasked() && !origin.equals(id)) {
+      replaced.add(origin, masked);
+    }
+    copy = replaced.applyTo(copy.with(copy.details().withOrigin(masked)));
+    if (Exposure.showsHashesOfRows(roster, copy)) {
+      SheetVersion plain = Objects.requireNonNull(copy.details().sheet());
+      copy = hashes.hideWholeFileIn(copy);
+      replaced.add(plain.version(), Objects.requireNonNull(copy.details().sheet()).version());
+    }
+    return hashes.hideIn(copy);
+  }
+
+  /** The same at every copy of the unit, so that the copies which two of them make count once. */
+  static RecordId mask(RecordId id, FieldRecord record, Encrypter writer) {
+    Encoder secret = new Encoder().text("").text("origin");
+    id.write(secret);
+    return MaskedOrigin.of(id, record, writer.tag(secret.u8(0)), writer.tag(secret.u8(1)));
+  }
+}
