@@ -18,3 +18,15 @@ To refuse in both is to serve no phone after any start with no link, which is wh
 **Test.** `PhonesTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`.
 
 **Cost.** A restored gateway serves no phone, not even a blank form, until it reaches a complete hub or the operator deletes the mark.
+
+## A copy made with `cp` or `tar`
+
+The argument above shows only that the two histories must be answered alike, and not that the answer must be yes. Refusing every *copy* is enough, and a gateway that was merely restarted is no copy.
+The gateway now notes a stamp of each phone's file, with the time at which that was made. If one differs at a start, it sets the same mark as `backup` does.
+A stamp of the phone's own file also notices a restore over the old folder, which leaves the unit's other files as they were.
+
+The earlier objection was to inode numbers, which some file systems change at each mount. The time of making does not change. A gateway that was moved to another disk does wait for a hub, or for its operator to delete the mark. That is the safe default, and its phones keep their forms.
+
+A disk image has the same times, and the argument does hold for that. A folder that no gateway of this release has served from has no stamps.
+
+**Test.** The same test of `PhonesTest`, with `cp -a`.

@@ -1,5 +1,6 @@
 package muster.cli.phone;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -50,10 +51,45 @@ final class Devices {
 
   void add(String name, String password) throws IOException {
     PrivateJson.replace(folder.resolve(name + SUFFIX), new Device(hashOf(password)));
+    stamp(name);
+  }
+
+  /**
+   * Whether a phone's file is only a copy of the one that was last stamped, as after a restore with
+   * {@code cp} or {@code tar}. That phone may have been revoked since the copy was made.
+   */
+  boolean hasCopiedFile() throws IOException {
+    for (String name : names()) {
+      Path noted = stampFileOf(name);
+      if (Files.exists(noted) && !Files.readString(noted, ISO_8859_1).contains(stampOf(name))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void stampAll() throws IOException {
+    for (String name : names()) {
+      stamp(name);
+    }
+  }
+
+  private void stamp(String name) throws IOException {
+    PrivateJson.replace(stampFileOf(name), stampOf(name));
+  }
+
+  private String stampOf(String name) throws IOException {
+    return FolderDisk.at(folder).stampOf(name + SUFFIX).hex();
+  }
+
+  /** A backup skips it, and has a mark of its own. */
+  private Path stampFileOf(String name) {
+    return folder.resolve("." + name + ".stamp");
   }
 
   void revoke(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name + SUFFIX));
+    Files.deleteIfExists(stampFileOf(name));
     FolderDisk.at(folder).syncFolder();
   }
 

@@ -28,6 +28,7 @@ public final class InheritedForms {
       Path old, Path successor, IOConsumer<SubmissionNote> passKeys, Consumer<String> warnings)
       throws IOException {
     StrayRecords inherited = StrayRecords.beside(SubmissionNotes.folderOf(successor));
+    OldNotes.convert(old);
     Path notes = SubmissionNotes.folderOf(old);
     for (Path file : SubmissionNotes.filesIn(notes)) {
       try {

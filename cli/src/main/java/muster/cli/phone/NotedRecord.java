@@ -83,7 +83,8 @@ record NotedRecord(
    * which later records list by its masked origin once the unit has encrypted it.
    */
   static Set<String> namesIn(Stream<String> ids) {
-    return ids.flatMap(id -> RecordId.parse(id).isMasked() ? Stream.of(id, placeOf(id)) : Stream.of(id))
+    return ids.flatMap(
+            id -> RecordId.parse(id).isMasked() ? Stream.of(id, placeOf(id)) : Stream.of(id))
         .collect(Collectors.toSet());
   }
 

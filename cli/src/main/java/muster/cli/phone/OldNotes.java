@@ -43,7 +43,9 @@ final class OldNotes {
 
   private OldNotes() {}
 
-  static void convert(Path folder, SubmissionNotes notes) throws IOException {
+  static void convert(Path unit) throws IOException {
+    Path folder = unit.resolve(Gateway.FOLDER, "submissions");
+    Path notes = SubmissionNotes.folderOf(unit);
     if (Files.notExists(folder)) {
       return;
     }
@@ -60,7 +62,7 @@ final class OldNotes {
     PathUtils.deleteDirectory(folder);
   }
 
-  private static void convert(Path file, Version first, SubmissionNotes notes) throws IOException {
+  private static void convert(Path file, Version first, Path notes) throws IOException {
     Original original =
         Original.of(first.id, first.original.clockMillis, first.original.timeMillis);
     SubmissionNote note = new SubmissionNote(FormLine.keyOf(first.id), original, List.of());
@@ -68,7 +70,7 @@ final class OldNotes {
     for (Version next = first; next != null; ) {
       Step known = note.lastStepOf(next.id);
       note = note.plus(stepOf(next, known == null ? note.newest() + 1 : known.number()));
-      notes.write(note, next.id);
+      SubmissionNotes.write(notes, note, next.id);
       String ending = ".version" + note.steps().size() + ".json";
       next = read(file.resolveSibling(name.replace(FIRST, ending)));
     }

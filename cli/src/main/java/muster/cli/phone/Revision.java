@@ -225,9 +225,14 @@ final class Revision {
     return likeness == Likeness.SAME || (likeness == Likeness.LIKELY_SAME && earlier != null);
   }
 
-  /** Whether it came before and was read by the same rules, so that its facts must be the same. */
+  /**
+   * Whether it came before and was read by the same rules, so that its facts must be the same.
+   * Those of a version that an earlier key has replaced were never written here.
+   */
   private boolean wasReadAlike() {
-    return earlier != null && sent.form().rules().equals(earlier.rules());
+    return earlier != null
+        && sent.number() >= sent.keptNumber()
+        && sent.form().rules().equals(earlier.rules());
   }
 
   private boolean bringsNoFile() {

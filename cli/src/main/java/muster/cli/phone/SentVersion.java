@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param note what the unit has written for that submission so far
  * @param number how many edits led to this version
+ * @param keptNumber that of the newest version which stands under an earlier key of the unit, or -1
  * @param files those that have come, by the names that the phone gave them
  */
-record SentVersion(Form form, SubmissionNote note, int number, Map<String, Attachment> files) {
+record SentVersion(
+    Form form, SubmissionNote note, int number, int keptNumber, Map<String, Attachment> files) {
   /**
    * A filled form, read by its rules.
    *
@@ -55,7 +57,7 @@ record SentVersion(Form form, SubmissionNote note, int number, Map<String, Attac
 
   /** Whether an edit has replaced it. */
   boolean isPast() {
-    return number < note.newest();
+    return number < Math.max(note.newest(), keptNumber);
   }
 
   int missingFiles() {

@@ -6,7 +6,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import muster.hub.api.PrivateJson;
+import muster.proof.log.Entry;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 
 /**
  * The records that stand beside those in a submission's note, since its form was taken twice:
@@ -22,6 +26,14 @@ record StrayRecords(Path folder) {
   record Stray(FormRules.Target target, String name, int number, String id, boolean isZero) {
     static Stray of(int number, NotedRecord record) {
       return new Stray(record.target(), record.name(), number, record.id(), record.statesZero());
+    }
+
+    /** Whether an earlier key wrote it, and it lies before that key's cut-off. */
+    boolean isKeptByCutOff(Roster roster) {
+      RecordId parsed = RecordId.parse(id);
+      UnitInfo writer = roster.unit(parsed.unit());
+      Entry cutOff = writer == null ? null : writer.cutOff();
+      return cutOff != null && parsed.position() < cutOff.size();
     }
 
     /** One form's reports on a key change together, whatever their names. */

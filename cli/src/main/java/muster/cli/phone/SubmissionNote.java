@@ -136,9 +136,11 @@ record SubmissionNote(String key, Original original, List<Step> steps) {
   List<NotedRecord> standing(int number, LongPredicate isDenied) {
     List<NotedRecord> all = writtenBy(0, number);
     Set<String> ended =
-        NotedRecord.namesIn(all.stream()
-            .filter(record -> !record.supersedes().isEmpty() && !isDenied.test(record.position()))
-            .flatMap(record -> record.supersedes().stream()));
+        NotedRecord.namesIn(
+            all.stream()
+                .filter(
+                    record -> !record.supersedes().isEmpty() && !isDenied.test(record.position()))
+                .flatMap(record -> record.supersedes().stream()));
     return all.stream().filter(record -> !record.isAmong(ended)).toList();
   }
 }

@@ -33,13 +33,13 @@ record SubmissionNotes(PhoneLog log, Path folder) {
   /** The note that has, or once had, the version with this id. */
   @Nullable SubmissionNote ofVersion(String id) throws IOException {
     String key = FormLine.keyOf(id);
-    Edit edit = read(fileOf(key, EDIT), Edit.class);
+    Edit edit = read(fileOf(folder, key, EDIT), Edit.class);
     return withKey(edit == null ? key : edit.submission);
   }
 
   /** It ends before the first step that the log has lost, and is null if that leaves nothing. */
   @Nullable SubmissionNote withKey(String key) throws IOException {
-    SubmissionNote note = read(fileOf(key, NOTE), SubmissionNote.class);
+    SubmissionNote note = read(fileOf(folder, key, NOTE), SubmissionNote.class);
     if (note == null) {
       return null;
     }
@@ -62,11 +62,15 @@ record SubmissionNotes(PhoneLog log, Path folder) {
 
   /** Stores a note, to which that version then leads. */
   void write(SubmissionNote note, String version) throws IOException {
+    write(folder, note, version);
+  }
+
+  static void write(Path folder, SubmissionNote note, String version) throws IOException {
     String key = FormLine.keyOf(version);
     if (!key.equals(note.key())) {
-      PrivateJson.replace(fileOf(key, EDIT), new Edit(note.key()));
+      PrivateJson.replace(fileOf(folder, key, EDIT), new Edit(note.key()));
     }
-    PrivateJson.replace(fileOf(note.key(), NOTE), note);
+    PrivateJson.replace(fileOf(folder, note.key(), NOTE), note);
   }
 
   static <T> @Nullable T read(Path file, Class<T> type) throws IOException {
@@ -77,7 +81,7 @@ record SubmissionNotes(PhoneLog log, Path folder) {
     }
   }
 
-  private Path fileOf(String key, String ending) {
+  private static Path fileOf(Path folder, String key, String ending) {
     return folder.resolve(key.substring(0, 2), key + ending);
   }
 }

@@ -96,12 +96,11 @@ final class SubmissionWriter {
     SubmissionNote note = notes.ofVersion(form.id());
     Step known = note == null ? null : note.lastStepOf(form.id());
     if (note != null && known != null) {
-      return new SentVersion(form, note, known.number(), files);
+      return version(form, note, known.number(), files);
     }
     if (form.editOf().isEmpty()) {
-
       List<Step> edits = note == null ? List.of() : note.steps();
-      return new SentVersion(
+      return version(
           form, new SubmissionNote(FormLine.keyOf(form.id()), form.asOriginal(), edits), 0, files);
     }
     note = notes.ofVersion(form.editOf());
@@ -113,7 +112,19 @@ final class SubmissionWriter {
     }
     // An edit that changed nothing is not in the log, so after a restore its place may be empty.
     int next = edited.number() + 1;
-    return new SentVersion(form, note, note.hasVersion(next) ? note.newest() + 1 : next, files);
+    return version(form, note, note.hasVersion(next) ? note.newest() + 1 : next, files);
+  }
+
+  private SentVersion version(
+      SentVersion.Form form, SubmissionNote note, int number, Map<String, Attachment> files)
+      throws IOException {
+    int keptNumber =
+        notes.strays().of(note.key()).stream()
+            .filter(stray -> stray.isKeptByCutOff(log.roster()))
+            .mapToInt(StrayRecords.Stray::number)
+            .max()
+            .orElse(-1);
+    return new SentVersion(form, note, number, keptNumber, files);
   }
 
   /** Gives plain records their lost files back. A hidden one needs a new record. */

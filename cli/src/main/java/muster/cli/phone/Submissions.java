@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import muster.api.Words;
 import muster.cli.phone.SubmissionWriter.Queued;
 import muster.client.input.ScratchFiles;
+import muster.client.unit.UnitBackup;
 import muster.client.unit.WriteOutcome;
 import muster.client.unit.WriteState;
 import muster.proof.crypto.Hash;
@@ -50,9 +51,13 @@ final class Submissions {
     this.forms = forms;
     this.clock = clock;
     devices = new Devices(unit);
+    if (devices.hasCopiedFile()) {
+      UnitBackup.mark(unit);
+    }
+    devices.stampAll();
     Path folder = unit.resolve(Gateway.FOLDER);
     var notes = new SubmissionNotes(log, SubmissionNotes.folderOf(unit));
-    OldNotes.convert(folder.resolve("submissions"), notes);
+    OldNotes.convert(unit);
     var numbers = new DeviceNumbers(folder.resolve("numbers"));
     follower = new LogFollower(log, notes, numbers, devices, clock);
     writer = new SubmissionWriter(log, notes, numbers, follower);

@@ -60,7 +60,7 @@ record UnitPhoneLog(Unit unit) implements PhoneLog {
     }
     if (unit.isRestored()) {
       throw new IOException(
-          "It was restored from a backup, and no hub has shown yet which phones were revoked since.");
+          "It was copied, or restored from a backup, and no hub has shown yet which phones were revoked since.");
     }
   }
 

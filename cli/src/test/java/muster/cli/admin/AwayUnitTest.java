@@ -553,7 +553,8 @@ class AwayUnitTest extends OnAFreshCluster {
     }
     site.sign("kind", "supply", "--erasable").exitedWith(0);
     site.submit("h0").exitedWith(0);
-    Stream.of("h1", "h2").forEach(hub -> muster("query", site.dir(hub), "--kind=supply", "--fresh=60s"));
+    Stream.of("h1", "h2")
+        .forEach(hub -> muster("query", site.dir(hub), "--kind=supply", "--fresh=60s"));
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
 
     assertNoFolderHasTheName();
@@ -789,7 +790,8 @@ class AwayUnitTest extends OnAFreshCluster {
   /** Each record of the log in hexadecimal, and its blob as text. */
   private String everythingSent(String unit) throws IOException {
     return log(unit).stream()
-        .map(record -> HexFormat.of().formatHex(record.toArray()) + new String(record.blob(), UTF_8))
+        .map(
+            record -> HexFormat.of().formatHex(record.toArray()) + new String(record.blob(), UTF_8))
         .collect(Collectors.joining());
   }
 

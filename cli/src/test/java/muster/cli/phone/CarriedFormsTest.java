@@ -89,6 +89,54 @@ class CarriedFormsTest {
     }
   }
 
+  /** The phone sends again only what it must, and the sum must be right after every sending. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noSendingAfterACarryUndoesAnEditThatTheCutOffKept(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<Patrol> versions = new ArrayList<>();
+    List<String> told = new ArrayList<>();
+    Patrol form = Patrol.of("", "road=R");
+    for (int step = 1; step <= 8; step++) {
+      if (step > 1 && random.nextInt(3) == 0 && !gateway.unit.log.isEmpty()) {
+        int size = gateway.unit.log.size();
+        int kept = random.nextBoolean() ? size : random.nextInt(size);
+        told.add("keep " + kept + " of " + size);
+        carry(kept);
+      }
+      form =
+          form.edit(
+              "id" + step,
+              "remark=" + random.nextInt(2),
+              "depot=d" + random.nextInt(2),
+              "waybill=" + List.of("", "WB-1001", "WB-1002").get(random.nextInt(3)),
+              "amount=" + List.of("", "0", "1", "2", "2").get(random.nextInt(5)));
+      told.add(form.answers().toString());
+      for (int tries = 0; gateway.send("a", form.xml(), Map.of()) != 201; tries++) {
+        assertThat(tries).as("%s", told).isLessThan(2);
+        for (Patrol earlier : versions) {
+          told.add("again " + earlier.id() + ": " + gateway.send("a", earlier.xml(), Map.of()));
+          assertSupplyIsThatOf(versions.getLast(), told);
+        }
+      }
+      versions.add(form);
+      assertSupplyIsThatOf(form, told);
+    }
+  }
+
+  private void assertSupplyIsThatOf(Patrol form, List<String> told) {
+    for (String depot : List.of("d0", "d1")) {
+      assertThat(
+              merge(new Query.Values(Keys.one("supply", depot), Page.FIRST)).stream()
+                  .mapToInt(sum -> ((Result.Sum) sum).total().intValueExact())
+                  .sum())
+          .as("%s", told)
+          .isEqualTo(
+              depot.equals(form.get("depot")) ? Integer.parseInt("0" + form.get("amount")) : 0);
+    }
+    assertThat(merge(new Query.Doubts(Keys.all("supply"), Page.FIRST))).as("%s", told).isEmpty();
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/entry-moved-back-after-new-key-is-doubted.md",
@@ -119,6 +167,6 @@ class CarriedFormsTest {
   }
 
   private List<Result> merge(Query query) {
-    return PhoneStory.merge(query, roster, logs);
+    return PhoneStory.merge(query, roster, logs.stream().filter(log -> !log.isEmpty()).toList());
   }
 }

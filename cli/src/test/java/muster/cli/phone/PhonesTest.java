@@ -383,15 +383,22 @@ class PhonesTest {
     assertThat(value("supply", "d/rice").asInt()).isEqualTo(10);
   }
 
-  @Test
-  void aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount(boolean byBackup)
+      throws Exception {
     start(0);
     Path unit = cluster.folder.unit(0);
     Path copy = temp.resolve("copy");
     Phone phone = phone(0, "a");
     Phone stolen = phone(0, "b");
     phone.send(fill(phone, "road", "unlisted=R1", "state=open").xml()).is(201, "Saved");
-    muster("backup", unit, "-o", copy).exitedWith(0);
+    if (byBackup) {
+      muster("backup", unit, "-o", copy).exitedWith(0);
+    } else {
+      assertThat(new ProcessBuilder("cp", "-a", unit.toString(), copy.toString()).start().waitFor())
+          .isZero();
+    }
     String xml = fill(phone, "delivery", "depot=d", "item=rice", "amount=100").xml();
     phone.send(xml).is(201, "Saved");
     muster("device", "revoke", unit, "--name", "b", "--wait", "60s").exitedWith(0);
@@ -539,6 +546,56 @@ class PhonesTest {
     phone(0, "a").send(edit(unchanged).replace(">immediate<", ">minor<")).is(201, "Saved");
     assertThat(query("casualty", "w/1").at("/results/0/candidates").findValuesAsText("value"))
         .containsExactly("delayed", "minor");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editsReplaceAFormThatWasEncryptedLateAndAlsoAfterACarry(boolean keepsAll) throws Exception {
+    Path change = temp.resolve("change");
+    muster("roster", "kind", cluster.folder.authority(), "delivery", "--erasable", "-o", change)
+        .exitedWith(0);
+    IntStream.range(0, 3).forEach(hub -> cluster.hub(hub).close());
+    start(0, "0s");
+    Phone phone = phone(0, "a");
+    List<String> versions = new ArrayList<>();
+    versions.add(fill(phone, "delivery", "depot=d0", "item=water", "amount=40").xml());
+    for (int next = 1; next < 5; next++) {
+      versions.add(edit(versions.getLast()).replace(">d" + (next - 1) + "<", ">d" + next + "<"));
+    }
+    phone.send(versions.get(0)).is(503, "Not saved yet");
+    phone.send(versions.get(1)).is(503, "Not saved yet");
+    kill(0);
+    for (int hub = 0; hub < 3; hub++) {
+      cluster.start(hub, UnaryOperator.identity());
+    }
+    muster("roster", "submit", cluster.folder.hub(0), change, "--wait=60s").exitedWith(0);
+    for (int hub = 0; hub < 3; hub++) {
+      cluster.awaitCurrent(hub);
+    }
+    start(0);
+    for (String xml : versions.subList(1, 4)) {
+      phone.send(xml).is(201, "Saved");
+    }
+    assertDeliveredOnlyTo(3);
+
+    kill(0);
+    moveToNewKey(keepsAll ? written(0) : 0);
+    start(0);
+    phone = phone(0, "a");
+    for (String xml : versions) {
+      phone.send(xml).is(201, "Saved");
+    }
+    assertDeliveredOnlyTo(4);
+  }
+
+  private void assertDeliveredOnlyTo(int last) {
+    for (int depot = 0; depot <= last; depot++) {
+      assertThat(value("supply", "d" + depot + "/water").asInt()).isEqualTo(depot == last ? 40 : 0);
+      assertThat(value("delivery", "d" + depot))
+          .filteredOn(entry -> !entry.path("superseded").asBoolean())
+          .hasSize(depot == last ? 1 : 0)
+          .allMatch(entry -> entry.has("protection"));
+    }
   }
 
   @Test
@@ -890,12 +947,16 @@ class PhonesTest {
   }
 
   private void moveToNewKey() throws IOException {
+    moveToNewKey(0);
+  }
+
+  private void moveToNewKey(int kept) throws IOException {
     Path unit = cluster.folder.unit(0);
     Path old = Files.move(unit, temp.resolve("old"));
     Path request = temp.resolve("request");
     Path change = temp.resolve("change");
     muster("keygen", unit, "-o", request).exitedWith(0);
-    publish("revoke", "--keep=0");
+    publish("revoke", "--keep=" + kept);
     muster(
             "roster",
             "add",

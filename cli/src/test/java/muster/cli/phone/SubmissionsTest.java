@@ -21,6 +21,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Candidate;
+import muster.proof.merge.FormLine;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -176,6 +177,22 @@ class SubmissionsTest {
     send(first.edit("3", "state=mended"));
     assertThat(heard("R")).containsExactly("mended");
     assertThat(ByteSearch.filesWith("0ff1ce", gateway.folder)).isEmpty();
+  }
+
+  @Test
+  void aSuccessorIsToldOfAFormThatOnlySuchNotesHave() throws IOException {
+    writeAsLastRelease(Patrol.of("1", "road=R", "state=open", finished(0)), "id", "");
+    Path note =
+        gateway.folder.resolve("phones/submissions/6b/" + NotedRecord.hashOf("1") + ".id.json");
+    Files.writeString(note, Files.readString(note).replace("SET", "LOG"));
+
+    InheritedForms.pass(gateway.folder, temp.resolve("heir"), _ -> {}, Assertions::fail);
+
+    assertThat(
+            StrayRecords.beside(SubmissionNotes.folderOf(temp.resolve("heir")))
+                .of(FormLine.keyOf("1")))
+        .extracting(StrayRecords.Stray::id)
+        .containsExactly(gateway.unit.log.getLast().id().text());
   }
 
   @Test

@@ -101,8 +101,13 @@ public final class SuccessorCarry {
       }
       ProtectedCopier copier =
           new ProtectedCopier(
-              old.disk(), cutOff.size(), GivenOut.size(old.disk(), outbox), folder.key(), folder.roster());
-      Iterator<FieldRecord> copies = originals(outbox, successor, cutOff).map(copier::copy).iterator();
+              old.disk(),
+              cutOff.size(),
+              GivenOut.size(old.disk(), outbox),
+              folder.key(),
+              folder.roster());
+      Iterator<FieldRecord> copies =
+          originals(outbox, successor, cutOff).map(copier::copy).iterator();
       Outbox.Span carried = out.append(skipCarried(successor, copies), copies);
       copier.replaced().write(folder.disk());
       return carried;

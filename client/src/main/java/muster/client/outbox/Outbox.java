@@ -245,7 +245,10 @@ public final class Outbox implements UnitLog, Closeable {
     syncing.lock();
     try {
       sync();
-      rewrite(from, (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst(), replaced);
+      rewrite(
+          from,
+          (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst(),
+          replaced);
       idCheck.reopen(appended.size());
       sync();
     } finally {
@@ -254,7 +257,8 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  private synchronized void rewrite(long from, Replacer copier, ReplacedIds replaced) throws IOException {
+  private synchronized void rewrite(long from, Replacer copier, ReplacedIds replaced)
+      throws IOException {
     requireSoleWriter();
     if (closing) {
       throw new IOException(CLOSED);
@@ -310,8 +314,10 @@ public final class Outbox implements UnitLog, Closeable {
       return Lineage.OFF_LOG;
     }
     Stretch last = stretch(entry.size() - 1, entry.size(), 1);
-    RecordId origin = ReplacedIds.read(disk).current(new RecordId(unit, entry.size() - 1, entry.root()));
-    return last != null && last.records().stream().anyMatch(one -> origin.equals(one.details().origin()))
+    RecordId origin =
+        ReplacedIds.read(disk).current(new RecordId(unit, entry.size() - 1, entry.root()));
+    return last != null
+            && last.records().stream().anyMatch(one -> origin.equals(one.details().origin()))
         ? Lineage.ON_LOG
         : Lineage.OFF_LOG;
   }

@@ -65,7 +65,8 @@ final class UnsentRewrite {
     disk.syncFolder();
     for (String name : names) {
       String segment = name.substring(DRAFT.length());
-      if (names.contains(READY) && (Segment.isNamed(segment) || segment.equals(ReplacedIds.FILE_NAME))) {
+      if (names.contains(READY)
+          && (Segment.isNamed(segment) || segment.equals(ReplacedIds.FILE_NAME))) {
         disk.rename(name, segment);
       } else if (!name.equals(READY)) {
         disk.delete(name);

@@ -110,7 +110,8 @@ final class LogReader {
   private boolean replaces(FieldRecord copy, RecordId id) {
     RecordId origin = copy.details().origin();
     return origin != null
-        && origin.equals(origin.isMasked() ? ProtectedCopier.mask(id, copy, new Encrypter(key)) : id);
+        && origin.equals(
+            origin.isMasked() ? ProtectedCopier.mask(id, copy, new Encrypter(key)) : id);
   }
 
   /**

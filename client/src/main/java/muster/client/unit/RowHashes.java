@@ -27,8 +27,8 @@ import muster.proof.log.SheetVersion;
 import muster.proof.roster.Roster;
 
 /**
- * Takes the plain hashes of rows out of the copies of imports that were made before their
- * kind was protected. Not thread-safe.
+ * Takes the plain hashes of rows out of the copies of imports that were made before their kind was
+ * protected. Not thread-safe.
  */
 public final class RowHashes {
   /** In the blob of an added row. */
@@ -78,7 +78,9 @@ public final class RowHashes {
         keyed(plain.w3(), writer));
   }
 
-  /** Keys the hashes of all rows together, in a sheet record that still has those of single rows. */
+  /**
+   * Keys the hashes of all rows together, in a sheet record that still has those of single rows.
+   */
   FieldRecord hideWholeFileIn(FieldRecord copy) {
     ObjectNode description = (ObjectNode) descriptionIn(copy);
     description.put("cells", keyed(description.path("cells").asLong(), writer));
@@ -94,7 +96,8 @@ public final class RowHashes {
     }
     SheetVersion sheet = Objects.requireNonNull(copy.details().sheet());
     Hash version = keyedVersion(sheet.version(), writer);
-    idEndings.put(sheet.version().hex().substring(0, ID_DIGITS), version.hex().substring(0, ID_DIGITS));
+    idEndings.put(
+        sheet.version().hex().substring(0, ID_DIGITS), version.hex().substring(0, ID_DIGITS));
     // A return follows its own version.
     List<Hash> follows =
         sheet.follows().stream().map(one -> one.equals(sheet.version()) ? version : one).toList();
@@ -109,7 +112,8 @@ public final class RowHashes {
 
   FieldRecord hideIn(FieldRecord copy) {
     if (Exposure.showsCells(roster, copy)) {
-      return hideIn(copy.withBlob(new String(copy.blob(), UTF_8).split("\n", 2)[0].getBytes(UTF_8)));
+      return hideIn(
+          copy.withBlob(new String(copy.blob(), UTF_8).split("\n", 2)[0].getBytes(UTF_8)));
     }
     if (Exposure.showsHashesOfRows(roster, copy)) {
       JsonNode description = descriptionIn(copy);

@@ -601,7 +601,9 @@ public final class Unit implements Closeable {
                 fitting(records),
                 record ->
                     grants.admit(
-                        lastCheck.apply(ids.protect(record, roster(), one -> protector.protect(one, roster(), copies))),
+                        lastCheck.apply(
+                            ids.protect(
+                                record, roster(), one -> protector.protect(one, roster(), copies))),
                         roster(),
                         copies)),
             attachments,

@@ -287,7 +287,8 @@ class CarryTest {
     depot = cluster.enrol("depot");
     depot.save(ADD.formatted(5));
 
-    assertThatThrownBy(() -> succeed(depot, 0)).hasMessageContaining("needs a cluster at release 0.4");
+    assertThatThrownBy(() -> succeed(depot, 0))
+        .hasMessageContaining("needs a cluster at release 0.4");
   }
 
   @Test

@@ -120,7 +120,10 @@ class UnsentRewriteTest {
       long failAt = failing.calls() + call;
       failing.dieAtCall(failAt);
       try {
-        outbox.replaceFrom(RECORDS, (record, id) -> record.copyOf(id).withBlob(new byte[1]), ReplacedIds.read(failing));
+        outbox.replaceFrom(
+            RECORDS,
+            (record, id) -> record.copyOf(id).withBlob(new byte[1]),
+            ReplacedIds.read(failing));
         assertThat(outbox.digestOf("r1")).isNotEqualTo(Retries.digest(plain));
       } catch (IOException _) {
         // Either log may stand.

@@ -3,7 +3,6 @@ package muster.hub.index;
 import java.util.Optional;
 import java.util.function.Predicate;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
 import muster.proof.merge.UnseenAdds;
 import muster.proof.merge.Withdrawals;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package muster.hub.index;
 import java.math.BigInteger;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Inclusions;
 import muster.proof.merge.QueryVersion;
@@ -79,7 +78,9 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
       if (verdicts.anyWithIdentity(series, id, wanted)
           || (id.isMasked()
               && tracer.anyCopyAtAll(
-                  series, id, copy -> verdicts.anyWithIdentity(series, verdicts.identityOf(copy), wanted)))
+                  series,
+                  id,
+                  copy -> verdicts.anyWithIdentity(series, verdicts.identityOf(copy), wanted)))
           || (origin != null && verdicts.anyWithIdentity(series, origin, wanted))) {
         return true;
       }
@@ -181,7 +182,8 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
     return Inclusions.textsOf(source.read(add.address()))
             .anyMatch(text ->
                 verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true, live))
-        || verdicts.idsOf(add)
+        || verdicts
+            .idsOf(add)
             .anyMatch(id -> verdicts.tracer().anyWithOrigin(series, id, true, live));
   }
 

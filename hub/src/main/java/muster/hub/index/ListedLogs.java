@@ -98,7 +98,7 @@ record ListedLogs(RecordAddress count, boolean checked) {
   boolean hasItOrACopy(Posting record, Verdicts verdicts) {
     return has(record, verdicts)
         || verdicts.anyCopyAtAll(
-                record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts));
+            record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts));
   }
 
   boolean hasSheetRecord(Posting record, Verdicts verdicts) {

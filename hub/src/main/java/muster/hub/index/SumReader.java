@@ -130,7 +130,8 @@ final class SumReader {
     public Predicate<RecordAddress> coveredBy(RecordAddress count) {
       ListedLogs covers = new ListedLogs(count, false);
       return other ->
-          covers.surelyHas(other, source.verdicts().originOf(source.postingAt(other)), source.verdicts());
+          covers.surelyHas(
+              other, source.verdicts().originOf(source.postingAt(other)), source.verdicts());
     }
   }
 }

@@ -274,7 +274,9 @@ final class Verdicts {
         copy ->
             (source.version() != QueryVersion.V1 || stands(copy))
                 && (tracer.anySuperseding(copy.address(), record, test)
-                    || Stream.ofNullable(statedOriginOf(copy)).filter(RecordId::isMasked).anyMatch(isListed));
+                    || Stream.ofNullable(statedOriginOf(copy))
+                        .filter(RecordId::isMasked)
+                        .anyMatch(isListed));
     return source.relations().hasOrigins(record.series())
         && anyCopyAtAll(record.series(), identityOf(record), superseded);
   }

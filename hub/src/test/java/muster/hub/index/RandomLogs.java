@@ -152,7 +152,8 @@ public final class RandomLogs {
     this(seed, withDetails, withFields, oddIds, false);
   }
 
-  private RandomLogs(long seed, boolean withDetails, boolean withFields, String oddIds, boolean masks) {
+  private RandomLogs(
+      long seed, boolean withDetails, boolean withFields, String oddIds, boolean masks) {
     this.oddIds = oddIds;
     random = new Random(new Random(seed).nextLong());
     grantDice = new Random(new Random(~seed).nextLong());

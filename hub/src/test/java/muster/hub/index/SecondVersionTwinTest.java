@@ -144,7 +144,9 @@ class SecondVersionTwinTest {
     }
   }
 
-  /** What a masked origin stands for changes as its original, or a true copy, comes or is cut off. */
+  /**
+   * What a masked origin stands for changes as its original, or a true copy, comes or is cut off.
+   */
   @Test
   void andWhenCopiesHaveMaskedOrigins() {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {

@@ -313,8 +313,11 @@ public final class FrontierRecords {
     return Stream.concat(
             unit(masked.unit()).allAt(masked.position()).filter(one -> one.origin() == null),
             held.copiesAt(masked, false).filter(one -> isListed(one) && stands(one)))
-        .filter(one -> one.series().equals(copy.series()) && MaskedOrigin.fits(masked, one.record()))
-        .min(Comparator.comparing((PlacedRecord one) -> !stands(one)).thenComparing(PlacedRecord::identity))
+        .filter(
+            one -> one.series().equals(copy.series()) && MaskedOrigin.fits(masked, one.record()))
+        .min(
+            Comparator.comparing((PlacedRecord one) -> !stands(one))
+                .thenComparing(PlacedRecord::identity))
         .map(one -> copy.withOrigin(one.identity()))
         .orElse(copy);
   }

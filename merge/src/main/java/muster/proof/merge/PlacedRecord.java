@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  *     which a masked one stands
  */
 public record PlacedRecord(
-    long address, HeldLog log, RecordId id, FieldRecord record, @Nullable String oldTakeId, @Nullable RecordId origin) {
+    long address,
+    HeldLog log,
+    RecordId id,
+    FieldRecord record,
+    @Nullable String oldTakeId,
+    @Nullable RecordId origin) {
   public long unit() {
     return id.unit();
   }

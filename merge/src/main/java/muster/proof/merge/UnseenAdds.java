@@ -165,9 +165,7 @@ public final class UnseenAdds {
   }
 
   private static Stream<Hash> handlesOf(PlacedRecord add) {
-    return Stream.concat(
-        textsOf(add).map(LookupKey::ofFold),
-        add.ids().map(LookupKey::of));
+    return Stream.concat(textsOf(add).map(LookupKey::ofFold), add.ids().map(LookupKey::of));
   }
 
   private static Stream<String> textsOf(PlacedRecord add) {

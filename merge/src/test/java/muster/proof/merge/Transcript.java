@@ -126,7 +126,9 @@ final class Transcript {
     RecordId origin = record.details().origin();
     if (origin != null && words.contains("masked") && !origin.isMasked()) {
       Hash root = origin.root();
-      record = record.with(record.details().withOrigin(MaskedOrigin.of(origin, record, root.w0(), root.w1())));
+      record =
+          record.with(
+              record.details().withOrigin(MaskedOrigin.of(origin, record, root.w0(), root.w1())));
     }
     TestLog log = requireNonNull(logs.get(words.get(1))).plus(List.of(record));
     logs.put(words.get(1), log);
