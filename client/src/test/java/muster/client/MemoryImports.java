@@ -97,8 +97,8 @@ public final class MemoryImports {
     }
 
     @Override
-    public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
-      visit(new Query.Sheets(Keys.one(kind, sheet), Page.FIRST.withBlobs()), visitor);
+    public void visitVersions(Keys sheets, Consumer<Report> visitor) {
+      visit(new Query.Sheets(sheets, Page.FIRST.withBlobs()), visitor);
     }
 
     private void visit(Query query, Consumer<Report> visitor) {

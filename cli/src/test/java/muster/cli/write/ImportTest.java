@@ -118,6 +118,18 @@ class ImportTest {
   }
 
   @Test
+  void anUnchangedReportIsComparedWithWhatAHubHasSince() throws IOException {
+    String options = "--op set --key k --value v --sheet s --hub " + cluster.folder.hub(0);
+    run(0, "ford", csv("k,v\nA,1\nB,1\n"), options).exitedWith(0);
+    run(1, "ford", csv("k,v\nA,2\n"), "--op set --key k --value v").exitedWith(0);
+    Path edited = csv("k,v\nA,1\nB,3\n");
+    assertThat(run(0, "ford", edited, options).exitedWith(2).err())
+        .contains("Line 2 has not changed", "(by u1, ");
+    run(0, "ford", edited, options + " --older skip").exitedWith(0);
+    assertThat(values("ford")).isEqualTo("A=2 B=3");
+  }
+
+  @Test
   void aSheetOfCountsCoversWhatItsProofHas() throws IOException {
     run(0, "shelf", csv("depot,n\nA,40\n"), ADD).exitedWith(0);
     Path proof = temp.resolve("before.proof");

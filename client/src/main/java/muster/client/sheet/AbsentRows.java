@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * it would otherwise add the goods again.
  */
 final class AbsentRows {
-  /** The tag of a new row that has taken an absent one's time. */
-  static final int BACKDATED = 512;
-
   /** Past this many, any new row may be one of the rest. */
   private static final int MOST_COMPARED = 20_000;
 
@@ -246,7 +243,7 @@ final class AbsentRows {
   }
 
   private static TableRow dated(TableRow row, long millis) {
-    return millis == NEVER ? row.dated(0).tagged(0) : row.dated(millis).tagged(BACKDATED);
+    return row.dated(millis == NEVER ? 0 : millis).tagged(0);
   }
 
   private void add(Absent one, boolean mayBeKept) {

@@ -56,7 +56,7 @@ record Comparison(
       TableRow fact = Objects.requireNonNullElse(row, old);
       List<TableRow> namesakes = new ArrayList<>();
       olds.takeWhile(next -> TableRow.BY_FACT.compare(next, fact) == 0, namesakes::add);
-      namesakes.removeIf(one -> one.isMark() || one.has(EarlierRows.IN_ENDED));
+      namesakes.removeIf(one -> one.has(EarlierRows.IN_ENDED));
       if (row != null || !namesakes.isEmpty()) {
         visitor.visit(row, namesakes);
       }

@@ -66,7 +66,7 @@ final class EarlierRows implements Iterable<TableRow> {
   private final Map<Hash, Integer> partNumbers = new HashMap<>();
   private final Map<String, List<Hash>> partsOfVersions = new HashMap<>();
   private final Map<Integer, Long> partRows = new HashMap<>();
-  private final Map<Integer, Long> keptRows = new HashMap<>();
+
   private long oldestMillis = Long.MAX_VALUE;
 
   private EarlierRows(
@@ -103,7 +103,7 @@ final class EarlierRows implements Iterable<TableRow> {
     long self = own.end().unit();
     own.visitKept((record, position) ->
         earlier.offer(record, self, position, superseded.has(record, self, position)));
-    earlier.keptRows.putAll(earlier.partRows);
+
     if (hub == null) {
       return earlier;
     }
@@ -120,7 +120,7 @@ final class EarlierRows implements Iterable<TableRow> {
     if (versions.areShared() || !earlier.compared().allMatch(earlier::hasWhole)) {
       hub.visitHistory(Keys.all(request.kind), offer);
     } else if (undated) {
-      hub.visitDated(request.kind, earlier.oldestMillis, Long.MAX_VALUE, offer);
+      hub.visitSince(request.kind, earlier.oldestMillis(), offer);
     } else {
       return earlier;
     }
@@ -142,17 +142,9 @@ final class EarlierRows implements Iterable<TableRow> {
     return rows.size() == 0;
   }
 
-  /** Whether the outbox alone has all its rows. */
-  boolean wasKeptWhole(KnownImport version) {
-    return isWhole(version, keptRows);
-  }
-
   boolean hasWhole(KnownImport version) {
-    return isWhole(version, partRows);
-  }
 
-  private boolean isWhole(KnownImport version, Map<Integer, Long> rowsOfParts) {
-    return partsOf(version).mapToLong(part -> rowsOfParts.getOrDefault(part, 0L)).sum()
+    return partsOf(version).mapToLong(part -> partRows.getOrDefault(part, 0L)).sum()
         >= version.about().written();
   }
 
@@ -164,7 +156,9 @@ final class EarlierRows implements Iterable<TableRow> {
         .forEach(one -> tag(tags, one, ended.contains(one) ? IN_ENDED : IN_OLDER));
     versions.rivals().forEach(rival -> tag(tags, rival, IN_RIVAL));
     Stream.ofNullable(versions.last()).forEach(last -> tag(tags, last, IN_LAST));
+    // Releases before 0.5 wrote a row of 0 with no name to say when its key had last changed.
     return distinct()
+        .filter(row -> request.op != Op.ADD || !row.name().isEmpty())
         .map(row -> {
           int where = tags[row.tag() >> 1];
           return row.tagged((where < 0 ? IN_OLDER : where) | (row.has(1) ? SUPERSEDED : 0));

@@ -63,16 +63,16 @@ public final class HubRecords implements SavedRecords {
   }
 
   @Override
-  public void visitDated(String kind, long fromMillis, long toMillis, Consumer<Report> visitor)
+  public void visitSince(String kind, long fromMillis, Consumer<Report> visitor)
       throws IOException {
     Question history = Question.of(new Question.Keyed(kind, "", false, true));
-    visit(history.where(Filter.NONE.between(fromMillis, toMillis)), visitor);
+    visit(history.where(Filter.NONE.between(fromMillis, null)), visitor);
   }
 
   @Override
-  public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
-      throws IOException {
-    visit(Question.ofSheets(kind, sheet), visitor);
+  public void visitVersions(Keys sheets, Consumer<Report> visitor) throws IOException {
+    visit(
+        Question.of(new Question.SheetsOf(sheets.kind(), sheets.text(), sheets.exact())), visitor);
   }
 
   private void visit(Question subject, Consumer<Report> visitor) throws IOException {

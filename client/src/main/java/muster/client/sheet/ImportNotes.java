@@ -25,6 +25,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +147,7 @@ final class ImportNotes {
     for (Report report : versions) {
       Series sheet = report.series();
       if (report.superseded() && asked.add(sheet)) {
-        hub.visitVersions(sheet.kind(), sheet.key(), one -> candidates.add(one.id()));
+        hub.visitVersions(Keys.one(sheet.kind(), sheet.key()), one -> candidates.add(one.id()));
       }
       boolean ended = report.superseded() && !candidates.contains(report.id());
       known.addVersion(report.toRecord(), report.id(), 0, ended);

@@ -1,22 +1,21 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import muster.api.secret.Encrypter;
-import muster.client.outbox.KeptRecords;
 import muster.client.sheet.ImportPlan.Repeat;
 import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
-import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.unit.RowHashes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
@@ -34,7 +33,7 @@ final class ImportPlanner {
   private final List<String> contents;
   private final KnownImports known;
   private final OwnRecords own;
-  private final boolean hasHub;
+  private final @Nullable SavedRecords hub;
   private final ChangeList changes;
   private final List<KnownImport> standing;
 
@@ -43,9 +42,9 @@ final class ImportPlanner {
       CheckedRows rows,
       KnownImports known,
       OwnRecords own,
-      boolean hasHub,
+      @Nullable SavedRecords hub,
       ChangeList changes) {
-    this.hasHub = hasHub;
+    this.hub = hub;
     this.changes = changes;
     this.request = request;
     this.about = rows.description();
@@ -96,7 +95,7 @@ final class ImportPlanner {
           latest != null
               && hasTheseRows(latest)
               && (request.sheet == null || request.sheet.equals(latest.sheet()));
-      if (latest != null && inPlace && !hasRival(latest) && !isNewsBeside(latest)) {
+      if (latest != null && inPlace && !hasRival(latest) && !isResaved(latest)) {
         return new Repeat(latest, null);
       }
       requireLatest(known, target);
@@ -114,7 +113,7 @@ final class ImportPlanner {
       return firstVersionOf(sheet, target);
     }
     if (target == null && !request.newVersion) {
-      if (heads.stream().allMatch(rows::areThoseOf) && !isNewsBeside(current)) {
+      if (heads.stream().allMatch(rows::areThoseOf) && !isResaved(current)) {
         return new Repeat(current, null);
       }
       if (current.about().op() == Op.COUNT && request.seenMillis > current.about().lastMillis()) {
@@ -126,8 +125,7 @@ final class ImportPlanner {
       // A stale copy that was imported with no hub is a head too, beside what replaced it.
       KnownImport newer =
           heads.reversed().stream().filter(this::hasReplacedTheseRows).findFirst().orElse(null);
-      if (newer != null
-          && !(about.reportsAsSaved() && about.savedMillis() > newer.about().savedMillis())) {
+      if (newer != null && !isResaved(newer)) {
         changes.add(
             "Its rows %s an earlier version of the sheet %s, which import %s by %s replaced."
                 .formatted(
@@ -151,37 +149,43 @@ final class ImportPlanner {
   }
 
   /** The same file, imported before with no name, takes this name. */
-  private ImportPlan firstVersionOf(String sheet, @Nullable KnownImport target) {
+  private ImportPlan firstVersionOf(String sheet, @Nullable KnownImport target) throws IOException {
     if (isMadeName(sheet) && known.versionsOf(request.kind, sheet).isEmpty()) {
       throw new ImportRefusedException(
           "Names like " + sheet + " are kept for imports that were given none.",
           "Give the sheet another name.");
     }
+    List<KnownImport> others = new ArrayList<>(request.separate ? List.of() : standing);
+    if (hub != null && !request.separate) {
+      hub.visitVersions(
+          Keys.all(request.kind),
+          report -> {
+            KnownImport other = KnownImport.of(report.toRecord(), report.id(), 0);
+            if (other.hasGivenName()
+                && !other.undoes()
+                && known.versionsOf(request.kind, other.sheet()).isEmpty()) {
+              others.add(other);
+            }
+          });
+    }
     KnownImport replaced = target;
-    for (KnownImport twin : request.separate ? List.<KnownImport>of() : standing) {
-      if (twin.isNamedLike(request.kind, sheet) && !twin.equals(replaced)) {
+    for (KnownImport twin : others) {
+      if (twin.equals(replaced)) {
+        continue;
+      }
+      if (twin.isNamedLike(request.kind, sheet)) {
         throw new ImportRefusedException(
             "The name %s looks like that of import %s. Both would count."
                 .formatted(sheet, twin.text()),
             "If it is the same sheet, spell it the same. If not, give --separate.");
       }
-      if (hasContent(twin) && !twin.equals(replaced)) {
-        if (replaced == null && !twin.hasGivenName()) {
-          replaced = twin;
-        } else if (about.op() != Op.SET && !about.byName()) {
-          throw new ImportRefusedException(
-              "Import " + twin.text() + " has the same rows. Both would count.",
-              "To give it this name, give --replaces %s. If the rows are new, give --separate."
-                  .formatted(twin.id()));
-        }
-      }
-    }
-    for (KnownImport other : request.separate ? List.<KnownImport>of() : rivalsOf(replaced)) {
-      if (other.hasGivenName() && about.sharesMostRowsWith(other.about())) {
+      if (hasContent(twin) && replaced == null && !twin.hasGivenName()) {
+        replaced = twin;
+      } else if (hasRowsOf(twin)) {
         throw new ImportRefusedException(
-            "%s may be a version of import %s, since it has the rows of that. Both would count."
-                .formatted(rows.path(), other.text()),
-            "If so, give that sheet's name. If all its rows are new, give --separate.");
+            "Import " + twin.text() + " has some or all of the same rows. Both would count.",
+            "If this is a version of it, give its name, or --replaces %s to rename it. If the rows are new, give --separate."
+                .formatted(twin.id()));
       }
     }
     List<KnownImport> unnamed =
@@ -189,7 +193,19 @@ final class ImportPlanner {
     return new Write(sheet, "", false, replaced, request.separate ? List.of() : unnamed);
   }
 
-  private ImportPlan inPlaceOf(KnownImport target) throws IOException {
+  /** Reports, and rows with names, may be in two sheets and still count once. */
+  private boolean hasRowsOf(KnownImport other) {
+    return about.op() != Op.SET
+        && !(about.byName() && other.about().byName())
+        && other.kind().equals(request.kind)
+        && (hasContent(other)
+            || (other.hasGivenName()
+                && about.op() != Op.COUNT
+                && about.op() == other.about().op()
+                && about.sharesMostRowsWith(other.about())));
+  }
+
+  private ImportPlan inPlaceOf(KnownImport target) {
     for (KnownImport twin : standing) {
       if (hasContent(twin) && !twin.equals(target) && !isNewBeside(List.of(twin))) {
         return target.undoes() ? new Repeat(twin, null) : new TakeBack(target, twin);
@@ -205,7 +221,7 @@ final class ImportPlanner {
         rivalsOf(target));
   }
 
-  private ImportPlan plain() throws IOException {
+  private ImportPlan plain() {
     List<KnownImport> same = known.all().stream().filter(this::hasContent).toList();
     if (!same.isEmpty() && !isNewBeside(same)) {
       List<KnownImport> found =
@@ -263,7 +279,7 @@ final class ImportPlanner {
   }
 
   /** Whether the file is a new import, though these have the same rows. */
-  private boolean isNewBeside(List<KnownImport> same) throws IOException {
+  private boolean isNewBeside(List<KnownImport> same) {
     if (same.stream().anyMatch(earlier -> earlier.about().hasSavingOf(about))) {
       return false;
     }
@@ -276,7 +292,7 @@ final class ImportPlanner {
       boolean namesake = last.about().file().equals(about.file());
       return request.separate
           || (about.savedMillis() >= lastSaved
-              && (!namesake || !standing.contains(last) || isNewsBeside(last)));
+              && (!namesake || !standing.contains(last) || isResaved(last)));
     }
     for (KnownImport earlier : request.separate ? same : List.<KnownImport>of()) {
       // A retry may have fetched its file again, with a new time.
@@ -293,29 +309,11 @@ final class ImportPlanner {
     return request.separate;
   }
 
-  /** Whether a later saving of a standing import's rows may say more, given what came since. */
-  private boolean isNewsBeside(KnownImport same) throws IOException {
-    if (!about.reportsAsSaved() || about.savedMillis() <= same.about().savedMillis()) {
-      return false;
-    }
-    if (request.separate || request.older == Treatment.KEEP || hasHub) {
-      return true;
-    }
-    LongSummaryStatistics quiet = new LongSummaryStatistics();
-    KeptRecords.visit(
-        own.unit().disk(),
-        same.end(),
-        own.end().size(),
-        (record, position) -> {
-          boolean bears =
-              record.kind().equals(request.kind)
-                  && record.op() == Op.SET
-                  && record.timeMillis() < about.savedMillis();
-          if (!bears && (record.supersedes().isEmpty() || record.op() == Op.SHEET)) {
-            quiet.accept(position);
-          }
-        });
-    return same.end() == 0 || quiet.getCount() < own.end().size() - same.end();
+  /**
+   * Whether reports were saved again since that import. Only their comparison shows what is new.
+   */
+  private boolean isResaved(KnownImport same) {
+    return about.reportsAsSaved() && about.savedMillis() > same.about().savedMillis();
   }
 
   /** A file that was replaced comes back only in place of another, never by being run again. */

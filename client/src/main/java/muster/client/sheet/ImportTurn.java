@@ -21,6 +21,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Keys;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ final class ImportTurn {
   }
 
   Imported add(CheckedRows rows) throws IOException {
-    return switch (new ImportPlanner(request, rows, known, own, hub != null, changes).plan()) {
+    return switch (new ImportPlanner(request, rows, known, own, hub, changes).plan()) {
       case Repeat(KnownImport same, KnownImport successor) -> repeat(same, successor, rows);
       case TakeBack(KnownImport replaced, KnownImport same) -> {
         Imported undone = takeBack(replaced);
@@ -309,8 +310,7 @@ final class ImportTurn {
     long saved = OutboxInspector.peek(own.unit().disk(), own.end().unit()).saved();
     List<KnownImport> candidates = new ArrayList<>();
     hub.visitVersions(
-        kind,
-        sheet,
+        Keys.one(kind, sheet),
         report -> {
           known.addVersion(report.toRecord(), report.id(), 0, false);
           candidates.add(KnownImport.of(report.toRecord(), report.id(), 0));

@@ -114,12 +114,7 @@ final class KeptParts {
   }
 
   private static boolean hasChanged(TableRow row, TableRow old) {
-    if (row.place() == null) {
-      return row.isMark() && row.timeMillis() != old.timeMillis();
-    }
-    return old.place() == null
-        || row.order().compareTo(old.order()) != 0
-        || row.otherCells() != old.otherCells();
+    return row.place() != null && !row.place().isStoredAs(old.place());
   }
 
   private IntStream kept() {

@@ -43,11 +43,13 @@ final class NamesBeforeProtection {
               earlier.versions().all().stream().filter(one -> one.about().op() == Op.LOG).toList();
           // Only a plain import has hashes of single rows.
           boolean wasPlain = logs.stream().anyMatch(one -> !one.about().someRows().isEmpty());
-          boolean isKept = logs.isEmpty() || earlier.wasKeptWhole(logs.getLast());
-          if (hub != null && (wasPlain || !isKept)) {
+
+          if (hub != null && !logs.isEmpty()) {
             hub.visitHistory(
                 Keys.all(logs.getLast().kind()), report -> take.accept(report.toRecord()));
-          } else if (!isKept && (wasPlain || logs.getLast().end() > 0)) {
+          } else if (!logs.isEmpty()
+              && !earlier.hasWhole(logs.getLast())
+              && (wasPlain || logs.getLast().end() > 0)) {
             throw new ImportRefusedException(
                 "The unit no longer keeps the last version of this list, whose entries may have been named before the kind was protected, or by release 0.4.0. So an entry that was superseded could come back.",
                 "Give --hub, so that it reads the entries' names there.");

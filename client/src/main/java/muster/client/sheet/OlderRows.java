@@ -105,10 +105,9 @@ final class OlderRows {
         };
     own.visitAll(offer);
     if (last != null && hub != null) {
-      hub.visitDated(
+      hub.visitSince(
           request.kind,
           Math.min(rows.description().firstMillis(), with.earlier().oldestMillis()),
-          Long.MAX_VALUE,
           report -> {
             if (report.status() == Report.Status.COUNTED) {
               offer.visit(

@@ -68,7 +68,7 @@ record RepeatCheck(
       return false;
     }
     Set<RecordId> candidates = new HashSet<>();
-    hub.visitVersions(version.kind(), version.sheet(), one -> candidates.add(one.id()));
+    hub.visitVersions(Keys.one(version.kind(), version.sheet()), one -> candidates.add(one.id()));
     boolean[] found = {false};
     hub.visitHistory(
         Keys.one(version.kind(), version.sheet()),

@@ -2,9 +2,10 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import muster.proof.merge.Spelling;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a named row that is probably an earlier import's, with its key mended or its name spelt
@@ -21,14 +22,6 @@ final class RespeltNames {
 
   private final CheckedRows rows;
   private final List<KnownImport> rivals;
-
-  /**
-   * Among the fingerprints with one value: a row that only the file has, and one that only a rival
-   * has.
-   */
-  private @Nullable TableRow added;
-
-  private @Nullable TableRow gone;
 
   /** The rivals are standing imports whose rows were named by a column. */
   RespeltNames(CheckedRows rows, List<KnownImport> rivals) {
@@ -54,45 +47,36 @@ final class RespeltNames {
     }
   }
 
+  /**
+   * Looks among the fingerprints of each value for one that only the file has, and one that it
+   * lacks.
+   */
   private void compare(SortedRows fingerprints) {
-    TableRow last = null;
-    boolean inBoth = false;
-    for (TableRow fingerprint : fingerprints) {
-      if (last != null && ORDER.compare(last, fingerprint) == 0) {
-        inBoth |= (last.tag() == NEW_ROW) != (fingerprint.tag() == NEW_ROW);
-      } else {
-        if (last != null && !inBoth) {
-          take(last);
-        }
-        inBoth = false;
+    RowCursor unread = new RowCursor(fingerprints);
+    TableRow added = null;
+    TableRow gone = null;
+    for (TableRow next = unread.peek(); next != null; next = unread.peek()) {
+      TableRow first = next;
+      Set<Boolean> inFile = new HashSet<>();
+      unread.takeWhile(
+          row -> ORDER.compare(row, first) == 0, row -> inFile.add(row.tag() == NEW_ROW));
+      added = inFile.contains(false) ? added : first;
+      gone = inFile.contains(true) ? gone : first;
+      if (added != null && gone != null && added.value().equals(gone.value())) {
+        KnownImport rival = rivals.get(gone.tag());
+        throw new ImportRefusedException(
+            "%s: %s, \"%s\" named \"%s\", may be \"%s\" named \"%s\" of import %s, which has the same value. Both would count."
+                .formatted(
+                    rows.path(),
+                    rows.at(added),
+                    added.key(),
+                    added.name(),
+                    gone.key(),
+                    gone.name(),
+                    rival.text()),
+            "If the file is a newer version, give --replaces %s. If the row is new, give --separate."
+                .formatted(rival.id()));
       }
-      last = fingerprint;
-    }
-    if (last != null && !inBoth) {
-      take(last);
-    }
-  }
-
-  private void take(TableRow unmatched) {
-    if (unmatched.tag() == NEW_ROW) {
-      added = unmatched;
-    } else {
-      gone = unmatched;
-    }
-    if (added != null && gone != null && added.value().equals(gone.value())) {
-      KnownImport rival = rivals.get(gone.tag());
-      throw new ImportRefusedException(
-          "%s: %s, \"%s\" named \"%s\", may be \"%s\" named \"%s\" of import %s, which has the same value. Both would count."
-              .formatted(
-                  rows.path(),
-                  rows.at(added),
-                  added.key(),
-                  added.name(),
-                  gone.key(),
-                  gone.name(),
-                  rival.text()),
-          "If the file is a newer version, give --replaces %s. If the row is new, give --separate."
-              .formatted(rival.id()));
     }
   }
 

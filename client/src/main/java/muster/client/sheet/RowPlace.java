@@ -56,6 +56,10 @@ record RowPlace(BigDecimal order, int others, int othersWithKey) {
         .getBytes(UTF_8);
   }
 
+  boolean isStoredAs(@Nullable RowPlace other) {
+    return other != null && order.compareTo(other.order) == 0 && others == other.others;
+  }
+
   RowPlace withHashes(IntUnaryOperator change) {
     return new RowPlace(order, change.applyAsInt(others), change.applyAsInt(othersWithKey));
   }

@@ -16,18 +16,18 @@ public interface SavedRecords {
   /** Gives every record of some keys, counted or not. */
   void visitHistory(Keys keys, Consumer<Report> visitor) throws IOException;
 
-  /** The same of a whole kind, but only those dated from the first time to before the second. */
-  default void visitDated(String kind, long fromMillis, long toMillis, Consumer<Report> visitor)
+  /** The same of a whole kind, but only those dated at that time or later. */
+  default void visitSince(String kind, long fromMillis, Consumer<Report> visitor)
       throws IOException {
     visitHistory(
         Keys.all(kind),
         report -> {
-          if (report.timeMillis() >= fromMillis && report.timeMillis() < toMillis) {
+          if (report.timeMillis() >= fromMillis) {
             visitor.accept(report);
           }
         });
   }
 
-  /** Gives the sheet records that compete to say which version of a sheet counts. */
-  void visitVersions(String kind, String sheet, Consumer<Report> visitor) throws IOException;
+  /** Gives the sheet records that compete to say which version counts, of each of those sheets. */
+  void visitVersions(Keys sheets, Consumer<Report> visitor) throws IOException;
 }

@@ -62,11 +62,6 @@ record TableRow(
         record.details().row() == null ? null : RowPlace.decode(record.blob()));
   }
 
-  /** A row of 0 that only says when the rows of its key last changed. */
-  static TableRow markOf(String key) {
-    return new TableRow(key, "0", 0, "", Integer.MAX_VALUE, 0, 0);
-  }
-
   static TableRow read(Decoder in) {
     int limit = 2 * FieldRecord.MAX_BYTES;
     return new TableRow(
@@ -138,11 +133,6 @@ record TableRow(
 
   boolean addsTheSameAs(TableRow other) {
     return key.equals(other.key) && value.equals(other.value);
-  }
-
-  /** Every other added row of a file has a name. */
-  boolean isMark() {
-    return name.isEmpty() && value.equals("0");
   }
 
   long writer() {

@@ -93,12 +93,8 @@ final class UndatedAdds {
             Objects.requireNonNullElse(one.about().absent(), Absences.NONE).dropped().stream())
         .distinct()
         .forEach(row -> absent.add(row, Source.DROPPED));
-    SortedRows marks =
-        with.sorts().by(Comparator.comparing(TableRow::key).thenComparingInt(TableRow::tag));
-    for (TableRow old : with.earlier()) {
-      if (old.isMark() && old.has(EarlierRows.IN_LAST)) {
-        marks.add(old);
-      } else if (!old.isMark() && old.has(EarlierRows.IN_ENDED)) {
+    for (TableRow old : ended.isEmpty() ? List.<TableRow>of() : with.earlier()) {
+      if (old.has(EarlierRows.IN_ENDED)) {
         absent.add(old, Source.JUST_UNDONE);
       }
     }
@@ -107,39 +103,15 @@ final class UndatedAdds {
         absent.add(Absences.Row.any(one.about().firstMillis()), Source.UNDONE);
       }
     }
-    Consumer<TableRow> marking =
-        row -> {
-          if (row.has(AbsentRows.BACKDATED)) {
-            marks.add(TableRow.markOf(row.key()));
-          }
-          action.accept(row);
-        };
     if (with.rows().description().byName()) {
       SortedRows file = with.sorts().by(TableRow.BY_FACT);
       with.rows().forEach(row -> file.add(row.tagged(0)));
-      new NamedRows(with, absent, marking).compare(file);
+      new NamedRows(with, absent, action).compare(file);
     } else {
-      new LedgerRows(with, absent, seed).forEach(keepsPlaces, marking);
+      new LedgerRows(with, absent, seed).forEach(keepsPlaces, action);
     }
-    giveMarks(with.rows(), marks, action);
-    return absent.left(List.copyOf(dealtWith), holdersRead);
-  }
 
-  /**
-   * A changed row takes an old time, so a sheet of running figures would never look fresh. A row of
-   * 0 says when its key last changed.
-   */
-  private static void giveMarks(CheckedRows file, SortedRows marks, Consumer<TableRow> action) {
-    RowCursor unread = new RowCursor(marks);
-    if (unread.peek() != null) {
-      file.forEachKey(key -> {
-        unread.takeWhile(mark -> mark.key().compareTo(key) < 0, _ -> {});
-        TableRow newest = unread.takeIf(mark -> mark.key().equals(key));
-        if (newest != null) {
-          action.accept(TableRow.markOf(key).dated(newest.timeMillis()));
-        }
-      });
-    }
+    return absent.left(List.copyOf(dealtWith), holdersRead);
   }
 
   private void offer(KnownImport one, boolean isPast) {

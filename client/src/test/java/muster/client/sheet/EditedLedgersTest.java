@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -174,20 +171,6 @@ class EditedLedgersTest extends OnAnImportSite {
     }
     load(u0, "s,70,W2~s,30,W3~t,25,W4~w,100,W5~w,500,W1", "");
     assertThat(site.doubts()).containsExactly("w");
-  }
-
-  @Test
-  void aRunningFigureIsAsFreshAsTheFileThatChangedIt() throws IOException {
-    load(u0, "w,100", "");
-    TableFile changed = site.sheet("w,120");
-    u0.agree(changed, LEDGER);
-    Imported grown = load(u0, "w,120~r,1", "");
-    assertThat(grown.to() - grown.from()).isEqualTo(2);
-    List<Long> times = new ArrayList<>();
-    site.visitHistory(
-        Keys.one(ImportSite.KIND, "w"),
-        row -> times.add(row.status() == Report.Status.COUNTED ? row.timeMillis() : 0));
-    assertThat(Collections.max(times)).isEqualTo(changed.savedMillis());
   }
 
   @Test

@@ -70,10 +70,10 @@ class ImportMishapsTest extends OnAnImportSite {
       u0.log.clear();
       Outbox.open(u0.disk, u0.id, Long.MAX_VALUE).close();
       KeptRecords.visit(u0.disk, 0, Long.MAX_VALUE, (record, _) -> u0.log.add(record));
-      assertThat(u0.log.size()).isIn(3, 8);
+      assertThat(u0.log.size()).isIn(3, 6);
 
       assertThat(u0.load(second, "add --replaces " + first).id()).isNotEqualTo(first);
-      assertThat(u0.log).hasSize(8);
+      assertThat(u0.log).hasSize(6);
       if (death == null) {
         break;
       }

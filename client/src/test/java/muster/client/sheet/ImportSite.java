@@ -191,7 +191,14 @@ final class ImportSite implements SavedRecords {
     return text.toString();
   }
 
-  /** The same, when no key is in doubt. */
+  Map<String, Long> sums() {
+    return answer(new Query.Values(Keys.all(KIND), Page.first(Page.MAX_LIMIT))).stream()
+        .collect(
+            Collectors.toMap(
+                sum -> sum.series().key(), sum -> ((Result.Sum) sum).total().longValue()));
+  }
+
+  /** The {@link #values}, when no key is in doubt. */
   String sureValues() {
     assertThat(doubts()).isEmpty();
     return values();
@@ -230,8 +237,8 @@ final class ImportSite implements SavedRecords {
   }
 
   @Override
-  public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
-    answer(new Query.Sheets(Keys.one(kind, sheet), Page.FIRST.withBlobs()))
+  public void visitVersions(Keys sheets, Consumer<Report> visitor) {
+    answer(new Query.Sheets(sheets, Page.FIRST.withBlobs()))
         .forEach(row -> visitor.accept((Report) row));
   }
 

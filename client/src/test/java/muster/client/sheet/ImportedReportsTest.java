@@ -448,20 +448,25 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load(savedAt(morning, 1000), "set");
     TableFile noon = savedAt(site.sheet("R1,closed"), 2000);
     for (int round = 0; round < 2; round++) {
-      assertThat(u0.load(savedAt(morning, 2000), "set").changed()).isFalse();
+      assertThat(u0.load(savedAt(morning, 2000), "set").changed()).isEqualTo(round == 0);
       u0.load(noon, "set");
       assertThat(site.sureValues()).isEqualTo("R1=closed");
     }
   }
 
-  @Test
-  void aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --separate", "set --sheet s"})
+  void anUnchangedRowKeepsItsTimeUnlessTheUserSaysThatItIsTrueNow(String options)
+      throws IOException {
     TableFile file = site.sheet("R1,closed");
-    u0.load(file, "set");
+    u0.load(file, options);
     TableFile later = site.resaved(file);
-    assertThat(u0.load(later, "set").changed()).isFalse();
-    assertThat(u0.load(later, "set --separate").changed()).isTrue();
-    assertThat(u0.load(later, "set --separate").changed()).isFalse();
+    u0.load(later, options);
+    assertThat(u0.load(later, options).changed()).isFalse();
+    assertThat(u0.log.get(2).timeMillis()).isEqualTo(file.savedMillis());
+    TableFile latest = site.resaved(file);
+    u0.load(latest, options + " --older keep");
+    assertThat(u0.log.get(4).timeMillis()).isEqualTo(latest.savedMillis());
   }
 
   @Test
