@@ -99,7 +99,9 @@ async function followTheManual(t, release) {
   const run = (command, records) => site.run(release, command, { exits: [0, 1, 2, 3, 4], records });
   const note = (step, { status, stdout, text }, namesIn = fieldsIn) => steps.push({ step, status, names: namesIn(stdout ?? text) });
   note('append', run(`append ${unit(7)} --json`, [road('closed'), { kind: 'supply', key: 'depot-3/water', op: 'add', value: 500 }]));
-  for (const command of COMMANDS) note(command, run(`${command} --json`));
+  // The changelog's upgrade step: an override of a contested road must name it.
+  const despite = (command) => (release === NEW && command.includes('--override') ? ' --despite=road:R12:state=open' : '');
+  for (const command of COMMANDS) note(command, run(`${command}${despite(command)} --json`));
   note('csv', run(`query ${H} --kind=supply --format=csv`), (table) => table.split('\r\n')[0].split(','));
   note('geojson', run(`query ${H} --kind=shelter --format=geojson`), (map) => fieldsIn(JSON.stringify(JSON.parse(map))));
   for (const path of HUB_PATHS) note(path, await call(site, H, `v1/${path}`));
