@@ -9,7 +9,7 @@ export const WITH_PENDING = 13;
 const MIB = 2 ** 20;
 const MAX_DENIED_BYTES = 8192;
 const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void', 'denied'];
-export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts', 'select'];
+export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts', 'select', null, 'named'];
 
 function selectionOf(r) {
   const field = () => r.text(256);
@@ -24,14 +24,15 @@ export const seriesOf = (r) => ({ kind: r.text(128), key: r.text(1024), op: OPS[
 export const placeOf = (r) => ({ series: r.optional(seriesOf), id: r.optional(recordId) });
 
 function queryOf(r) {
-  const version = r.version(2);
+  const version = r.version(3);
   const first = r.u8();
   const pending = first === WITH_PENDING;
   const type = QUERY_TYPES[pending ? r.u8() : first];
-  demand(type, 'unknown type of query');
+  demand(type && (type !== 'named' || version > 2), 'unknown type of query');
   const about = type === 'unit' ? { unit: r.unit(), from: r.varint() } : { keys: { kind: r.text(128), key: r.text(1024), exact: r.bool() } };
   if (type === 'newest') Object.assign(about, { until: r.i64(), anyChange: r.bool() });
   if (type === 'requested') Object.assign(about, { unit: r.unit(), requestId: r.text(256) });
+  if (type === 'named') about.name = r.text(1024);
   if (type === 'select') Object.assign(about, selectionOf(r));
   const [limit, flags] = [r.upTo(10_000), r.u8()];
   demand(limit > 0 && flags <= 3, 'a page has no rows, or unknown flags');

@@ -8,12 +8,14 @@ import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { isByAnotherFact, seriesName, unended } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
 import { notPlainlyNew, presumedCounted, secondLoads } from './unseen.mjs';
+import { changedSinceCount, disputedMove, citesAnother, labelsOf, unsureName } from './waybills.mjs';
 
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
 
 const NO_SUM = { isCovered: () => false, takesIn: () => false, names: [], added: [], rivals: [], parts: [] };
 const MAX_RIVAL_COUNTS = 8;
+const MAX_REPORTS_COMPARED = 128;
 const FULL_SAMPLE = 256;
 
 const isAdd = ({ op }) => op === 'add';
@@ -84,10 +86,12 @@ function speltOtherwise(at) {
   return shown.filter((one) => spellings.get(nameOf(one))?.some(({ name }) => name !== one.name) || isIncluded(one.name || one.requestId));
 }
 
-function disagree(some, others) {
+function disagree(some, others, version) {
   if (some.length === 0 || others.length === 0) return some.length !== others.length;
   const last = [some.at(-1), others.at(-1)];
-  if (last.every(isAdd)) return total(some.filter(isAdd)) !== total(others.filter(isAdd));
+  const marks = (rows) => rows.filter((row) => version > 2 && isAdd(row) && row.amount !== 0n).map((row) => [row.name ?? '', ...labelsOf(row)]);
+  const names = (rows) => marks(rows).filter((texts) => texts.some(Boolean)).map((texts) => JSON.stringify(texts)).sort().join();
+  if (last.every(isAdd)) return total(some.filter(isAdd)) !== total(others.filter(isAdd)) || names(some) !== names(others);
   return last.some(isAdd) || !sameContent(...last) || some.length !== others.length;
 }
 
@@ -96,7 +100,7 @@ function rivalVersions({ records, series, sum }) {
     const { current, rivals } = records.sheets.of(series.kind, name);
     const rowsOf = ({ sheet }) => rows.filter(({ row }) => sheet.parts.includes(row.part));
     return rivals
-      .filter((rival) => disagree(rowsOf(rival), rowsOf(current)) && ![rival, current].every(sum.isCovered))
+      .filter((rival) => disagree(rowsOf(rival), rowsOf(current), records.version) && ![rival, current].every(sum.isCovered))
       .map((rival) => rowsOf(rival)[0] ?? rowsOf(current)[0])
       .filter(({ superseded }) => series.op === 'add' || !superseded);
   });
@@ -251,10 +255,16 @@ const deniedTake = ({ series, sum }) =>
 function buriedReport({ records, series, set }) {
   const isResolved = (report) =>
     report.supersessions.some(({ by, author }) => by.op === 'set' && looksLike(by, report) && !(by.device && by.id.unit === author));
-  return records
-    .reportsByDevice(series)
-    .flatMap((reports) => unended(reports.slice(reports.findLastIndex(isResolved) + 1).filter(({ superseded }) => !superseded)))
-    .filter((report) => !set.candidates.includes(report) && (set.candidates.length === 0 || set.candidates.some((other) => !agree(other, report))));
+  const isHidden = (report) => !set.candidates.includes(report) && (set.candidates.length === 0 || set.candidates.some((other) => !agree(other, report)));
+  return records.reportsByDevice(series).flatMap((reports) => {
+    const open = reports.slice(reports.findLastIndex(isResolved) + 1).filter(({ superseded }) => !superseded);
+    if (records.version < 3) return unended(open).filter(isHidden);
+    const [edits, others] = [open.filter(({ device }) => device.edit), open.filter(({ device }) => !device.edit)];
+    const compared = new Set([...edits.slice(-MAX_REPORTS_COMPARED), ...others.slice(-MAX_REPORTS_COMPARED)]);
+    const standsOut = (report) => others.every((other) => other.device.clock <= report.device.clock);
+    const uncompared = [edits.at(-1 - MAX_REPORTS_COMPARED), others.slice(0, -MAX_REPORTS_COMPARED).findLast(standsOut)].filter(Boolean);
+    return [...unended(open.filter((report) => compared.has(report)), Infinity).filter(isHidden), ...uncompared];
+  });
 }
 
 function revived(at) {
@@ -293,12 +303,13 @@ function partlyDenied({ records, series, sum }) {
 }
 
 const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
+const fromVersion3 = (find) => (at) => (at.records.version > 2 ? find(at) : []);
 
 /** By the number of each. */
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(disputedDeliveries))],
+  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(disputedDeliveries), fromVersion3(citesAnother))],
   ['rival_versions', rivalVersions],
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],
@@ -313,9 +324,11 @@ export const CAUSES = [
   ['still_counted', either(addStillCounted, reportStillCounted, sheetStillCounted)],
   ['excluded_row', excludedRow],
   ['denied_take', fromVersion2(deniedTake)],
-  ['presumed_counted', fromVersion2(presumedCounted)],
+  ['presumed_counted', either(fromVersion2(presumedCounted), fromVersion3(changedSinceCount))],
   ['revived', fromVersion2(either(revived, revivedAmount))],
   ['partly_denied', fromVersion2(partlyDenied)],
+  ['unsure_name', fromVersion3(unsureName)],
+  ['disputed_move', fromVersion3(disputedMove)],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 

@@ -12,9 +12,9 @@ export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
 const MAX_REPORTS_SEARCHED = 16;
 
 /** Takes the reports of one device on one branch, in their order. */
-export function unended(reports) {
+export function unended(reports, searched = MAX_REPORTS_SEARCHED) {
   const ends = ({ device: later }, { device }) => later.clock > device.clock && later.clock > (device.edit ?? device).clock;
-  return reports.slice(-MAX_REPORTS_SEARCHED).filter((report, i, open) => !open.some((later, k) => k > i && ends(later, report)));
+  return reports.slice(-searched).filter((report, i, open) => !open.some((later, k) => k > i && ends(later, report)));
 }
 
 export const isByAnotherFact = (record, by) => by.series !== record.series || by.name !== record.name;
@@ -234,6 +234,11 @@ export class Records {
     }
     series.standing = series.records.filter(({ stands }) => stands);
     series.counted = series.records.filter(({ status }) => status === 'counted');
+  }
+
+  /** The record of the frontier with that id, as text. */
+  find(text) {
+    return this.#byId.get(text);
   }
 
   /** The records of any status that list this one's id as superseded. */

@@ -1,7 +1,7 @@
 // The rows of each query at the top of docs/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
-import { fold } from './fold.mjs';
+import { fold, foldName } from './fold.mjs';
 import { agree, byId, groupBy, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
 
@@ -51,6 +51,9 @@ function requestedRows(_, series, { unit, requestId }) {
   return series.standing.filter((record) => record.id.unit === unit && matches(record)).map(listed);
 }
 
+const namedRows = (_, series, query) =>
+  series.standing.filter(({ op, name, requestId }) => op === 'add' && [name, requestId].some((text) => text && foldName(text) === foldName(query.name))).map(listed);
+
 const foldsOf = ({ kind, key }) => JSON.stringify([fold(kind), fold(key)]);
 
 function doubtRows(records, { keys }) {
@@ -69,6 +72,7 @@ const OF_A_SERIES = {
   overruled: (records, series) => (series.op === 'sheet' ? [] : [...overruledRows(records, series), ...deniedRows(series)]),
   sheets: sheetRows,
   requested: requestedRows,
+  named: namedRows,
   counts: (records, series) => openCounts(records, series).map(listed),
   newest: (records, series, { until, anyChange }) => [series.op === 'add' && newestReport(records, series, until, anyChange)].filter(Boolean).map(listed),
 };

@@ -48,7 +48,7 @@ export function sumBy(records, series, winner) {
   const takesIn = (add) => facts.has(factOf(add));
   const added = adds(series.counted).filter((add) => !takesIn(add));
   const isLate = (add) => add.time <= winner.time && !records.isWithin(add, winner.count.checked);
-  return { winner, names, mending, isCovered, coversARetryOf, coversItOrACopy, isLate, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
+  return { winner, names, mending, isCovered, coversARetryOf, coversItOrACopy, isLate, wasThere, wasThereOrACopy, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
 /** The winner and its rivals, and whether the last round still found a count. */

@@ -71,6 +71,9 @@ function history(seed) {
     () => `add ${key()} ${any([0, 5, 7])} ${id()} name=WB${below(3)} time=77 ${maybe(2, () => `supersedes=${labels()}`)}`,
     () => `add ${key()} ${any([0, 5, 5, 7])} name=${any(['NA', 'NA', 'f', 'f/2'])} ${supersedes()} ` +
       `id=phone/p${below(3)}/${any(['f', 'f', 'g', `e/edit-1-of-${hex(sha256('f')).slice(0, 16)}`])}${any(['', '/rabcdef'])}/${any([1, 1, 2])}`,
+    () => `add ${any([KEYS[0], KEYS[2]])} ${any([0, 5, 5, 7])} name=${any(['WB1', 'WB1', '123', '000/7'])} supersedes=${labels()}`,
+    () => `add ${KEYS[0]} ${any([5, -5])} ${row()} ${name()} blob=${hex(Buffer.from(`x\n#${any(['wb1', '01', ''])}\n#${any(['WB2', 'T'])}`))}`,
+    () => `add ${KEYS[0]} -5 role=take id=take:${hex(sha256(any(['WB1', 'T'])))}:${hex(sha256(`k:${KEYS[0]}`)).slice(0, 16)}`,
   ];
   const favoured = Array.from({ length: 2 + below(6) }, () => any(records));
   const lines = [];
@@ -86,6 +89,9 @@ function history(seed) {
       play(`fork L${i} r0`);
       play(`large${i}: L${i} set ${KEYS[0]} "${any(['a', 'b']).repeat(900_000)}"`);
     }
+  }
+  for (let i = 0; seed % 100 === 7 && i < 300; i++) {
+    play(`p${i}: A set ${KEYS[0]} ${value()} device=1,${below(9) ? i : below(400)}${maybe(2, () => `,${below(400)}`)}`);
   }
   const cutOff = below(3) === 0 && label();
   if (cutOff) revokeIn(story, cutOff, below(3) === 0, below(2) === 0 && story.logs.get(log()).unit, play);
@@ -114,6 +120,7 @@ function queriesOn({ story, below, selections }, records) {
     ...[...KEYS.slice(0, 2), KEYS[4]].flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
     ...[0, 1].map((anyChange) => ['newest', keys(KEYS[0], true), i64(50 + below(300)), [anyChange]]),
     ...['1', `${TAKE}:`].map((id) => ['requested', keys('', false), i64(unit), bytes(id)]),
+    ...(records.version > 2 ? ['wb1', '01'] : []).map((name) => ['named', keys('', false), bytes(name)]),
     ['unit', i64(unit), [below(3)]],
     ...Array.from({ length: selections }, (_, i) => ['select', keys(i > 0 ? '' : KEYS[0], i === 0), randomSelection((choices) => choices[below(choices.length)])]),
   ];
@@ -140,7 +147,7 @@ test('both merges give the same bytes', () => {
   execFileSync(here('../../muster'), ['--version'], HANG_GUARD);
   const cases = Array.from({ length: 1.5 * SEEDS }, (_, seed) => {
     const made = history(seed);
-    return [made.story.merged(1), made.story.merged(2)].map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
+    return [1 + (Math.floor(seed / 12) % 2), 3].map((version) => made.story.merged(version)).map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
   }).flat();
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
   const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/proof/merge/JavaMerge.java')];
@@ -163,7 +170,7 @@ test('both merges give the same bytes', () => {
 test('the end of every sort of page is found', () => {
   for (let seed = 2; seed < 1.5 * SEEDS; seed += 5) {
     const made = history(seed);
-    const records = made.story.merged(1 + (seed % 2));
+    const records = made.story.merged(1 + (seed % 3));
     for (const query of queriesOn(made, records)) {
       const asked = parseQuery(query);
       const whole = asked.type === 'doubts' || (!asked.after && !pageOf(records, asked).next);

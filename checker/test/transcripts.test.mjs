@@ -18,6 +18,7 @@ function found(records, what, subject) {
     log: () => labels(rows('values')),
     status: () => records.all.filter(({ label }) => label === subject).map(({ status }) => status),
     doubts: () => rows('doubts').map(({ cause, record, series }) => `${CAUSES[cause][0]}:${record?.label ?? series.key}`),
+    named: () => labels(rowsOf(records, { type: 'named', keys: { kind: 'k', key: '', exact: false }, name: subject })),
     counts: () => labels(rows('counts')),
     newest: () => labels(rows('newest', { until: 2n ** 63n - 1n, anyChange: false })),
   }[what]();
@@ -28,7 +29,7 @@ for (const file of readdirSync(FOLDER).filter((name) => name.endsWith('.txt'))) 
   for (const [title, ...lines] of text.split(/^case /m).slice(1).map((each) => each.split('\n'))) {
     test(`${file}: ${title}`, () => {
       const story = new Story();
-      let version = 2;
+      let version = 3;
       for (const words of lines.filter((line) => line.trim()).map((line) => line.trim().split(/ +/))) {
         if (words[0] === 'version') version = Number(words[1]);
         if (words[0] === 'version' || story.play(words)) continue;

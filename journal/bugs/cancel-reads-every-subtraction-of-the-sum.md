@@ -21,3 +21,5 @@ the unit's log has forked, or a doubt lists a take of the ref that it has not fo
 
 **Cost.** One read of each sum's doubts. To cancel a take of a unit that has forked still reads the history.
 One rare case [needs a second cancellation](respelt-take-after-restore-cannot-be-cancelled.md), and is in doubt until then.
+
+**Since level 0.5** a signed query does find takes by name, and has replaced the signs of a restore.

@@ -1,6 +1,6 @@
 # A take raises no doubt beside a cancelled one of another spelling
 
-Status: fixed in part
+Status: fixed
 
 **Found by** the fixing of [takes across releases](small-ref-takes-twice-across-releases.md), which brought back this fault of 0.4.0.
 
@@ -13,5 +13,5 @@ Below level 0.4, two spellings raise no doubt even with no cancellation.
 
 **Tests.** `RefsTest.aTakeIsInDoubtBesideACancelledOneOfAnotherSpelling`, and a transcript in `names.txt`.
 
-**What is left.** Below level 0.4 a take has only a hash of its ref as it was typed, so no rule can pair two spellings. Another id would
-[part it from the takes of older units](small-ref-takes-twice-across-releases.md). `RefsTest.soAreTwoSpellingsBelowLevel04` is expected to fail.
+**Below level 0.4** a take has only a hash of its ref as it was typed, so no rule can pair two spellings. That level served hubs of 0.3, which can no longer link. So nothing is taken there any more:
+`decide --take` says to turn on the level. `RefsTest.belowLevel04WhereNoSpellingsCouldBePairedNothingIsTaken` shows it. Takes that are already stored from that level stay unpaired.

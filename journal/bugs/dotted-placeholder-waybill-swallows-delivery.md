@@ -12,4 +12,7 @@ Status: fixed
 
 **Test.** `SubmissionsTest.deliveriesWithAPlaceholderForAWaybillAllCount`.
 
-**Cost.** `import --name-by` refuses these too. A word that is not on the list, such as `pending`, is still a name.
+**Cost.** `import --name-by` refuses these too.
+
+**A word that is not on the list,** such as `pending` or `aucun`, was still a name, and swallowed the second truck. No list can have them all. [Version 3](../third-query-version.md) turns the test round:
+a name pairs two loads in silence only if it is plainly a serial number. The first cases of `waybills.txt` show it.

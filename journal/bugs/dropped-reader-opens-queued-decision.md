@@ -1,6 +1,6 @@
 # A queued decision escaped late protection
 
-Status: open
+Status: fixed
 
 **Found by** a tester, with the script `dropped-reader-opens-queued-decision`.
 
@@ -24,6 +24,6 @@ and a refusal would stop the whole log. Links and exports both pass this test.
 | It would grow past 1 MiB, and went out plain | Fixed. Encryption repeats the clear fields, and twelve long takes passed the room that was left. A decision now leaves room for its value twice | `aDecisionLeavesRoomForItsEncryption` |
 | The parts of a large proof stay plain, with its queued reports | No leak. Encrypting the parts was built and taken out again, since no test could put an unsent report there. A read waits until its hub has them | `aProofHasNoQueuedReportThatNoHubHasTaken` |
 
-**What is open.** A decision that 0.4.0 sealed misses the later sealing of a kind that was plain, if its unit may not read it. Nothing that the unit can read says which kinds it judges.
-To seal it to every kind would hide it from most of its rightful readers. `aKindThatIsSealedLaterAlsoCoversSuchADecision` is expected to fail.
-A unit that still runs 0.4.0 sends any such decision as it is, and hubs cannot read it either.
+**The last case.** A decision that 0.4.0 sealed missed the later sealing of a kind that was plain, if its unit may not read it. Nothing that the unit can read says which kinds it judges.
+It is now sealed again for each kind that was first sealed after its own key was made. That was once rejected, since it may hide the decision from rightful readers. But the authority can mend that, by making one of them a reader of both kinds,
+and nobody can take back a leak. Its ref, verdict and takes stay in the clear. `aKindThatIsSealedLaterAlsoCoversSuchADecision` was expected to fail. Units of 0.4.0, which sent such a decision as it was, can no longer link.

@@ -23,3 +23,8 @@ A third fix checks a supersession of a record that the outbox keeps, or under a 
 We weighed having the unit judge everything with the hubs' code, with no question at all. But a supersession is judged by its target's key, which may be another unit's secret, and each change of grants would have the unit download its whole log.
 An id does not give that key, so the unit's disk is the same whether the hub lies or not. Only the same word from `b + 1` hubs could settle it. That was not built, since a unit has one link, and may reach only one hub.
 `WrongDenialsTest.andOfACorrectionOfAnotherUnitsRecord` is expected to fail.
+
+**Why one hub can never settle it.** Take a unit that may supersede only `road`, and a record of its own that lists the id X of another unit. In one world X is a road report, and the hub lies that the supersession is denied.
+In the other X is a casualty, and the hub is right. The unit's folder is the same in both but for the bytes of X's root, which it cannot invert, and it hears the same. An honest hub could tell the worlds apart only by showing X,
+since a leaf hash covers the whole record and not its kind apart. But in the second world the unit may not read X. So a unit that believes honest hubs must believe this liar, until it hears `b` more.
+Only the word `denied` at the writer is wrong. Answers, and so decisions, are confirmed by other hubs.

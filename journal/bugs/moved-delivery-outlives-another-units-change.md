@@ -1,6 +1,6 @@
 # A delivery that is moved to another key outlives another unit's change
 
-Status: open
+Status: fixed
 
 **Found by** the design of the rule on [deliveries](../deliveries.md), and a tester's matrix of 156 pairs of changes.
 
@@ -9,7 +9,9 @@ The first depot is right, or in doubt.
 
 **Cause.** A delivery is traced within one sum. At the first depot both writers say 0, and the third has only the phone's add.
 
-**To try.** Trace it across keys. A record on one key would then change the doubts of another that it does not name, which feeds and audits would have to follow.
-An office that moves it to the same depot, as the manual says, must raise no doubt. This has not been tried.
+**Fix.** The gateway already has a moved amount list its earlier version. [Version 3](../third-query-version.md) follows those ids out of the sum, and raises `disputed_move` if another writer has listed one too,
+unless that writer has the same load here. The manual now has an office list the old record when it moves an amount, so its moves are followed as well.
 
-**Test.** `TwoEditorsModelTest.theDoubtFollowsADeliveryToAnotherKey`, which is expected to fail.
+**Tests.** `TwoEditorsModelTest.theDoubtFollowsADeliveryToAnotherKey`, which was expected to fail, and five cases in `waybills.txt`.
+
+**What cannot be known.** An amount that is written under another key with no `supersedes` is the same as a second item of the waybill. A follower of the new key's changes is not woken by the record on the old key, and sees the doubt at its next read.

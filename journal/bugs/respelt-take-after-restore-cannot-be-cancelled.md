@@ -1,6 +1,6 @@
 # A take that a restored unit made under another spelling cannot be cancelled
 
-Status: fixed in part
+Status: fixed
 
 **Found by** an independent test of [the names of takes](small-ref-takes-twice-across-releases.md). It was in no release.
 
@@ -16,5 +16,6 @@ It finds them among the subtractions in the history of each sum, which it reads 
 
 **Cost.** If the two spellings took from different sums, each spelling is cancelled by itself.
 
-**What is left.** A restored unit that has moved up its own log does not fork it. If its second take raises no doubt, as with the same amount, a cancellation by the first spelling sees no sign of it.
-That take then counts, the sum is in doubt as `entered_twice`, and a second cancellation puts it back. `CancellationTest.oneCancellationIsEnoughThere` is expected to fail.
+**The last case.** A restored unit that has moved up its own log does not fork it. If its second take raised no doubt, as with the same amount, a cancellation by the first spelling saw no sign of it, and had to be made twice.
+The signs are now gone. [Version 3](../third-query-version.md) can search a sum by name, which finds every spelling's take in one look-up. Below level 0.5 a cancellation always reads the sum's subtractions, which is slow and right.
+`CancellationTest` runs at both levels, and `andForTheSameAmount` was expected to fail.

@@ -1,6 +1,6 @@
 # A waybill like WB-3/00 counts once for each form
 
-Status: open
+Status: fixed
 
 **Found by** a review of [the fix for zeros beside a supplier](zeros-beside-a-depot-swallow-delivery.md), which caused it.
 
@@ -9,7 +9,9 @@ Status: open
 
 **Cause.** `00` is a placeholder unless another answer is all digits, and has four or more.
 
-**Why it is open.** `WB-3` and `00` look just like the supplier `WH-2` with no waybill, whose two trucks must both count. So the right answer is a doubt.
-That fix's entry weighs three ways to raise one, and none has been built.
+**Fix.** `WB-3` and `00` look just like the supplier `WH-2` with no waybill, whose two trucks must both count. So the right answer is a doubt, and [version 3](../third-query-version.md) has one, `unsure_name`.
+From level 0.5 the gateway keeps such zeros in the name. Below it no hub would raise the doubt, so it names as before. A form that goes to gateways of both sorts is in doubt too.
 
-**Test.** `SubmissionsTest.aWaybillWithLettersAndTheLine00CountsOnce`, which is expected to fail.
+**Tests.** `SubmissionsTest.twoFormsWhoseAnswersMayOrMayNotBeOneWaybillAreInDoubt`, and `waybills.txt`. This also ends the limit that two trucks under `000/100234` count as one in silence.
+
+**Cost.** Two trucks from `Warehouse 2` with the waybill `000` and one amount used to count right. They now count once, in doubt. A reader of 0.4.1 is not told of that doubt.

@@ -62,7 +62,7 @@ public final class MemoryCluster {
   }
 
   public MemoryCluster(Path folder) throws IOException {
-    this(folder, ReleaseLevel.V0_4);
+    this(folder, ReleaseLevel.NEWEST);
   }
 
   /** One hub may lie, and the one at hand says that it reaches no other. */

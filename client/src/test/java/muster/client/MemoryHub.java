@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.tree.HashTree;
@@ -192,7 +194,9 @@ public final class MemoryHub implements HubReads {
     int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
     Page page =
         new Page(limit, question.blobs(), cursor == null ? null : cursor.after)
-            .in(question.version());
+            .in(
+                Collections.min(
+                    List.of(question.version(), QueryVersion.latestAt(at.view.roster()))));
     Query query = queryOf(question.subject(), page, new Names(at.view.roster()));
     // The merge has only today's rules of doubt, so by former ones it finds none.
     boolean former = query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD;
@@ -268,6 +272,7 @@ public final class MemoryHub implements HubReads {
           new Query.Overruled(Keys.one(kind, key), page);
       case Question.DoubtsOn on ->
           new Query.Doubts(Keys.one(on.kind(), on.key()), page, doubtRules);
+      case Question.NamedOn named -> named.query(page);
       case Question.CountsOn(String kind, String key) ->
           new Query.Counts(Keys.one(kind, key), page);
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->

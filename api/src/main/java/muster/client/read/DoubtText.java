@@ -96,7 +96,13 @@ final class DoubtText {
           "%s is a take outside its dispatcher's grant. It is not subtracted, though the goods may have left. %s"
               .formatted(it, settle);
       case PRESUMED_COUNTED ->
-          "%s is not added, because a count took in its name or id, but it may be another delivery. %s"
+          "%s is not added, because a count took in its name or id, but it may be another delivery, or the amount may have changed since. %s"
+              .formatted(it, settle);
+      case UNSURE_NAME ->
+          "%s has a name that is not plainly a serial number, so it cannot be told whether another record is the same load. %s"
+              .formatted(it, settle);
+      case DISPUTED_MOVE ->
+          "%s was moved here from another key, where somebody else has changed or withdrawn it. %s"
               .formatted(it, settle);
       case REVIVED ->
           "%s may only say again what was withdrawn. %s Mend any file that it came from."

@@ -72,6 +72,10 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     REVIVED,
     @JsonProperty("partly_denied")
     PARTLY_DENIED,
+    @JsonProperty("unsure_name")
+    UNSURE_NAME,
+    @JsonProperty("disputed_move")
+    DISPUTED_MOVE,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,

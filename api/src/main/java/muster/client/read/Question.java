@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param blobs whether results carry each blob, and not only its hash
  * @param rendered whether to fill in {@link Reading#results()} beside the canonical answer
  * @param cursor the {@link Reading#cursor()} of the page before
- * @param version the rules by which to answer
+ * @param version the newest rules by which to answer. A hub goes by those that all hubs know.
  */
 public record Question(
     Subject subject,
@@ -70,6 +70,14 @@ public record Question(
    */
   public record RequestedOn(String kind, @Nullable String key, String unit, String requestId)
       implements Subject {}
+
+  /** The adds on one key, or with none on any of its kind, whose name or id looks like a text. */
+  public record NamedOn(String kind, @Nullable String key, String name) implements Subject {
+    /** What a hub signs for it. */
+    public Query.Named query(Page page) {
+      return new Query.Named(key == null ? Keys.all(kind) : Keys.one(kind, key), name, page);
+    }
+  }
 
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
@@ -225,6 +233,11 @@ public record Question(
         parameters.put("key", key);
         parameters.put("request_unit", unit);
         parameters.put("request_id", requestId);
+      }
+      case NamedOn(String kind, String key, String name) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("named", name);
       }
       case OneCandidate(String kind, String key, RecordId id) -> {
         parameters.put("kind", kind);

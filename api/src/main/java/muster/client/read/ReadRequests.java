@@ -23,6 +23,7 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofPatch;
 import muster.proof.log.Frontier;
+import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * need send only the changes. Thread-safe.
  */
 final class ReadRequests {
+  private static final String VERSION = "query_version";
+
   private static final Duration LAG_WAIT = Duration.ofSeconds(5);
 
   private volatile @Nullable HeldProof lastProof;
@@ -45,9 +48,18 @@ final class ReadRequests {
   Reading query(HubConnection hub, Question question, ReadOptions options) throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
-    parameters.put("query_version", question.version().number());
+    parameters.put(VERSION, question.version().number());
     parameters.put("abridged", true);
-    return read(hub, "/v1/query", parameters, options);
+    try {
+      return read(hub, "/v1/query", parameters, options);
+    } catch (ApiException refusal) {
+      // A hub of 0.4.1 refuses a later version than its own, and signs which it went by.
+      if (!String.valueOf(refusal.getMessage()).contains(VERSION + " must be")) {
+        throw refusal;
+      }
+      parameters.put(VERSION, QueryVersion.V2.number());
+      return read(hub, "/v1/query", parameters, options);
+    }
   }
 
   static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)

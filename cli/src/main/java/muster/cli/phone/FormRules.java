@@ -36,6 +36,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.SerialNumbers;
+import muster.proof.merge.Spelling;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
@@ -186,8 +189,11 @@ final class FormRules {
   }
 
   /** It changes with anything that could make the same answers give other facts. */
-  String hash() {
-    return hash;
+  String hash(ReleaseLevel level) {
+    boolean readsZeros =
+        level.includes(ReleaseLevel.V0_5)
+            && rules.stream().anyMatch(rule -> QUESTION.matcher(rule.name).results().count() > 1);
+    return readsZeros ? Hash.of(hash.getBytes(UTF_8)).hex().substring(0, hash.length()) : hash;
   }
 
   /** When the form was finished, by the phone's clock, if it says. */
@@ -196,7 +202,7 @@ final class FormRules {
     return finished == null ? null : finished.millis;
   }
 
-  List<Fact> facts(Element data) {
+  List<Fact> facts(Element data, ReleaseLevel level) {
     FormNode filled = new FormNode(form, data);
     List<Fact> facts = new ArrayList<>();
     long chars = 0;
@@ -221,7 +227,7 @@ final class FormRules {
                   rule.kind,
                   label(rule.key, turn),
                   rule.op,
-                  name(rule, turn),
+                  name(rule, turn, level),
                   time(rule.time, turn, zoneOf(filled, rule.op)),
                   json == null && rule.op == Op.LOG ? "null" : json,
                   files,
@@ -357,17 +363,30 @@ final class FormRules {
             questions.replaceAll(found -> Matcher.quoteReplacement(typed(found.group(1), turn))));
   }
 
-  private String name(Rule rule, FormNode turn) {
+  /** Empty if it has no waybill. */
+  private String name(Rule rule, FormNode turn, ReleaseLevel level) {
     List<String> parts =
         QUESTION
             .matcher(rule.name)
             .results()
             .map(found -> labelPart(found.group(1), turn))
             .toList();
-    boolean blank =
+    List<String> missing =
         IntStream.range(0, parts.size())
-            .anyMatch(i -> parts.get(i).isEmpty() || Table.isPlaceholder(parts, i));
-    return blank ? "" : label(rule.name, turn);
+            .filter(i -> parts.get(i).isEmpty() || Table.isPlaceholder(parts, i))
+            .mapToObj(parts::get)
+            .toList();
+    if (missing.isEmpty()) {
+      return label(rule.name, turn);
+    }
+    // WB-3 and 00 may be a waybill and its line, or a supplier and none. From this level, hubs put
+    // two forms with such a name in doubt.
+    boolean mayBeOne =
+        level.includes(ReleaseLevel.V0_5)
+            && missing.stream().allMatch(part -> part.matches("0+"))
+            && parts.stream().anyMatch(part -> Spelling.fold(part).matches(".*[1-9].*"))
+            && !SerialNumbers.isPlain(label(rule.name, turn));
+    return mayBeOne ? label(rule.name, turn) : "";
   }
 
   private String label(String template, FormNode turn) {

@@ -176,10 +176,10 @@ final class Submissions {
         phone,
         id,
         Xml.text(Xml.at(data, "meta/deprecatedID")),
-        rules.hash(),
+        rules.hash(log.roster().release()),
         rules.finishedMillis(data),
         clock.millis(),
-        FormRules.withSpareFilesLogged(rules.facts(data), log.roster()));
+        FormRules.withSpareFilesLogged(rules.facts(data, log.roster().release()), log.roster()));
   }
 
   private void requireSealed(FormRules rules) throws IOException {

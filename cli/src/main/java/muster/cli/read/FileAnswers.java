@@ -145,6 +145,7 @@ final class FileAnswers {
           describe(asked, names) + ", if pending records counted";
       case Query.Doubts doubts -> describe(doubts.keys()) + ", doubts";
       case Query.Newest newest -> describe(newest.keys()) + ", newest report";
+      case Query.Named named -> describe(named.keys()) + ", amounts named " + named.name();
       case Query.Counts counts -> describe(counts.keys()) + ", counts";
       case Query.Sheets sheets -> describe(sheets.keys()) + ", sheets";
       case Query.Requested one -> describe(one.keys()) + ", a request of " + names.unit(one.unit());

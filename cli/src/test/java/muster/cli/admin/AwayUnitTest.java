@@ -383,9 +383,6 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/dropped-reader-opens-queued-decision.md",
-      withExceptions = AssertionError.class)
   void aKindThatIsSealedLaterAlsoCoversSuchADecision() throws IOException {
     site.sign("kind", "bed", "--seal=u1").exitedWith(0);
     site.submit("h0").exitedWith(0);

@@ -17,6 +17,7 @@ import muster.api.ApiJson;
 import muster.cli.CommandFailure;
 import muster.cli.phone.SubmissionNote.Original;
 import muster.proof.log.Op;
+import muster.proof.roster.ReleaseLevel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -151,15 +152,19 @@ class FormRulesTest {
     var filled = Xml.parse(FILLED.replace("<s ", "<s version=\"2\" ").getBytes(UTF_8));
     write(folder, strict, WHOLE);
     FormRules rules = FormFolder.read(folder).find("survey", null).rules();
-    assertThatThrownBy(() -> rules.facts(filled))
+    assertThatThrownBy(() -> rules.facts(filled, ReleaseLevel.NEWEST))
         .hasMessageContaining("\"house/room/beds\" is blank");
-    assertThat(rules.facts(Xml.parse(FILLED.getBytes(UTF_8)))).as("another version").hasSize(1);
+    assertThat(rules.facts(Xml.parse(FILLED.getBytes(UTF_8)), ReleaseLevel.NEWEST))
+        .as("another version")
+        .hasSize(1);
 
     write(
         folder,
         strict.replace("</model>", "<bind nodeset=\"/s/house\" relevant=\"name = 'b'\"/></model>"),
         WHOLE);
-    assertThat(FormFolder.read(folder).find("survey", null).rules().facts(filled)).hasSize(1);
+    assertThat(
+            FormFolder.read(folder).find("survey", null).rules().facts(filled, ReleaseLevel.NEWEST))
+        .hasSize(1);
   }
 
   @Test
@@ -168,7 +173,8 @@ class FormRulesTest {
     String spaced = FILLED.replace("<s ", "<s version=\"2\" ").replace("<beds/>", "<beds> </beds>");
     FormRules rules = FormFolder.read(folder).find("survey", null).rules();
 
-    assertThat(rules.facts(Xml.parse(spaced.getBytes(UTF_8))).getFirst().value())
+    assertThat(
+            rules.facts(Xml.parse(spaced.getBytes(UTF_8)), ReleaseLevel.NEWEST).getFirst().value())
         .contains("\"room\":[{\"beds\":\"20.0\"},{}]");
   }
 
@@ -286,7 +292,7 @@ class FormRulesTest {
     return FormFolder.read(folder)
         .find("survey", null)
         .rules()
-        .facts(Xml.parse(filled.getBytes(UTF_8)));
+        .facts(Xml.parse(filled.getBytes(UTF_8)), ReleaseLevel.NEWEST);
   }
 
   private static void write(Path folder, String form, String records) throws IOException {

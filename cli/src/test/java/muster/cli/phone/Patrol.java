@@ -76,7 +76,7 @@ record Patrol(String id, String editOf, Map<String, String> answers) {
     NewHub hub = new NewHub("h", "north", keyOf("h"), "localhost", 1);
     List<FieldRecord> records = new ArrayList<>();
     records.add(new Genesis(keyOf("a"), Hash.ZERO, 30_000, List.of(hub), 0, 0).toRecord(0));
-    records.add(new RosterChange.SetRelease(ReleaseLevel.V0_4).toRecord(0));
+    records.add(new RosterChange.SetRelease(ReleaseLevel.NEWEST).toRecord(0));
     if (protectsItsKinds) {
       for (String kind : List.of("remark", "road", "supply")) {
         records.add(ProtectKind.erasable(kind, List.of()).toRecord(0));

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases that {@link PhoneStory} does not draw. */
 class SubmissionsTest {
@@ -246,19 +245,20 @@ class SubmissionsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Warehouse 2, 000, 2",
-    "Warehouse 2, 00, 2",
-    "2, 00, 2",
-    "100234, 000, 2",
-    "2027-01-06, 000, 2",
-    "000, 2027-01-06, 2",
-    "000, 12, 2",
-    "000, 0000, 2",
-    "000, 004711, 1",
-    "004711, 00, 1"
+    "Warehouse, 000, 2, false",
+    "000, 0000, 2, false",
+    "WH-2, n/a, 2, false",
+    "WB-3, 01, 1, false",
+    "WB-3, 00, 1, true",
+    "Warehouse 2, 000, 1, true",
+    "2027-01-06, 000, 1, true",
+    "000, 12, 1, true",
+    "000, 100234, 1, true",
+    "004711, 00, 1, true",
+    "WH-2, pending, 1, true"
   })
-  void zerosAreAWaybillOnlyAsTheBranchOrLineOfASerialNumber(String first, String second, int sum)
-      throws IOException {
+  void twoFormsWhoseAnswersMayOrMayNotBeOneWaybillAreInDoubt(
+      String first, String second, int sum, boolean doubted) throws IOException {
     Path rules = temp.resolve("forms/patrol.json");
     Files.writeString(rules, Files.readString(rules).replace("{waybill}", "{waybill}/{remark}"));
     for (String id : List.of("a", "b")) {
@@ -269,14 +269,9 @@ class SubmissionsTest {
     assertThat(PhoneStory.merge(sums, gateway.unit.roster(), List.of(gateway.unit.log)))
         .extracting(row -> ((Result.Sum) row).total().intValueExact())
         .containsExactly(sum);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/waybill-with-line-00-counts-twice.md",
-      withExceptions = AssertionError.class)
-  void aWaybillWithLettersAndTheLine00CountsOnce() throws IOException {
-    zerosAreAWaybillOnlyAsTheBranchOrLineOfASerialNumber("WB-3", "00", 1);
+    Query doubts = new Query.Doubts(Keys.all("supply"), Page.FIRST);
+    assertThat(PhoneStory.merge(doubts, gateway.unit.roster(), List.of(gateway.unit.log)))
+        .hasSize(doubted ? 2 : 0);
   }
 
   @Test

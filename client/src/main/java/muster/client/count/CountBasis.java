@@ -74,7 +74,7 @@ public final class CountBasis {
   static CountBasis of(ProofFile file, UnitFolder unit, Keys key, HubReads hub) {
     CountBasis basis = unproved(file, unit);
     try {
-      if (!ProvedRows.takesHubsWord(basis.proof)) {
+      if (basis.proof.lacksConfirmation()) {
         new ProvedRows(hub, file.proof().hash(), basis.proof).requireSeries(basis.setAmountOf(key));
       }
       return basis;
@@ -85,9 +85,7 @@ public final class CountBasis {
   }
 
   private CountBasis believingOnlyConfirmed() {
-    return ProvedRows.takesHubsWord(proof)
-        ? this
-        : new CountBasis(proof, covers, checked, Map.of());
+    return proof.lacksConfirmation() ? new CountBasis(proof, covers, checked, Map.of()) : this;
   }
 
   private static CountBasis unproved(ProofFile file, UnitFolder unit) {

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import muster.client.decision.CheckedRead;
-import muster.client.decision.ProvedRows;
 import muster.client.read.Question;
 import muster.proof.file.ProofContents;
 import muster.proof.log.Entry;
@@ -36,7 +35,7 @@ record CountMoment(CountBasis basis, ReadWait.Moves moves) {
   static CountMoment of(
       CheckedRead read, CountBasis whole, ReadWait during, List<Stocktake> counted)
       throws IOException {
-    Set<Entry> busy = ProvedRows.takesHubsWord(read.proof()) ? Set.of() : busyLogs(read, during);
+    Set<Entry> busy = read.proof().lacksConfirmation() ? busyLogs(read, during) : Set.of();
     if (busy.isEmpty()) {
       return new CountMoment(whole, during.moves(read, counted));
     }

@@ -27,7 +27,7 @@ import muster.proof.merge.Spelling;
  * records of that time, although nobody counted them.
  */
 record ReadWait(long fromMillis, long toMillis, Asking arrivals) {
-  /** Only a sum needs the answer, which an older hub cannot give. */
+  /** Only a sum needs the answer. */
   interface Asking {
     LateArrivals ask() throws IOException;
   }

@@ -22,7 +22,6 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
 import muster.io.json.CanonicalJson;
-import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -30,8 +29,6 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
-import muster.proof.merge.Query;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 
@@ -91,7 +88,8 @@ public final class Resolver {
     List<Result> doubted = doubted(read, doubts());
     Op countedOp = opOf(values, doubted);
     List<Result> reported = new ArrayList<>(values);
-    if (mayShowPending(read)) {
+    // Pending records too must be settled, or no go would follow.
+    if (read.proof().roster().hasPendingGrants()) {
       reported.addAll(read.firstPage(values().withPending()).results());
       doubted.addAll(doubted(read, doubts().withPending()));
     }
@@ -157,24 +155,17 @@ public final class Resolver {
     return records;
   }
 
-  /** The records and values in doubt. A hub of 0.3 gives them bare, and lists sums of zero. */
+  /** The records and values in doubt. */
   private List<Result> doubted(CheckedRead read, Question doubts) throws IOException {
     List<Result> doubted = new ArrayList<>();
     read.visit(
         doubts,
         row -> {
-          if (!(row instanceof Result.Sum sum && sum.total().signum() == 0)) {
-            doubted.add(row instanceof Result.Doubt doubt ? doubt.subject() : row);
+          if (row instanceof Result.Doubt doubt) {
+            doubted.add(doubt.subject());
           }
         });
     return doubted;
-  }
-
-  /** Pending records too must be settled, or no go would follow. An old hub cannot show them. */
-  private static boolean mayShowPending(CheckedRead read) {
-    Bytes signed = read.file().reads().getFirst().attestation().query();
-    return read.proof().roster().hasPendingGrants()
-        && Query.decode(signed.toArray()).version() != QueryVersion.V1;
   }
 
   /** Of a key with both a {@code set} value and a sum that matters, a number settles the sum. */

@@ -68,6 +68,7 @@ record AskedQueries(HubReads hub, UnitIds unitIds) {
           query.equals(new Query.Overruled(Keys.one(kind, key), Page.FIRST));
       case Question.DoubtsOn(String kind, String key) ->
           query instanceof Query.Doubts doubts && doubts.keys().equals(Keys.one(kind, key));
+      case Question.NamedOn named -> query.equals(named.query(Page.FIRST));
       case Question.CountsOn(String kind, String key) ->
           query.equals(new Query.Counts(Keys.one(kind, key), Page.FIRST));
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->

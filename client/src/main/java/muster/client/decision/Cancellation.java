@@ -36,10 +36,12 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Comparison;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
+import muster.proof.merge.TakeIds;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -399,10 +401,8 @@ public final class Cancellation {
             .map(UnitInfo::id)
             .filter(unit -> unit == writer || roster.predecessors(unit).contains(writer))
             .toList();
-    boolean wasRestored =
-        decision.status() == Report.Status.REPEAT
-            || holders.stream()
-                .anyMatch(unit -> read.proof().frontier().entriesOf(unit).size() > 1);
+
+    boolean searches = QueryVersion.latestAt(roster).isAtLeast(QueryVersion.V3);
     List<Report> takes = new ArrayList<>();
     for (String text : Objects.requireNonNull(parsed(decision)).take()) {
       Keys keys = Take.parse(text).item().keys();
@@ -423,10 +423,17 @@ public final class Cancellation {
                       ? holders.contains(take.id().unit())
                       : noneStands && take.id().unit() == writer)
                   && !takes.contains(take);
-      // Only a history lists one that is denied or excluded, or that a restored unit made under a
-      // spelling whose decision is a repeat. It grows with the sum, so it needs a sign of those.
-      Question doubts = Question.of(new Question.DoubtsOn(keys.kind(), keys.text()));
-      if (noneStands || wasRestored || !reports(read, doubts, isMissed).isEmpty()) {
+      // A restored unit may have taken under another spelling, whose decision is a repeat.
+      String label = TakeIds.labelOf(spelling, new Series(keys.kind(), keys.text(), Op.ADD));
+      if (searches) {
+        takes.addAll(
+            reports(
+                read,
+                Question.of(new Question.NamedOn(keys.kind(), keys.text(), label)),
+                isMissed));
+      }
+      // Only a history lists one that is denied or excluded. It grows with the sum.
+      if (noneStands || !searches) {
         Question history = Question.historyOf(keys.kind(), keys.text()).where(SUBTRACTIONS);
         takes.addAll(reports(read, history, isMissed));
       }
@@ -440,7 +447,7 @@ public final class Cancellation {
     read.visit(
         question,
         row -> {
-          if (subjectOf(row) instanceof Report report && wanted.test(report)) {
+          if (row instanceof Report report && wanted.test(report)) {
             found.add(report);
           }
         });

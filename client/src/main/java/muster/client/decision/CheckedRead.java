@@ -84,7 +84,7 @@ public final class CheckedRead {
   /** At the same frontier, but each answer throws {@link Unconfirmed} unless it is confirmed. */
   public CheckedRead confirming(Duration wait) {
     return new CheckedRead(
-        hub, checker, Map.of(), file, proof, ProvedRows.takesHubsWord(proof) ? null : wait);
+        hub, checker, Map.of(), file, proof, proof.lacksConfirmation() ? wait : null);
   }
 
   private static CheckedRead attempt(

@@ -17,6 +17,7 @@ import muster.api.Words;
 import muster.api.secret.RecordOpener;
 import muster.client.decision.GroundsReader.ForbiddenRead;
 import muster.client.decision.GroundsReader.Read;
+import muster.client.input.RecordVersions;
 import muster.client.outbox.IdInUseException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubReads;
@@ -27,6 +28,7 @@ import muster.proof.check.Verdict;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Comes to one ruling, from what a hub shows and other hubs confirm. */
@@ -36,9 +38,6 @@ final class Decider {
 
   /** For a confirmation. A backlog that had only just begun may be in the first read's frontier. */
   private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
-
-  /** For one that a go does not need, since the cluster is still being upgraded. */
-  private static final Duration OPTIONAL_WAIT = Duration.ofMillis(500);
 
   private static final String NONE_GIVEN = "The hub gave none.";
   private static final String UNSAVED =
@@ -97,6 +96,10 @@ final class Decider {
   }
 
   private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
+    if (!terms.takes().isEmpty() && !known.folder().roster().allows(ReleaseLevel.V0_4)) {
+      // A take could have no name there, so two spellings of its ref would never be paired.
+      throw RecordVersions.needsRelease("A take");
+    }
     for (String id : Take.everyIdOf(terms.ref())) {
       if (!terms.takes().isEmpty() && known.hasUsed(id)) {
         throw new IdInUseException(terms.ref());
@@ -206,15 +209,13 @@ final class Decider {
       return new Attempt(ruling(read, read.grounds(), ""), false);
     }
     LaterRecords later = known.requireSaved(proof);
-    boolean needed = terms.needsConfirmation(proof, known.now());
+
     // A link on which the read was slow will be as slow again.
-    Duration patience = needed ? wait.plusNanos(System.nanoTime() - startNanos) : OPTIONAL_WAIT;
+    Duration patience = wait.plusNanos(System.nanoTime() - startNanos);
     ProofFile file = reader(hub).withHistories(read.grounds(), later);
     ConfirmationReply reply =
         hub.confirm(file, Collections.min(List.of(patience, ReadOptions.MAX_FRESH)), true);
-    if (reply.disputed() && !needed) {
-      throw new IOException(reply.reason());
-    }
+
     file = reply.addTo(file);
     Grounds signed = new Grounds(file, checker.check(file).orThrow());
     String why = Objects.requireNonNullElse(reply.reason(), NONE_GIVEN) + ONE_HUB_ADVICE;

@@ -7,6 +7,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
@@ -119,7 +121,8 @@ public final class DecisionProtection {
 
   /**
    * The kinds to watch for a decision that 0.4.0 sealed. If its writer cannot open it, they are
-   * those that it could have judged, since each reader of its key could once read them too.
+   * those that it could have judged, since each reader of its key could once read them too, or
+   * since they were still plain.
    */
   private static List<String> kindsOfUnnoted(FieldRecord sealed, SigningKey writer, Roster roster) {
     ProtectKind own = changesFromKeyOf(sealed, roster).findFirst().orElse(null);
@@ -130,8 +133,17 @@ public final class DecisionProtection {
     if (plain != null) {
       return kindsToWatch(plain, roster, groundsOf(plain, roster));
     }
+    Set<String> sealedBefore =
+        roster.protectionChanges().stream()
+            .takeWhile(change -> !change.equals(own))
+            .filter(change -> change.key() != null)
+            .map(ProtectKind::kind)
+            .collect(Collectors.toSet());
     return roster.protectionChanges().stream()
-        .filter(change -> change.key() != null && change.readers().containsAll(own.readers()))
+        .filter(change ->
+            change.key() != null
+                && (!sealedBefore.contains(change.kind())
+                    || change.readers().containsAll(own.readers())))
         .map(ProtectKind::kind)
         .distinct()
         .toList();

@@ -316,10 +316,8 @@ public final class Grounds {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
       return doubts.getFirst().text() + more + " To go ahead all the same, give --override REASON";
     }
-    if (versions.contains(QueryVersion.V1)
-        && !occasion.isBeforeFifthVersion()
-        && verdict.roster().allows(ReleaseLevel.V0_4)) {
-      return "this hub answers by the rules of release 0.4.0, which miss some doubts; upgrade it, or ask another hub";
+    if (versions.stream().anyMatch(one -> !one.isAtLeast(occasion.leastRules(verdict.roster())))) {
+      return "this hub answers by the rules of an earlier release, which miss some doubts; ask another hub";
     }
     // A thief may also have brought a look-alike sum to zero.
     Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);
@@ -328,7 +326,7 @@ public final class Grounds {
         : "it has been in doubt too often to judge";
   }
 
-  /** A hub of 0.3 knows only its own rules, which will do until the roster turns on release 0.4. */
+  /** A stored decision may have the rules of 0.3, if its roster had yet to turn on release 0.4. */
   private Query doubtsOn(Item item, Occasion occasion) {
     Query newest = new Query.Doubts(item.keys(), Page.FIRST, DoubtRules.THIRD);
     boolean required = firstPages.containsKey(newest) || verdict.roster().allows(ReleaseLevel.V0_4);

@@ -30,7 +30,6 @@ import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -136,9 +135,7 @@ final class GroundsReader {
     for (Item item : terms.judged().stream().filter(one -> later.changesSum(one.keys())).toList()) {
       Keys keys = item.keys();
       List<Question> questions = new ArrayList<>();
-      if (LaterRecords.mayHaveCounts(read)) {
-        questions.add(Question.of(new Question.CountsOn(keys.kind(), keys.text())));
-      }
+      questions.add(Question.of(new Question.CountsOn(keys.kind(), keys.text())));
       if (later.needsHistory(keys)) {
         questions.add(Question.historyOf(keys.kind(), keys.text()).withLimit(Page.MAX_LIMIT));
       }
@@ -190,7 +187,7 @@ final class GroundsReader {
    * subtracted, and is in doubt beside a cancelled one.
    */
   private boolean isRefCancelled(Grounds read) throws IOException {
-    if (terms.takes().isEmpty() || !read.verdict().roster().allows(ReleaseLevel.V0_4)) {
+    if (terms.takes().isEmpty()) {
       return false;
     }
     try {

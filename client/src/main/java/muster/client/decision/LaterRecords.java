@@ -131,8 +131,8 @@ record LaterRecords(List<Later> records) {
         && (!needsHistory(item.keys()) || haveUnusedNames(own, signed.history(item)));
   }
 
-  /** Before that release there are none, and a hub may not know the question. */
-  static boolean mayHaveCounts(Grounds signed) {
+  /** A stored decision from before that level has not asked for them. */
+  private static boolean mayHaveCounts(Grounds signed) {
     return signed.verdict().roster().allows(ReleaseLevel.V0_4);
   }
 

@@ -1,6 +1,7 @@
 package muster.client.decision;
 
 import muster.proof.merge.DoubtRules;
+import muster.proof.merge.QueryVersion;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 
@@ -40,6 +41,16 @@ record Occasion(int version, long timeMillis) {
   /** Whether it was made by 0.4.0 or an earlier release, whose queries have version 1. */
   boolean isBeforeFifthVersion() {
     return version < 5;
+  }
+
+  /**
+   * The earliest version of the queries on which a go may rest, so that no hub picks an easier one.
+   */
+  QueryVersion leastRules(Roster roster) {
+    if (isBeforeFifthVersion() || !roster.allows(ReleaseLevel.V0_4)) {
+      return QueryVersion.V1;
+    }
+    return isBeforeSixthVersion() ? QueryVersion.V2 : QueryVersion.latestAt(roster);
   }
 
   /** Whether it is audited as those of 0.4.1 are, whose override waived everything. */

@@ -1,10 +1,8 @@
 package muster.client.decision;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.function.Predicate;
-import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.read.ShownRecord;
 import muster.proof.check.Verdict;
@@ -15,7 +13,6 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
-import muster.proof.roster.ReleaseLevel;
 
 /**
  * Holds the rows of an answer against the records that their ids name, before a unit signs anything
@@ -52,21 +49,7 @@ public record ProvedRows(HubReads hub, Hash proofHash, Verdict.Valid proof) {
       }
     } catch (MalformedException e) {
       throw falseAnswer(String.valueOf(e.getMessage()));
-    } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
-      if (!takesHubsWord(proof)) {
-        throw new IOException(
-            "This hub is too old to prove its records. Nothing was written. Upgrade it, or ask another hub.",
-            e);
-      }
     }
-  }
-
-  /** If it is confirmed or no hub may lie, or while there may be hubs of 0.3. */
-  public static boolean takesHubsWord(Verdict.Valid proof) {
-    return !proof.lacksConfirmation() || !proof.roster().allows(ReleaseLevel.V0_4);
   }
 
   public static IOException falseAnswer(String why) {

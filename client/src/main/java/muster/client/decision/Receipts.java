@@ -13,6 +13,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.merge.Comparison;
 import muster.proof.merge.Filter;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,12 @@ record Receipts(String ref, List<Report> takes) {
   /** A receipt that has only a date may start that long before its truck left. */
   private static final Duration EARLIEST = Duration.ofDays(2);
 
-  /** It needs no confirmation, since a hub that invents one only stops a cancellation. */
+  /**
+   * It needs no confirmation, since a hub that invents one only stops a cancellation. Hubs of 0.4.1
+   * cannot search by name, and scan the kind.
+   */
   List<Report> in(CheckedRead read) throws IOException {
+    boolean searches = QueryVersion.latestAt(read.proof().roster()).isAtLeast(QueryVersion.V3);
     Filter since =
         Filter.NONE
             .and(ValueFields.WHOLE, Comparison.Operator.GREATER, "0")
@@ -31,7 +36,9 @@ record Receipts(String ref, List<Report> takes) {
     List<Report> found = new ArrayList<>();
     for (String kind : kinds()) {
       read.visit(
-          Question.of(new Question.Keyed(kind, "", false, true)).where(since),
+          searches
+              ? Question.of(new Question.NamedOn(kind, null, ref))
+              : Question.of(new Question.Keyed(kind, "", false, true)).where(since),
           row -> {
             if (row instanceof Report add && isReceipt(add)) {
               found.add(add);

@@ -9,7 +9,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.client.unit.UnitFolder;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -19,14 +18,12 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Spelling;
-import muster.proof.roster.ReleaseLevel;
+import muster.proof.merge.TakeIds;
 import org.jspecify.annotations.Nullable;
 
 /** Stock that a go or an override takes from an {@code add} value, written {@code KIND:KEY=N}. */
 public record Take(Item item, BigInteger amount) {
-  private static final String ID_PREFIX = "take:";
-  private static final int KEY_DIGITS = 16;
-  private static final Pattern SMALL_LETTERS = Pattern.compile("[a-z]+");
+
   private static final Pattern FORM = Pattern.compile("([^:]+:.*[^:<>!])=([1-9][0-9]{0,17})");
 
   /** Throws {@link IllegalArgumentException} with advice. */
@@ -69,27 +66,20 @@ public record Take(Item item, BigInteger amount) {
 
   /** The request id of the decision that takes stock under a ref, however that is spelt. */
   static String idOf(String ref) {
-    return exactIdOf(Spelling.fold(ref));
+    return TakeIds.ofRef(Spelling.fold(ref));
   }
 
   /** With the one that release 0.4.0 and earlier gave it. */
   static List<String> everyIdOf(String ref) {
-    return Stream.of(idOf(ref), exactIdOf(ref)).distinct().toList();
-  }
-
-  private static String exactIdOf(String ref) {
-    return ID_PREFIX + hex(ref);
+    return Stream.of(idOf(ref), TakeIds.ofRef(ref)).distinct().toList();
   }
 
   /** What the request ids of its subtractions start with, as it is spelt and in capitals. */
   static List<String> everyStartOf(String ref) {
-    return Stream.of(ref, inCapitals(ref)).distinct().map(one -> exactIdOf(one) + ":").toList();
-  }
-
-  /** The one spelling that stands for all of a ref's. */
-  private static String inCapitals(String ref) {
-    Matcher small = SMALL_LETTERS.matcher(Spelling.fold(ref));
-    return small.replaceAll(run -> run.group().toUpperCase(Locale.ROOT));
+    return Stream.of(ref, TakeIds.inCapitals(ref))
+        .distinct()
+        .map(one -> TakeIds.ofRef(one) + ":")
+        .toList();
   }
 
   /** A test of whether a request id or name is that of one of the ref's subtractions. */
@@ -101,12 +91,11 @@ public record Take(Item item, BigInteger amount) {
   /** Whether this is such a decision, or one of its subtractions. */
   static boolean isPartOfOne(FieldRecord record) {
     return record.details().role() == RecordRole.TAKE
-        || (record.hasSpelledId() && record.requestId().startsWith(ID_PREFIX));
+        || (record.hasSpelledId() && record.requestId().startsWith(TakeIds.PREFIX));
   }
 
-  /** The request id of the subtraction. Hubs count it once, however often the ref takes. */
   String requestId(String ref) {
-    return exactIdOf(ref) + ":" + hex(item.text()).substring(0, KEY_DIGITS);
+    return TakeIds.ofSubtraction(ref, item.keys().kind(), item.keys().text());
   }
 
   /**
@@ -115,13 +104,13 @@ public record Take(Item item, BigInteger amount) {
    * doubt, and two units may have sent two trucks.
    */
   private String name(String ref, long unit) {
-    String capitals = inCapitals(ref);
+    String capitals = TakeIds.inCapitals(ref);
     if (capitals.equals(ref)) {
       return "";
     }
     char[] name = requestId(capitals).toCharArray();
     long bits = unit;
-    for (int i = ID_PREFIX.length(); i < name.length; i++) {
+    for (int i = TakeIds.PREFIX.length(); i < name.length; i++) {
       if (Character.isLetter(name[i])) {
         name[i] = (bits & 1) == 0 ? name[i] : Character.toUpperCase(name[i]);
         bits >>>= 1;
@@ -132,7 +121,7 @@ public record Take(Item item, BigInteger amount) {
 
   FieldRecord record(Ruling ruling, UnitFolder unit) {
     String ref = ruling.decision().ref();
-    String name = unit.roster().allows(ReleaseLevel.V0_4) ? name(ref, unit.self().id()) : "";
+    String name = name(ref, unit.self().id());
     byte[] value = amount.negate().toString().getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(
         item.keys().kind(),
@@ -144,9 +133,5 @@ public record Take(Item item, BigInteger amount) {
         value,
         new byte[0],
         Details.NONE.withRole(RecordRole.TAKE).withName(name));
-  }
-
-  private static String hex(String text) {
-    return Hash.of(text.getBytes(StandardCharsets.UTF_8)).hex();
   }
 }

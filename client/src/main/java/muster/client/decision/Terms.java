@@ -243,8 +243,8 @@ public record Terms(
     return new Refuter(this, new Occasion(occasion.version(), latestKnownTime(occasion, grounds)));
   }
 
-  /** Hubs of 0.3 give none, and dispatch must go on while they are being upgraded. */
-  boolean needsConfirmation(Verdict.Valid proof, Occasion occasion) {
+  /** A stored decision from below level 0.4 needed none, since hubs of 0.3 gave none. */
+  private boolean needsConfirmation(Verdict.Valid proof, Occasion occasion) {
     return !oneHub && !occasion.isBeforeFourthVersion() && proof.roster().allows(ReleaseLevel.V0_4);
   }
 

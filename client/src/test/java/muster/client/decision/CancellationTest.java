@@ -2,6 +2,7 @@ package muster.client.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,21 +19,28 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.roster.KeyArea;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** Hubs search by name only from level 0.5. */
+@ParameterizedClass
+@EnumSource(names = {"V0_4", "V0_5"})
 class CancellationTest {
   private static final Keys WATER = Keys.one("supply", "water");
   private static final Keys RICE = Keys.one("supply", "rice");
   private static final String RECEIPT =
       "{'kind':'supply','key':'b/water','op':'add','value':%d,%s}";
 
+  @Parameter private ReleaseLevel level;
   @TempDir private Path temp;
   private MemoryCluster cluster;
   private MemoryUnit desk;
@@ -40,7 +48,7 @@ class CancellationTest {
 
   @BeforeEach
   void takeForTruck1() throws IOException {
-    cluster = new MemoryCluster(temp);
+    cluster = new MemoryCluster(temp, level);
     desk = cluster.enrol("desk");
     depot = cluster.enrol("depot");
     String stock = "{'kind':'supply','key':'%s','op':'add','value':500,'time':'2021-03-01'}";
@@ -251,22 +259,7 @@ class CancellationTest {
   }
 
   @Test
-  void forTheSameAmountTheSumIsThenInDoubtUntilASecondCancellation() throws IOException {
-    takeTwiceOnOneBranch(10);
-
-    depot.cancel("Truck-2");
-    depot.flush();
-    assertThat(cluster.hub.view().doubts(WATER)).containsExactly(Cause.ENTERED_TWICE);
-
-    depot.cancel("Truck-2");
-    requireSums(400, 493);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/respelt-take-after-restore-cannot-be-cancelled.md",
-      withExceptions = AssertionError.class)
-  void oneCancellationIsEnoughThere() throws IOException {
+  void andForTheSameAmount() throws IOException {
     takeTwiceOnOneBranch(10);
 
     depot.cancel("Truck-2");
@@ -286,6 +279,7 @@ class CancellationTest {
   @ParameterizedTest
   @ValueSource(strings = {"T2", "Truck-2"})
   void anOrdinaryCancellationReadsNoOtherTakeOfTheSum(String ref) throws IOException {
+    assumeThat(level).isEqualTo(ReleaseLevel.V0_5);
     desk.takes(ref, WATER, 10);
     desk.flush();
     List<String> listed = new ArrayList<>();

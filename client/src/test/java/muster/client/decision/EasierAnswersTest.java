@@ -99,7 +99,7 @@ class EasierAnswersTest {
   void aProofFromBeforeTheUpgradeGivesNoGoOnceTheUnitKnowsOfIt() throws IOException {
     MemoryCluster past = new MemoryCluster(temp, ReleaseLevel.V0_3);
     past.enrol("desk").save(STOCK);
-    assertThat(take("T1", past.hub).tookStock()).isTrue();
+    assertThat(check("T1", past.hub).unmet()).isEmpty();
     upgrade();
     past.hub.take(desk.log());
 
@@ -110,7 +110,7 @@ class EasierAnswersTest {
   void theFormerRulesOfDoubtWillDoOnlyUntilTheUpgrade() throws IOException {
     HubReads hub = cluster.hub;
     cluster.hub.findDoubtsBy(DoubtRules.SECOND);
-    assertThat(take("T1", hub).unmet()).isEmpty();
+    assertThat(check("T1", hub).unmet()).isEmpty();
     upgrade();
 
     assertThat(take("T2", hub).unmet().getFirst().why()).contains("no answer for supply:water");
@@ -123,10 +123,21 @@ class EasierAnswersTest {
             cluster.hub,
             asked ->
                 asked.subject() instanceof Question.DoubtsOn ? asked.in(QueryVersion.V1) : asked);
-    assertThat(take("T1", hub).unmet()).isEmpty();
+    assertThat(check("T1", hub).unmet()).isEmpty();
     upgrade();
 
-    assertThat(take("T2", hub).unmet().getFirst().why()).contains("rules of release 0.4.0");
+    assertThat(take("T2", hub).unmet().getFirst().why()).contains("rules of an earlier release");
+    assertThat(take("T3", cluster.hub).unmet()).isEmpty();
+  }
+
+  @Test
+  void andTheSecondUntilLevel05() throws IOException {
+    upgrade();
+    HubReads hub = new ChoosingHub(cluster.hub, asked -> asked.in(QueryVersion.V2));
+    assertThat(take("T1", hub).unmet()).isEmpty();
+    cluster.change(new RosterChange.SetRelease(ReleaseLevel.V0_5));
+
+    assertThat(take("T2", hub).unmet().getFirst().why()).contains("rules of an earlier release");
     assertThat(take("T3", cluster.hub).unmet()).isEmpty();
   }
 
@@ -140,6 +151,7 @@ class EasierAnswersTest {
 
   @Test
   void aShortPageCannotBeGivenInAnotherQuestionsPlace() throws IOException {
+    upgrade();
     desk.save("{'kind':'supply','key':'water','op':'log','value':'spoiled'}");
     assertThat(take("T1", cluster.hub).tookStock()).isFalse();
     Choice swap =
@@ -217,8 +229,16 @@ class EasierAnswersTest {
   }
 
   private Decision take(String ref, HubReads hub) throws IOException {
+    return decide(Terms.parse(ref, List.of(), List.of(), List.of("supply:water=100"), null), hub);
+  }
+
+  /** Nothing can be taken below level 0.4. */
+  private Decision check(String ref, HubReads hub) throws IOException {
+    return decide(Terms.parse(ref, List.of("supply:water:>=100"), List.of(), List.of(), null), hub);
+  }
+
+  private Decision decide(Terms terms, HubReads hub) throws IOException {
     desk.flush();
-    Terms terms = Terms.parse(ref, List.of(), List.of(), List.of("supply:water=100"), null);
     return new Dispatcher(temp, desk).decide(terms, () -> hub, Duration.ZERO).ruling().decision();
   }
 }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ref names its take at every unit and in a count, however it is spelt. */
 class RefsTest {
@@ -114,18 +113,14 @@ class RefsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cancelled-ref-in-other-spelling-raises-no-doubt.md",
-      withExceptions = AssertionError.class)
-  void soAreTwoSpellingsBelowLevel04(@TempDir Path temp) throws IOException {
+  void belowLevel04WhereNoSpellingsCouldBePairedNothingIsTaken(@TempDir Path temp)
+      throws IOException {
     cluster = new MemoryCluster(temp, ReleaseLevel.V0_3);
     desk = cluster.enrol("desk");
-    depot = cluster.enrol("depot");
     desk.save(ADD.formatted(500));
-    take(depot, "TRUCK-17");
-    take(desk, "Truck-17");
 
-    requireDoubtedSum(300);
+    assertThatThrownBy(() -> take(desk, "TRUCK-17")).hasMessageContaining("A take needs");
+    requireSum(500);
   }
 
   @Test

@@ -438,7 +438,8 @@ class UnnamedImportsTest extends OnAnImportSite {
     String options = "add --name-by branch,w";
     u0.load(site.table("branch,w,k,v~000,004711,water,100"), options);
     u1.load(site.table("branch,w,k,v~000,004711,water,100~000,004712,water,5"), options);
-    assertThat(site.sureValues()).isEqualTo("water=105");
+    assertThat(site.values()).startsWith("water=105");
+    assertThat(site.doubts()).as("000 may stand for no waybill").containsExactly("water");
     assertThat(u0.refusal(site.table("branch,w,k,v~north,000,rice,1"), options))
         .contains("its own w");
   }

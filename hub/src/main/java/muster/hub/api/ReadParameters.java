@@ -13,7 +13,6 @@ import muster.client.read.ReadOptions;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -25,7 +24,7 @@ final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts causes sheets counts candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof"
-          + " pending query_version where after before near count total sum by";
+          + " pending named query_version where after before near count total sum by";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   private static final String REPLY = "format have";
@@ -59,8 +58,7 @@ final class ReadParameters {
 
   /** Refuses a query, as a hub once signed it, by rules that only audits still know. */
   static void requireAnswered(Query query) throws ApiException {
-    if (query.version() == QueryVersion.V1
-        || (query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD)) {
+    if (!query.isAnswered()) {
       throw outdated();
     }
   }
@@ -147,6 +145,7 @@ final class ReadParameters {
     if ((requestUnit == null) != (requestId == null)) {
       throw ApiException.badRequest("request_unit and request_id go together.");
     }
+    String named = request.text("named");
     long aspects =
         Stream.of(
                 overruled,
@@ -154,6 +153,7 @@ final class ReadParameters {
                 counts,
                 candidate != null,
                 untilMillis != null,
+                named != null,
                 requestId != null)
             .filter(asked -> asked)
             .count();
@@ -174,6 +174,12 @@ final class ReadParameters {
         throw ApiException.badRequest("contested goes with kind, and perhaps prefix.");
       }
       return new Question.ContestedKeys(kind, Objects.requireNonNullElse(prefix, ""));
+    }
+    if (named != null) {
+      if (kind == null || prefix != null || history || aboutUnit || aspects > 1) {
+        throw ApiException.badRequest("named goes with kind, and perhaps key.");
+      }
+      return new Question.NamedOn(kind, key, named);
     }
     if (requestUnit != null && requestId != null) {
       if (kind == null || prefix != null || history || aboutUnit || aspects > 1) {

@@ -101,7 +101,7 @@ record AddsAfterCount(@Nullable RecordAddress count) implements Selection {
         || isListed(add, covers, verdicts);
   }
 
-  private static boolean wasThereOrACopy(Posting add, ListedLogs covers, Verdicts verdicts) {
+  static boolean wasThereOrACopy(Posting add, ListedLogs covers, Verdicts verdicts) {
     return covers.hasItOrACopy(add, verdicts)
         && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers);
   }

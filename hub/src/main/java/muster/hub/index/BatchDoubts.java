@@ -25,6 +25,7 @@ import muster.proof.merge.Content;
 import muster.proof.merge.ImportTraits;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
@@ -100,11 +101,39 @@ final class BatchDoubts {
         RecordAddress shown = theirs.first == null ? ours.first : theirs.first;
         boolean agree =
             ours.first != null && theirs.first != null && ours.effect().equals(theirs.effect());
-        if (shown != null && !agree && !(isCovered(current) && isCovered(rival)) && isOpen(shown)) {
+        if (shown != null
+            && !(isCovered(current) && isCovered(rival))
+            && isOpen(shown)
+            && (!agree || differInNames(current, rival, ours))) {
           found.accept(Cause.RIVAL_VERSIONS, shown);
         }
       }
     }
+  }
+
+  /** Two clerks may each have added a load of one size. It reads the rows that only one has. */
+  private boolean differInNames(Report current, Report rival, Rows ours) {
+    if (!source.version().isAtLeast(QueryVersion.V3)
+        || source.read(Objects.requireNonNull(ours.last)).op() != Op.ADD) {
+      return false;
+    }
+    Predicate<Group> inCurrent = listedBy(current);
+    Predicate<Group> inRival = listedBy(rival);
+    BigInteger[] balance = {BigInteger.ZERO};
+    series
+        .selector()
+        .walk(
+            ByStatus.STANDING_ONCE,
+            some -> {
+              int side = Boolean.compare(inCurrent.test(some.group()), inRival.test(some.group()));
+              if (side != 0 && some.count() == 1) {
+                FieldRecord row = source.read(new RecordAddress(some.segment(), some.last()));
+                balance[0] =
+                    balance[0].add(SerialNumbers.markOf(row).multiply(BigInteger.valueOf(side)));
+              }
+              return side != 0;
+            });
+    return balance[0].signum() != 0;
   }
 
   /** Finds the imports in a sum that may overlap, and old undos that do not cancel theirs. */
@@ -185,16 +214,23 @@ final class BatchDoubts {
   }
 
   private Rows rowsOf(Report version, Map<Group, Subtotal> totals) {
-    Set<Hash> parts = Set.copyOf(SheetChoice.sheetOf(version).parts());
+    Predicate<Group> lists = listedBy(version);
     Rows rows = new Rows();
     totals.forEach((group, some) -> {
-      if (source.batchOf(group) instanceof ImportBatch.Part(SheetRow row)
-          && row.sheet().equals(version.series().key())
-          && parts.contains(row.part())) {
+      if (lists.test(group)) {
         rows.add(some, false);
       }
     });
     return rows;
+  }
+
+  /** A test of whether a group's records are rows of a version. */
+  private Predicate<Group> listedBy(Report version) {
+    Set<Hash> parts = Set.copyOf(SheetChoice.sheetOf(version).parts());
+    return group ->
+        source.batchOf(group) instanceof ImportBatch.Part(SheetRow row)
+            && row.sheet().equals(version.series().key())
+            && parts.contains(row.part());
   }
 
   private boolean isCovered(Report sheetRecord) {
@@ -245,8 +281,7 @@ final class BatchDoubts {
                 branch -> Span.include(branch, one.first) && Span.include(branch, other.first));
     return !together
         && (one.traits.mayOverlap(other.traits, other.firstOnTop != null)
-            || (source.version() != QueryVersion.V1
-                && one.traits.needsRows(
+            || (one.traits.needsRows(
                     other.traits,
                     source.read(one.first).isProtected() || source.read(other.first).isProtected())
                 && !Collections.disjoint(amountsBeside(one.first), amountsBeside(other.first))));

@@ -23,7 +23,6 @@ import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Page;
 import muster.proof.roster.Grants;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
@@ -158,7 +157,7 @@ public final class ChangeScan {
         !atStart && growths.stream().anyMatch(grown -> meetsGrantsEnd(grown, frontier, roster));
     // The follower may have passed what supersedes, repeats or copies a listed record.
     readAgain |=
-        records.stream().anyMatch(listed -> keepsItsMark(listed.record(), roster))
+        records.stream().anyMatch(listed -> keepsItsMark(listed.record()))
             && units.stream().anyMatch(unit -> lacksPassed(frontier, unit.id()));
     // Of two records with one id the lower counts, so each displaces any listed use of it.
     readAgain = readAgain || lookback.anyHasRivals().test(lowIds) || hasPassedUnsaved(lookback);
@@ -169,7 +168,6 @@ public final class ChangeScan {
     // A count that the follower has, and this hub lacks, can only be looked up once it has come.
     boolean unchecked =
         (cursor.unchecked() || !growths.isEmpty())
-            && roster.allows(ReleaseLevel.V0_4)
             && (!heldBack.isEmpty()
                 || (more && units.stream().anyMatch(unit -> isBehind(frontier, unit.id()))));
     if (cursor.unchecked() && !unchecked) {
@@ -187,10 +185,10 @@ public final class ChangeScan {
 
   /**
    * Whether a follower keeps this record as it is marked, though another unit's record can change
-   * that mark. Before release 0.4, none could change that of an add.
+   * that mark.
    */
-  private static boolean keepsItsMark(FieldRecord record, Roster roster) {
-    return record.op() == Op.LOG || (record.op() == Op.ADD && roster.allows(ReleaseLevel.V0_4));
+  private static boolean keepsItsMark(FieldRecord record) {
+    return record.op() == Op.LOG || record.op() == Op.ADD;
   }
 
   /** The cut-off of an ended grant decides which branches it covers, and ends a doubt. */
@@ -385,8 +383,7 @@ public final class ChangeScan {
     boolean unnoticed = !isListed && wantedUnits.test(id.unit());
     if (target == null) {
       // A copy of it may have been listed.
-      return (unnoticed && mayHavePassed(ordinal, id))
-          || (held.roster().allows(ReleaseLevel.V0_4) && interest.kinds().test(by.kind()));
+      return (unnoticed && mayHavePassed(ordinal, id)) || interest.kinds().test(by.kind());
     }
     count(target);
     boolean leavesSum = target.op() == Op.ADD && by.op() == Op.ADD && by.version() > 1;

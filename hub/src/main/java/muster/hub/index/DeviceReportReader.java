@@ -16,7 +16,6 @@ import muster.proof.log.Device;
 import muster.proof.merge.Content;
 import muster.proof.merge.DeviceReports;
 import muster.proof.merge.Keys;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Series;
 
 /** Finds the last reports of each phone on a {@code set} value, from their subtotals. */
@@ -69,18 +68,22 @@ final class DeviceReportReader {
   /**
    * The reports that nothing has ended, that are no candidates, and that the value may not show.
    */
-  static List<RecordAddress> buriedIn(SetReader set) {
-    Set<RecordAddress> unended = onEachBranch(set.series(), DeviceReportReader::unended);
-    List<SetReader.Tip> candidates = unended.isEmpty() ? List.of() : set.candidates();
-    candidates.forEach(one -> unended.remove(one.posting().address()));
-    return unended.stream()
-        .filter(one -> {
+  static Set<RecordAddress> buriedIn(SetReader set) {
+    if (set.series().fold().segmentsWithDevices().isEmpty()) {
+      return Set.of();
+    }
+    List<SetReader.Tip> candidates = set.candidates();
+    Predicate<RecordAddress> isHidden =
+        one -> {
+          if (candidates.stream().anyMatch(other -> other.posting().address().equals(one))) {
+            return false;
+          }
           Content said = Content.of(set.series().source().read(one), false);
           return candidates.isEmpty()
               || candidates.stream()
                   .anyMatch(other -> !set.contentOf(other, false).agreesWith(said));
-        })
-        .toList();
+        };
+    return onEachBranch(set.series(), reader -> reader.inDoubt(isHidden));
   }
 
   private static Set<RecordAddress> onEachBranch(
@@ -125,13 +128,18 @@ final class DeviceReportReader {
     return new Range(_ -> 0, segment -> ends.getOrDefault(segment, 0L));
   }
 
-  private Stream<RecordAddress> unended() {
+  private Stream<RecordAddress> inDoubt(Predicate<RecordAddress> isHidden) {
     Range range = range();
-    return unended(totals(new Resolved(), range), range);
+    return sentAfter(totals(new Resolved(), range), range, DeviceReports.MAX_COMPARED + 1)
+        .flatMap(sent -> DeviceReports.inDoubt(sent, source.version(), isHidden));
   }
 
-  /** Counts each group's reports, and then opens only the stretches that have its last few. */
-  private Stream<RecordAddress> unended(Map<AtUnit, Subtotal> past, Range range) {
+  /**
+   * Counts each group's reports, and then opens only the stretches that have its last few. An
+   * earlier one gives only its newest, unless it is of edits.
+   */
+  private Stream<List<DeviceReports.Sent<RecordAddress>>> sentAfter(
+      Map<AtUnit, Subtotal> past, Range range, int few) {
     Map<Group, Long> left = new HashMap<>();
     walkAfter(
         past,
@@ -146,23 +154,23 @@ final class DeviceReportReader {
         range,
         some -> {
           long later = requireNonNull(left.get(some.group())) - some.count();
-          if (later < DeviceReports.MAX_SEARCHED) {
-            if (some.count() > 1) {
-              return true;
-            }
+          if (later < few && some.count() > 1) {
+            return true;
+          }
+          if (later < few || !some.group().has(Trait.EDIT)) {
             searched.computeIfAbsent(phoneOf(some), _ -> new ArrayList<>()).add(sent(some));
           }
           left.put(some.group(), later);
           return false;
         });
-    return searched.values().stream().flatMap(sent -> DeviceReports.unended(sent).stream());
+    return searched.values().stream();
   }
 
   private DeviceReports.Sent<RecordAddress> sent(Subtotal one) {
-    RecordAddress report = new RecordAddress(one.segment(), one.last());
+    RecordAddress report = new RecordAddress(one.segment(), one.newest());
     Long editedMillis = one.group().has(Trait.EDIT) ? editedMillis(report) : null;
     return DeviceReports.Sent.of(
-        report, one.last(), new Device(one.group().device(), one.newestMillis(), editedMillis));
+        report, one.newest(), new Device(one.group().device(), one.newestMillis(), editedMillis));
   }
 
   private Stream<RecordAddress> lasts() {
@@ -189,9 +197,10 @@ final class DeviceReportReader {
                       addressAt(phone.unit(), settled.getOrDefault(phone, all.getValue()).last()))
                   : some.candidates(this::editedMillis).stream();
             });
-    return source.version() == QueryVersion.V1
-        ? found
-        : Stream.concat(found, unended(settled, range));
+    return Stream.concat(
+        found,
+        sentAfter(settled, range, DeviceReports.MAX_SEARCHED)
+            .flatMap(sent -> DeviceReports.unended(sent).stream()));
   }
 
   private Map<AtUnit, Subtotal> totals(Selection selection, Range range) {

@@ -108,21 +108,17 @@ final class DoubtReader {
         }
       }
     }
-    if (own && source.version() != QueryVersion.V1) {
+    if (own) {
       DeviceReportReader.buriedIn(set).forEach(one -> note(Cause.HIDDEN_REPORT, one));
-    }
-    if (own && query.findsHiddenReports()) {
       HiddenReportReader.in(set).forEach(address -> note(Cause.HIDDEN_REPORT, address));
-      if (!candidates.isEmpty()
-          && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries())) {
+      if (!candidates.isEmpty() && mayRevive()) {
         findRevived(winnerOf(candidates).posting().address());
       }
     }
   }
 
   private boolean mayRevive() {
-    return source.version() != QueryVersion.V1
-        && (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries());
+    return series.hasFlags() || source.relations().hasFlagsOfUnknownSeries();
   }
 
   private void findRevived(RecordAddress winner) {
@@ -170,18 +166,20 @@ final class DoubtReader {
       findFirst(
           Cause.STILL_COUNTED,
           new SumRecordDoubts.StillCounted(onTop, source.relations().hasOrigins(series.key())));
-    }
-    if (source.version() != QueryVersion.V1 && (maybeSuperseded || series.hasFlags())) {
+
       findDisputedDeliveries(onTop);
     }
     if (!doubtful) {
       return;
     }
     findInAnyOp(onTop);
+    if (source.version().isAtLeast(QueryVersion.V3)) {
+      findOnWaybills(onTop);
+    }
     if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
       findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
     }
-    if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) {
+    if (source.scope().hasGrants()) {
       findDeniedTakes(onTop);
       findFirst(Cause.PARTLY_DENIED, new SumRecordDoubts.HalfMoved(onTop.covers()));
     }
@@ -197,6 +195,21 @@ final class DoubtReader {
     if (!sum.counts().isEmpty()) {
       sum.countsInDoubt().forEach(count -> note(Cause.RIVAL_COUNTS, count));
       findAroundCount(sum.counts().getFirst());
+    }
+  }
+
+  private void findOnWaybills(AddsAfterCount onTop) {
+    if (isPossible(Cause.UNSURE_NAME)) {
+      findFirst(Cause.UNSURE_NAME, new WaybillSelections.UnsureName(onTop));
+    }
+    if (isPossible(Cause.DISPUTED_MOVE)) {
+      findFirst(Cause.DISPUTED_MOVE, new WaybillSelections.DisputedMove(onTop));
+    }
+    if (series.hasBatches() && isPossible(Cause.ENTERED_TWICE)) {
+      findFirst(Cause.ENTERED_TWICE, new WaybillSelections.CitesAnother(onTop));
+    }
+    if (onTop.count() != null && series.hasBatches()) {
+      findFirst(Cause.PRESUMED_COUNTED, new WaybillSelections.ChangedSinceCount(onTop));
     }
   }
 
@@ -242,10 +255,8 @@ final class DoubtReader {
     boolean lostRow = series.hasBatches() && hasAny(new SumRecordDoubts.LostRows(covers));
     FactsAtCount facts = new FactsAtCount(count, source.read(count).timeMillis());
     findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(facts, lostRow));
-    if (source.version() != QueryVersion.V1) {
-      findFirst(Cause.PRESUMED_COUNTED, new FactsAtCount.Presumed(facts));
-      findLostMoves(source.read(count), covers);
-    }
+    findFirst(Cause.PRESUMED_COUNTED, new FactsAtCount.Presumed(facts));
+    findLostMoves(source.read(count), covers);
     if (covers.lacksAny(source.verdicts())
         && (hasAny(new SumRecordDoubts.MaybeCovered(covers)) || hasNameOrRowOnTop(count))) {
       note(Cause.LACKED_RECORDS, count);
@@ -288,7 +299,7 @@ final class DoubtReader {
         .firstExcluded(new RecordDoubts.MissedRows(onTop.covers()), pageStart(), slotsWanted())
         .addresses()
         .forEach(row -> note(Cause.EXCLUDED_ROW, row));
-    if (source.version() != QueryVersion.V1 && source.scope().hasGrants()) {
+    if (source.scope().hasGrants()) {
       findDeniedRows(onTop);
     }
   }

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Inclusions;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.UnseenAdds;
 import muster.proof.merge.Withdrawals;
@@ -69,10 +68,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
     for (RecordId id : verdicts.source().read(record.address()).supersedes()) {
       Posting listed = tracer.find(series, id);
       RecordId origin =
-          listed != null
-                  && (verdicts.source().version() == QueryVersion.V1
-                      ? verdicts.stands(listed)
-                      : !verdicts.source().scope().denies(listed))
+          listed != null && !verdicts.source().scope().denies(listed)
               ? verdicts.originOf(listed)
               : null;
       if (verdicts.anyWithIdentity(series, id, wanted)
@@ -90,8 +86,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
 
   /** Whether an add is plainly another load than those of its name that the count may have seen. */
   boolean isSecondLoad(Posting add, Verdicts verdicts) {
-    return verdicts.source().version() != QueryVersion.V1
-        && add.has(Trait.NAMED)
+    return add.has(Trait.NAMED)
         && verdicts.source().read(add.address()).supersedes().isEmpty()
         && hasSeenNamesake(add, null, verdicts)
         && !hasSeenNamesake(add, add.amount(), verdicts)
@@ -267,7 +262,7 @@ record FactsAtCount(RecordAddress count, long countedMillis) {
   }
 
   /** Among the standing adds. */
-  private static boolean anyOfItsFact(Posting add, Verdicts verdicts, Predicate<Posting> test) {
+  static boolean anyOfItsFact(Posting add, Verdicts verdicts, Predicate<Posting> test) {
     return add.has(Trait.NAMED)
         ? verdicts
             .tracer()

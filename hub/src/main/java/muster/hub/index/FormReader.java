@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import muster.proof.merge.FormLine;
-import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the {@link FormLine}s of a sum that gateways of two releases named differently. */
@@ -71,10 +70,7 @@ final class FormReader {
 
   /** One that is not flagged has nothing to be paired with. */
   private static @Nullable FormLine flaggedLineOf(Posting add, Verdicts verdicts) {
-    return verdicts.source().version() != QueryVersion.V1
-            && add.has(Trait.NAMED)
-            && add.has(Trait.HAS_ID)
-            && verdicts.isFlagged(add)
+    return add.has(Trait.NAMED) && add.has(Trait.HAS_ID) && verdicts.isFlagged(add)
         ? FormLine.of(verdicts.source().read(add.address()))
         : null;
   }

@@ -6,14 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Revocation;
 import muster.proof.merge.Series;
 import muster.proof.roster.Grants;
@@ -28,12 +26,8 @@ import muster.proof.roster.WriteGrant;
  * @param lacksCutOff whether the frontier lacks that of a wider grant than the present one
  */
 record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCutOff) {
-  /** A grant, and the records that it covers and has room for. Version 1 may find less room. */
-  record Reach(WriteGrant grant, List<Span> spans, List<Span> inFirstVersion) {
-    Reach(WriteGrant grant, Function<QueryVersion, List<Span>> spans) {
-      this(grant, spans.apply(QueryVersion.LATEST), spans.apply(QueryVersion.V1));
-    }
-  }
+  /** A grant, and the records that it covers and has room for. */
+  record Reach(WriteGrant grant, List<Span> spans) {}
 
   /** The entries must be indexed. */
   static GrantScope of(Grants grants, IndexedLog log, List<Entry> entries, QuotaEnds quotas) {
@@ -45,9 +39,7 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
     reaches.add(
         new Reach(
             grants.present(),
-            version ->
-                endingAt(
-                    all, span -> quotas.of(log, span, grants.present().quotaBytes(), version))));
+            endingAt(all, span -> quotas.of(log, span, grants.present().quotaBytes()))));
     List<List<Span>> cutOffs = new ArrayList<>();
     Set<Entry> lacked = new HashSet<>();
     for (Grants.Ended ended : grants.ended()) {
@@ -66,13 +58,9 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
       reaches.add(
           new Reach(
               ended.grant(),
-              version ->
-                  endingAt(
-                      cutOffs.getLast(),
-                      span ->
-                          Math.min(
-                              span.end(),
-                              quotas.of(log, span, ended.grant().quotaBytes(), version)))));
+              endingAt(
+                  cutOffs.getLast(),
+                  span -> Math.min(span.end(), quotas.of(log, span, ended.grant().quotaBytes())))));
     }
     return new GrantScope(
         reaches,
@@ -80,16 +68,9 @@ record GrantScope(List<Reach> reaches, List<List<Span>> cutOffs, boolean lacksCu
         !lacked.isEmpty() && grants.cutOffsOfWiderGrants().anyMatch(lacked::contains));
   }
 
-  GrantScope inFirstVersion() {
-    return new GrantScope(
-        reaches.stream().map(one -> new Reach(one.grant, _ -> one.inFirstVersion)).toList(),
-        cutOffs,
-        lacksCutOff);
-  }
-
   /** With one more grant, which covers these segments to their ends. */
   GrantScope with(WriteGrant grant, List<Span> segments) {
-    Reach whole = new Reach(grant, _ -> endingAt(segments, _ -> Long.MAX_VALUE));
+    Reach whole = new Reach(grant, endingAt(segments, _ -> Long.MAX_VALUE));
     return new GrantScope(
         Stream.concat(reaches.stream(), Stream.of(whole)).toList(), cutOffs, lacksCutOff);
   }

@@ -12,7 +12,6 @@ import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Inclusions;
-import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,12 +98,6 @@ record ListedLogs(RecordAddress count, boolean checked) {
     return has(record, verdicts)
         || verdicts.anyCopyAtAll(
             record.series(), verdicts.identityOf(record), copy -> has(copy, verdicts));
-  }
-
-  boolean hasSheetRecord(Posting record, Verdicts verdicts) {
-    return verdicts.source().version() == QueryVersion.V1
-        ? has(record, verdicts)
-        : hasItOrACopy(record, verdicts);
   }
 
   /** Whether the record or its origin is in an entry that the frontier has. */

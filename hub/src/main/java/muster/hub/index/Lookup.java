@@ -11,12 +11,10 @@ import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
-import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
@@ -40,7 +38,6 @@ final class Lookup {
     this.lister = new Lister(source, page, query.page().blobs());
   }
 
-  /** Throws {@link OutdatedQueryException} if only an earlier release can answer it. */
   Answer answer() {
     switch (query) {
       case Query.Select select -> {
@@ -52,9 +49,7 @@ final class Lookup {
       case Query.Contested contested -> {
         return new ContestedReader(contested, source).answer();
       }
-      case Query.Doubts doubts when doubts.rules() != DoubtRules.THIRD -> {
-        return FormerDoubts.answer(doubts, source);
-      }
+
       case Query.Doubts doubts when doubts.keys().exact() -> visitSpellings(doubts);
       case Query.Doubts doubts -> scanDoubts(doubts, null, null);
       case Query.Values _,
@@ -65,6 +60,7 @@ final class Lookup {
           Query.Sheets _ ->
           open(Objects.requireNonNull(query.keys()), this::add);
       case Query.Requested one -> findRequested(one);
+      case Query.Named one -> open(one.keys(), (series, _) -> addNamed(one, series));
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
         if (unit != null && after.series() == null) {
@@ -77,7 +73,7 @@ final class Lookup {
         && source.scope().withPending().countsPending()) {
       return rows.notingPending(overruled, other -> new Lookup(other, source).answer());
     }
-    return query instanceof Query.Values values && values.version() != QueryVersion.V1
+    return query instanceof Query.Values values
         ? rows.noting(firstDoubt(values, rows.next()))
         : rows;
   }
@@ -134,6 +130,20 @@ final class Lookup {
         .forEach(page::add);
   }
 
+  /** It costs one look-up for each sum, and reads only the records that it finds. */
+  private boolean addNamed(Query.Named asked, Series sum) {
+    source.pace();
+    byte[] series = IndexKeys.series(sum);
+    source.verdicts().standingWith(series, FactLabel.ofFold(series, asked.name())).stream()
+        .map(Posting::address)
+        .distinct()
+        .filter(address -> asked.matches(source.read(address)))
+        .sorted(source.idOrder())
+        .takeWhile(_ -> !page.closed())
+        .forEach(this::list);
+    return !page.closed();
+  }
+
   private List<RecordAddress> oldTakes(Query.Requested asked) {
     byte[] prefix = IndexKeys.oldTakes(asked.unit(), asked.requestId());
     List<RecordAddress> found = new ArrayList<>();
@@ -157,20 +167,18 @@ final class Lookup {
     }
   }
 
-  /** A series that cannot be in doubt is not read. The next one shows if a key has two ops. */
+  /** A series that cannot be in doubt is not read. */
   private void scanDoubts(Query.Doubts asked, @Nullable Series past, @Nullable Series last) {
     try (SeriesScan scan = scan(asked.keys(), past)) {
-      for (byte[] key = scan.next(), next; key != null && !page.closed(); key = next) {
+      for (byte[] key; !page.closed() && (key = scan.next()) != null; ) {
         Series series = IndexKeys.parse(key);
         if (last != null && series.compareTo(last) > 0) {
           return;
         }
-        next = scan.next();
-        boolean twoOps = series.op() == Op.SET && Arrays.equals(next, IndexKeys.pastSeries(key));
         boolean maybeSuperseded =
             series.op() == Op.ADD && source.relations().hasFlagsOfUnknownSeries();
-        boolean mayHide = series.op() == Op.SET && asked.findsHiddenReports();
-        if (mayHide || twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
+
+        if (series.op() == Op.SET || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
           visit(scan.view(), series);
         }
       }
@@ -181,7 +189,7 @@ final class Lookup {
     return switch (query) {
       case Query.Values _, Query.Doubts _, Query.Requested _, Query.Overruled _ -> op != Op.SHEET;
       case Query.Contested _ -> op == Op.SET;
-      case Query.Newest _, Query.Counts _ -> op == Op.ADD;
+      case Query.Newest _, Query.Counts _, Query.Named _ -> op == Op.ADD;
       case Query.Sheets _ -> op == Op.SHEET;
       case Query.Select select -> select.reads(op);
       case Query.History _, Query.Unit _, Query.WithPending _ -> true;

@@ -24,6 +24,7 @@ import muster.hub.index.CoveredEntries.Growth;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
@@ -184,7 +185,7 @@ public final class QueryIndex implements AutoCloseable {
    *
    * @param roster the roster at that frontier
    * @throws IndexBehindException if that takes longer than {@code wait}, or the index is unreadable
-   * @throws OutdatedQueryException if only an earlier release can answer it
+   * @throws MalformedException if only an audit still {@link Query#isAnswered answers} it
    * @throws DamagedException if the answer needs a record that the replica cannot read
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {

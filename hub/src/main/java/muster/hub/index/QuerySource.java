@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -30,12 +31,12 @@ final class QuerySource implements AutoCloseable {
   private static final int KEPT_FINDINGS = 4096;
 
   private final BufferedStore store;
-  private Scope scope;
+  private final Scope scope;
   private final Map<Long, IndexedLog> logs;
   private final KindTables tables;
   private final long since;
   private final Relations relations;
-  private Verdicts verdicts;
+  private final Verdicts verdicts;
   private final SheetReader sheets = new SheetReader(this);
   private final BoundedCache<RecordAddress, FieldRecord> records =
       new BoundedCache<>(KEPT_RECORD_BYTES, record -> RECORD_OVERHEAD_BYTES + record.encodedSize());
@@ -103,13 +104,10 @@ final class QuerySource implements AutoCloseable {
     return this;
   }
 
-  /** It must come before any read, since all that is judged depends on it. */
+  /** It must come before any read. All versions that it answers judge a record alike. */
   QuerySource answering(Query query) {
+    MalformedException.require(query.isAnswered(), "hubs no longer answer by those rules");
     version = query.version();
-    if (version == QueryVersion.V1) {
-      scope = scope.inFirstVersion();
-      verdicts = new Verdicts(this, scope, null);
-    }
     return this;
   }
 

@@ -5,19 +5,17 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.QueryVersion;
 import muster.proof.roster.Grants;
 import muster.proof.roster.QuotaCharge;
-import muster.proof.roster.WriteGrant;
 
 /**
- * Finds where logs pass their quotas. It reads only a log that has passed its own, once for each
- * version, as far as the quota. Thread-safe.
+ * Finds where logs pass their quotas. It reads only a log that has passed its own, once, as far as
+ * the quota. Thread-safe.
  */
 final class QuotaEnds {
   private static final int READ_BYTES = 1 << 20;
 
-  private record Limit(int segment, long quotaBytes, QueryVersion version) {}
+  private record Limit(int segment, long quotaBytes) {}
 
   private final Map<Limit, Grants.Used> counted = new ConcurrentHashMap<>();
 
@@ -25,11 +23,11 @@ final class QuotaEnds {
    * The first position on a span's branch that does not fit. If they all do, it may be any later
    * one.
    */
-  long of(IndexedLog log, Span span, long quotaBytes, QueryVersion version) {
+  long of(IndexedLog log, Span span, long quotaBytes) {
     if (log.segments().stream().mapToLong(BranchSegment::bytes).sum() <= quotaBytes) {
       return Long.MAX_VALUE;
     }
-    Limit limit = new Limit(span.segment(), quotaBytes, version);
+    Limit limit = new Limit(span.segment(), quotaBytes);
     Grants.Used used = counted.getOrDefault(limit, Grants.Used.NOTHING);
     Iterator<FieldRecord> next = Collections.emptyIterator();
     while (used.bytes() <= quotaBytes && used.records() < span.end()) {
@@ -37,11 +35,7 @@ final class QuotaEnds {
         next = log.carrier(span.segment()).read(used.records(), span.end(), READ_BYTES).iterator();
       }
       FieldRecord record = next.next();
-      used =
-          used.plus(
-              version == QueryVersion.V1
-                  ? WriteGrant.bytesOf(record)
-                  : QuotaCharge.of(log.unit(), record));
+      used = used.plus(QuotaCharge.of(log.unit(), record));
     }
     counted.put(limit, used);
     return used.bytes() <= quotaBytes ? Long.MAX_VALUE : used.records() - 1;

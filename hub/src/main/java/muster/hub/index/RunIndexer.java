@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,9 @@ import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
+import muster.proof.merge.Citations;
 import muster.proof.merge.FormLine;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.Subtraction;
 import muster.protocol.replica.Branch;
@@ -103,13 +106,19 @@ final class RunIndexer {
     for (RecordId target : record.supersedes()) {
       byte[] detail = Superseder.encode(series, record);
       entries.pairs().add(link(position, detail).under(IndexKeys.superseded(target)));
-      flagSuperseded(series, target);
+      if (!Arrays.equals(flagSuperseded(series, target), series) && record.op() == Op.ADD) {
+        notePossible(series, Cause.DISPUTED_MOVE);
+      }
     }
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
       RecordLink own = link(position, posting);
-      if (joinName(details.name(), false, series, own, ofId)
-          .firstMay(first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
+      LabelHolders namesakes = joinName(details.name(), false, series, own, ofId);
+      if (namesakes.firstMay(
+          first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
         notePossible(series, Cause.NAME_CONFLICT);
+      }
+      if (!namesakes.isEmpty() && record.op() == Op.ADD && !SerialNumbers.isPlain(details.name())) {
+        notePossible(series, Cause.UNSURE_NAME);
       }
     }
 
@@ -125,18 +134,31 @@ final class RunIndexer {
         entries.pairs().add(link(position, series).under(IndexKeys.replacers(record.kind(), old)));
       }
     }
+    for (String label : Citations.labelsOf(record)) {
+      if (!join(FactLabel.ofFold(series, label), false, series, link(position, posting))
+          .isEmpty()) {
+        notePossible(series, Cause.ENTERED_TWICE);
+      }
+    }
     noteTake(item, position, posting);
     noteReading(item, position, posting);
   }
 
   private void noteReading(ReadRun.Item item, long position, byte[] posting) {
     FormLine line = FormLine.of(item.record());
-    if (line != null && line.isReading()) {
-      byte[] series = item.series();
-      join(FactLabel.ofLine(series, line), false, series, link(position, posting));
-      if (!join(FactLabel.ofForm(series, line), false, series, link(position, posting)).isEmpty()) {
-        notePossible(series, Cause.ENTERED_TWICE);
-      }
+    if (line == null) {
+      return;
+    }
+    byte[] series = item.series();
+    if ((line.isReading() || SerialNumbers.mayBeNamedOtherwise(line, item.record()))
+        && !join(FactLabel.ofLine(series, line), false, series, link(position, posting))
+            .isEmpty()) {
+      notePossible(series, Cause.UNSURE_NAME);
+    }
+    if (line.isReading()
+        && !join(FactLabel.ofForm(series, line), false, series, link(position, posting))
+            .isEmpty()) {
+      notePossible(series, Cause.ENTERED_TWICE);
     }
   }
 
@@ -228,7 +250,8 @@ final class RunIndexer {
     entries.flagAgain(series, Slot.of(id));
   }
 
-  private void flagSuperseded(byte[] ownSeries, RecordId target) {
+  /** Returns the series of the target, if the hub can tell. */
+  private byte @Nullable [] flagSuperseded(byte[] ownSeries, RecordId target) {
     byte[] series = seriesOf(target);
     if (series == null) {
       entries.flagUnknown(Slot.of(target));
@@ -236,6 +259,7 @@ final class RunIndexer {
       entries.flagSupersededAdd(series, Slot.of(target));
     }
     entries.flagAgain(series == null ? ownSeries : series, Slot.of(target));
+    return series;
   }
 
   /** Null if the hub cannot read that record yet. */

@@ -40,7 +40,6 @@ final class Scope {
   private final Roster roster;
   private @Nullable Scope withoutPending;
   private @Nullable Scope withPending;
-  private @Nullable Scope inFirstVersion;
 
   /** An empty scope, with room for about so many segments. {@link Scopes} fills it. */
   Scope(Roster roster, int segments) {
@@ -156,14 +155,6 @@ final class Scope {
       withPending = roster.hasPendingGrants() ? copy(true, this::withPendingGrant) : this;
     }
     return withPending;
-  }
-
-  /** A full scope, with quotas as queries of version 1 charge them. */
-  synchronized Scope inFirstVersion() {
-    if (inFirstVersion == null) {
-      inFirstVersion = hasGrants() ? copy(false, (_, limits) -> limits.inFirstVersion()) : this;
-    }
-    return inFirstVersion;
   }
 
   private GrantScope withPendingGrant(long id, GrantScope limits) {

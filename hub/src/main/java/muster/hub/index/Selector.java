@@ -283,9 +283,7 @@ final class Selector {
       this.flags = selection.flagsOf(series);
       this.range = range;
       this.visitor = visitor;
-      this.question =
-          new VerdictCache.Question(
-              Bytes.of(series), selection, source.version(), scope.countsPending());
+      this.question = new VerdictCache.Question(Bytes.of(series), selection, scope.countsPending());
     }
 
     void visit(SeriesStretch stretch, Predicate<Group> groups) {

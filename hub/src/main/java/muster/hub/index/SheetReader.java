@@ -72,7 +72,7 @@ final class SheetReader {
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
       return ByStatus.STANDING_ONCE.includes(record, verdicts)
-          && logs.hasSheetRecord(record, verdicts);
+          && logs.hasItOrACopy(record, verdicts);
     }
   }
 
@@ -150,7 +150,7 @@ final class SheetReader {
 
   private static boolean isKnown(
       QuerySource source, RecordAddress address, @Nullable ListedLogs within) {
-    return within == null || within.hasSheetRecord(source.postingAt(address), source.verdicts());
+    return within == null || within.hasItOrACopy(source.postingAt(address), source.verdicts());
   }
 
   private static long heldBytes(SheetChoice choice) {

@@ -8,7 +8,6 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Inclusions;
 import muster.proof.merge.OldTakes;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
@@ -92,9 +91,7 @@ final class SumRecordDoubts {
           other ->
               other.has(Trait.TAKE)
                   && other.has(Trait.HAS_ID)
-                  && verdicts.statusOf(other) == Status.VOID
-                  && (source.version() != QueryVersion.V1
-                      || source.read(other.address()).requestId().equals(take.requestId()));
+                  && verdicts.statusOf(other) == Status.VOID;
       return Inclusions.textsOf(take)
           .map(text -> FactLabel.ofFold(record.series(), text))
           .anyMatch(fold -> verdicts.tracer().anyWith(record.series(), fold, false, cancelled));
@@ -160,10 +157,7 @@ final class SumRecordDoubts {
         return onTop.and(Rule.ONLY_IF_FLAGGED);
       }
       // A covered row is added if the count did not cover its sheet record.
-      Extent covered =
-          verdicts.source().version() == QueryVersion.V1
-              ? Extent.OUTSIDE
-              : facts.covers().extentOf(all, verdicts);
+      Extent covered = facts.covers().extentOf(all, verdicts);
       if (covered == Extent.INSIDE || replacesLostRow(all.group(), verdicts)) {
         return onTop;
       }
@@ -189,8 +183,7 @@ final class SumRecordDoubts {
           : replacesLostRow(record.group(), verdicts)
               || facts.isLate(record, verdicts)
               || corrects(record, verdicts)
-              || (verdicts.source().version() != QueryVersion.V1
-                  && !facts.isPlainlyNew(record, verdicts));
+              || !facts.isPlainlyNew(record, verdicts);
     }
 
     private boolean replacesLostRow(Group group, Verdicts verdicts) {
@@ -241,8 +234,7 @@ final class SumRecordDoubts {
       return verdicts.stands(record)
           && (covers.has(record, verdicts)
               ? AddsAfterCount.wasThere(record, covers, verdicts)
-              : verdicts.source().version() != QueryVersion.V1
-                  && new AddsAfterCount(covers.count()).takesIn(record, verdicts))
+              : new AddsAfterCount(covers.count()).takesIn(record, verdicts))
           && (!record.has(Trait.NAMED)
               || verdicts.holderOf(record.series(), verdicts.nameOf(record)) == null);
     }

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Bytes;
-import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ final class VerdictCache {
   private static final int BYTES_PER_ITEM = 250;
 
   /** All that a judgement depends on, beside its stretch and its dependencies. */
-  record Question(Bytes series, Selection selection, QueryVersion version, boolean countsPending) {}
+  record Question(Bytes series, Selection selection, boolean countsPending) {}
 
   /**
    * @param selected null if no record is

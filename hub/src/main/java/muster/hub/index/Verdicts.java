@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import muster.proof.codec.Bytes;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Restatement;
 import muster.proof.merge.Withdrawals;
@@ -146,8 +145,7 @@ final class Verdicts {
 
   /** Whether it is an add of 0 that stays where an amount has moved to another name. */
   boolean isLeftBehind(Posting record) {
-    return source.version() != QueryVersion.V1
-        && record.has(Trait.ZERO)
+    return record.has(Trait.ZERO)
         && FactsAtCount.supersedesAny(
             record,
             this,
@@ -272,11 +270,10 @@ final class Verdicts {
     }
     Predicate<Posting> superseded =
         copy ->
-            (source.version() != QueryVersion.V1 || stands(copy))
-                && (tracer.anySuperseding(copy.address(), record, test)
-                    || Stream.ofNullable(statedOriginOf(copy))
-                        .filter(RecordId::isMasked)
-                        .anyMatch(isListed));
+            tracer.anySuperseding(copy.address(), record, test)
+                || Stream.ofNullable(statedOriginOf(copy))
+                    .filter(RecordId::isMasked)
+                    .anyMatch(isListed);
     return source.relations().hasOrigins(record.series())
         && anyCopyAtAll(record.series(), identityOf(record), superseded);
   }

@@ -193,7 +193,8 @@ final class FeedPages {
     List<KeyDoubt> doubts =
         reports.isEmpty()
             ? List.of()
-            : new PageDoubts(index, proof, QueryVersion.LATEST).ofChanges(reports);
+            : new PageDoubts(index, proof, QueryVersion.latestAt(proof.roster()))
+                .ofChanges(reports);
     return new Made(
         rows.stream().<JsonNode>map(row -> new POJONode(new WrittenJson(row))).toList(),
         doubts,

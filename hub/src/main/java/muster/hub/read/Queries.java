@@ -1,6 +1,8 @@
 package muster.hub.read;
 
 import java.math.BigInteger;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import muster.api.Names;
 import muster.client.read.ApiException;
@@ -15,6 +17,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +29,10 @@ final class Queries {
     Names names = new Names(proof.roster());
     try {
       int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
+      QueryVersion version =
+          Collections.min(List.of(question.version(), QueryVersion.latestAt(proof.roster())));
       Page page =
-          new Page(limit, question.blobs(), cursor == null ? null : cursor.after())
-              .in(question.version());
+          new Page(limit, question.blobs(), cursor == null ? null : cursor.after()).in(version);
       return switch (question.subject()) {
         case Question.WithPending(Question.Subject asked) ->
             new Query.WithPending(of(question.about(asked), cursor, proof));
@@ -56,6 +60,7 @@ final class Queries {
             new Query.Counts(Keys.one(kind, key), page);
         case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
+        case Question.NamedOn asked -> asked.query(page);
         case Question.RequestedOn asked -> requested(asked, names, page);
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
@@ -64,7 +69,7 @@ final class Queries {
                         1,
                         question.blobs(),
                         new Place(new Series(kind, key, Op.SET), justBefore(id)))
-                    .in(question.version()));
+                    .in(version));
         case Question.ContestedKeys(String kind, String prefix) ->
             new Query.Contested(Keys.prefix(kind, prefix), page);
         case Question.UnitFrom(String unit, long from) ->

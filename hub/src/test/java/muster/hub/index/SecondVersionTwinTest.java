@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -18,7 +19,6 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Answer;
 import muster.proof.merge.Cause;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.FormLine;
@@ -77,7 +77,7 @@ class SecondVersionTwinTest {
             seed);
       }
     }
-    assertThat(causes).containsExactlyInAnyOrder(Cause.values());
+    assertThat(causes).containsAll(EnumSet.range(Cause.REUSED_ID, Cause.PARTLY_DENIED));
   }
 
   /** The two sorts of answer come in turn, so that neither may be given the other's verdicts. */
@@ -132,16 +132,12 @@ class SecondVersionTwinTest {
     Index index = logs.index(new MemoryHome());
     IndexTest.catchUp(index, logs.holdings(at));
 
-    for (QueryVersion version :
-        List.of(QueryVersion.LATEST, QueryVersion.V1, QueryVersion.LATEST)) {
-      Query values = new Query.Values(KEY, Page.FIRST.in(version));
-      Result.Sum sum = (Result.Sum) IndexTest.assertPagesMatch(index, values, at, "sum").getFirst();
-      assertThat(sum.total())
-          .isEqualTo(
-              version == QueryVersion.V1
-                  ? quotaBytes / WriteGrant.bytesOf(copies.getFirst())
-                  : copies.size());
-    }
+    Query values = new Query.Values(KEY, Page.FIRST);
+    Result.Sum sum = (Result.Sum) IndexTest.assertPagesMatch(index, values, at, "sum").getFirst();
+    assertThat(sum.total()).isEqualTo(copies.size());
+    Result.Sum ofOld =
+        (Result.Sum) at.merge(values.with(Page.FIRST.in(QueryVersion.V1))).results().getFirst();
+    assertThat(ofOld.total()).isEqualTo(quotaBytes / WriteGrant.bytesOf(copies.getFirst()));
   }
 
   /**
@@ -291,29 +287,18 @@ class SecondVersionTwinTest {
   }
 
   @Test
-  void aReaderOfTheLastReleaseIsToldOfNoDoubtOnlyIfNeitherRulesFindOne() {
-    int answered = 0;
-    int refused = 0;
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + 3 * SEEDS; seed++) {
-      RandomLogs logs = seed % 4 == 0 ? new RandomLogs(seed) : RandomLogs.withDetails(seed);
-      Index index = logs.index(new MemoryHome());
-      IndexTest.catchUp(index, logs.holdings(logs.all()));
-      Query former = new Query.Doubts(KEY, Page.FIRST, DoubtRules.SECOND);
-      for (int size : new int[] {1, 2, 3, 5, 8}) {
-        Cut at = logs.upTo(size);
-        try {
-          Answer answer = index.answer(former, at.frontier(), at.roster());
-          assertThat(answer).as("seed %d", seed).isEqualTo(at.merge(former));
-          assertThat(at.merge(new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD)).results())
-              .isEmpty();
-          answered++;
-        } catch (OutdatedQueryException e) {
-          assertThat(e).hasMessageContaining("Upgrade");
-          refused++;
-        }
-      }
+  void theIndexRefusesRulesThatOnlyAuditsKnow() {
+    RandomLogs logs = new RandomLogs(0);
+    Index index = logs.index(new MemoryHome());
+    IndexTest.catchUp(index, logs.holdings(logs.all()));
+    Cut at = logs.all();
+    for (Query old :
+        List.of(
+            new Query.Values(KEY, Page.FIRST.in(QueryVersion.V1)),
+            new Query.Doubts(KEY, Page.FIRST, DoubtRules.SECOND))) {
+      assertThatThrownBy(() -> index.answer(old, at.frontier(), at.roster()))
+          .hasMessageContaining("no longer answer");
     }
-    assertThat(List.of(answered, refused)).allMatch(count -> count > SEEDS);
   }
 
   private void compare(Index index, Query query, Cut at, int seed) {
@@ -328,7 +313,7 @@ class SecondVersionTwinTest {
     Keys keys = logs.pick(List.of(KEY, KEY, KIND, Keys.one(RandomDetails.KIND, "A")));
     Page page = new Page(logs.pick(List.of(3, 40, 1000, 1000)), logs.random.nextInt(4) == 0, null);
     long unit = logs.pick(logs.all().logs()).unit();
-    return switch (logs.random.nextInt(13)) {
+    return switch (logs.random.nextInt(14)) {
       case 0 -> new Query.Unit(unit, logs.random.nextInt(60), page);
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
@@ -337,6 +322,7 @@ class SecondVersionTwinTest {
       case 5 -> new Query.Requested(keys, unit, "WB-" + logs.random.nextInt(4), page);
       case 6, 7 -> new Query.Newest(KEY, logs.random.nextInt(400), logs.random.nextBoolean(), page);
       case 8 -> new Query.Values(keys, page);
+      case 13 -> new Query.Named(keys, "wb-" + logs.random.nextInt(4), page);
       case 12 -> new Query.Counts(keys, page);
       default -> new Query.Doubts(keys, page, DoubtRules.THIRD);
     };

@@ -25,7 +25,9 @@ public enum Cause {
   DENIED_TAKE(16),
   PRESUMED_COUNTED(17),
   REVIVED(18),
-  PARTLY_DENIED(19);
+  PARTLY_DENIED(19),
+  UNSURE_NAME(20),
+  DISPUTED_MOVE(21);
 
   private final int code;
 

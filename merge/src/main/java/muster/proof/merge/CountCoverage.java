@@ -113,7 +113,7 @@ final class CountCoverage {
     return added().map(PlacedRecord::amount).reduce(count.amount(), BigInteger::add);
   }
 
-  private boolean wasThereOrACopy(PlacedRecord add) {
+  boolean wasThereOrACopy(PlacedRecord add) {
     return coversItOrACopy(add) && !sheetsThen.leaveOut(add);
   }
 

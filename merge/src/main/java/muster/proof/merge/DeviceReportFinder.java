@@ -45,7 +45,13 @@ final class DeviceReportFinder {
                   ? Stream.of(settled.getOrDefault(last.getKey(), last.getValue()))
                   : some.candidates(edit -> requireNonNull(deviceOf(edit).editedMillis())).stream();
             });
-    return set.version() == QueryVersion.V1 ? found : Stream.concat(found, unendedIn(set, settled));
+    return set.version() == QueryVersion.V1
+        ? found
+        : Stream.concat(
+            found,
+            sentAfter(set, settled)
+                .flatMap(sent -> DeviceReports.unended(sent).stream())
+                .map(set.frontier()::at));
   }
 
   /**
@@ -64,17 +70,22 @@ final class DeviceReportFinder {
                     DeviceReports.resolves(
                         key, by.series(), by.isOfDevice() && by.unit() == id.unit()));
     List<PlacedRecord> candidates = set.candidates();
-    return unendedIn(set, reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER))
-        .filter(one -> candidates.stream().noneMatch(other -> other.id().equals(one.id())))
-        .filter(one ->
-            candidates.isEmpty()
-                || candidates.stream()
-                    .anyMatch(
-                        other -> !other.report().content().agreesWith(one.report().content())));
+    Predicate<PlacedRecord> isHidden =
+        one ->
+            candidates.stream().noneMatch(other -> other.id().equals(one.id()))
+                && (candidates.isEmpty()
+                    || candidates.stream()
+                        .anyMatch(
+                            other -> !other.report().content().agreesWith(one.report().content())));
+    return sentAfter(set, reduce(set, reports(set).filter(resolved), Map.of(), one -> one, LATER))
+        .flatMap(sent ->
+            DeviceReports.inDoubt(
+                sent, set.version(), one -> isHidden.test(set.frontier().at(one))))
+        .map(set.frontier()::at);
   }
 
-  /** Each phone's reports, after its one in {@code past}, that nothing has ended. */
-  private static Stream<PlacedRecord> unendedIn(
+  /** Each phone's reports, after its one in {@code past}, by their addresses. */
+  private static Stream<List<DeviceReports.Sent<Long>>> sentAfter(
       SeriesRecords set, Map<OnBranch, PlacedRecord> past) {
     Map<OnBranch, List<DeviceReports.Sent<Long>>> open =
         reduce(
@@ -89,9 +100,7 @@ final class DeviceReportFinder {
               some.addAll(more);
               return some;
             });
-    return open.values().stream()
-        .flatMap(sent -> DeviceReports.unended(sent).stream())
-        .map(set.frontier()::at);
+    return open.values().stream();
   }
 
   private static Stream<PlacedRecord> reports(SeriesRecords set) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import muster.proof.log.Device;
@@ -20,36 +21,79 @@ import org.jspecify.annotations.Nullable;
  * @param lastEdit the last edit to arrive
  */
 public record DeviceReports<T>(T last, T newest, long newestMillis, @Nullable T lastEdit) {
-  /** Only so many of a phone's last reports are searched for unended ones, which bounds a read. */
+  /** Only so many of a phone's last reports can be candidates for not being ended. */
   public static final int MAX_SEARCHED = 16;
 
+  /**
+   * So many of its edits, and of its other reports, are compared with the value. It bounds a read.
+   */
+  public static final int MAX_COMPARED = 128;
+
   /** A report with its place in the log, and when it was made and last changed. */
-  public record Sent<T>(T report, long position, long madeMillis, long changedMillis) {
+  public record Sent<T>(
+      T report, long position, long madeMillis, long changedMillis, boolean isEdit) {
     public static <T> Sent<T> of(T report, long position, Device device) {
       long madeMillis = device.clockMillis();
       return new Sent<>(
           report,
           position,
           madeMillis,
-          Math.max(madeMillis, Objects.requireNonNullElse(device.editedMillis(), madeMillis)));
+          Math.max(madeMillis, Objects.requireNonNullElse(device.editedMillis(), madeMillis)),
+          device.editedMillis() != null);
     }
   }
 
-  /** A report is ended only by one that arrived later, and was made after its last change. */
+  /** Of its last few reports, those that nothing has ended. */
   public static <T> List<T> unended(List<Sent<T>> ofOnePhone) {
+    return unendedAmong(lastFirst(ofOnePhone.stream()).limit(MAX_SEARCHED));
+  }
+
+  /**
+   * The reports that put the value in doubt. Past those that it compares, one that may be unended
+   * stands for all.
+   *
+   * @param isHidden whether the value may not show an unended report
+   */
+  public static <T> Stream<T> inDoubt(
+      List<Sent<T>> ofOnePhone, QueryVersion version, Predicate<T> isHidden) {
+    if (!version.isAtLeast(QueryVersion.V3)) {
+      return unended(ofOnePhone).stream().filter(isHidden);
+    }
+    List<Sent<T>> edits = lastFirst(ofOnePhone.stream().filter(Sent::isEdit)).toList();
+    List<Sent<T>> others = lastFirst(ofOnePhone.stream().filter(one -> !one.isEdit)).toList();
+    long comparedMillis =
+        others.stream().limit(MAX_COMPARED).mapToLong(Sent::madeMillis).max().orElse(0);
+    Stream<Sent<T>> uncompared =
+        Stream.concat(
+            edits.stream().skip(MAX_COMPARED).limit(1),
+            others.stream()
+                .skip(MAX_COMPARED)
+                .max(
+                    Comparator.<Sent<T>>comparingLong(Sent::madeMillis)
+                        .thenComparingLong(Sent::position))
+                .filter(highest -> highest.madeMillis >= comparedMillis)
+                .stream());
+    Stream<Sent<T>> compared =
+        Stream.concat(edits.stream().limit(MAX_COMPARED), others.stream().limit(MAX_COMPARED));
+    return Stream.concat(
+        unendedAmong(lastFirst(compared)).stream().filter(isHidden), uncompared.map(Sent::report));
+  }
+
+  /** A report is ended only by one that arrived later, and was made after its last change. */
+  private static <T> List<T> unendedAmong(Stream<Sent<T>> lastFirst) {
     List<T> unended = new ArrayList<>();
     long laterMillis = Long.MIN_VALUE;
-    for (Sent<T> one :
-        ofOnePhone.stream()
-            .sorted(Comparator.<Sent<T>>comparingLong(Sent::position).reversed())
-            .limit(MAX_SEARCHED)
-            .toList()) {
+    for (Sent<T> one : lastFirst.toList()) {
       if (one.changedMillis >= laterMillis) {
         unended.add(one.report);
       }
       laterMillis = Math.max(laterMillis, one.madeMillis);
     }
     return unended;
+  }
+
+  private static <T> Stream<Sent<T>> lastFirst(Stream<Sent<T>> some) {
+    return some.sorted(Comparator.<Sent<T>>comparingLong(Sent::position).reversed());
   }
 
   /** Whether a record that supersedes a report on this key also ends that phone's earlier ones. */

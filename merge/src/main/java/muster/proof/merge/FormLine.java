@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writer the same for all versions of a form. An old edit does not name its original, so it
  *     has its phone.
+ * @param form the {@link #keyOf} its first version, or of this one if that is not known
  * @param version the form's id, which each edit changes
  * @param line the same for one amount at one place in one version, at any gateway
  * @param old whether its request id names no rules, as those of 0.4.0 do not
  */
 public record FormLine(
-    String writer, String version, String line, boolean old, boolean namedByForm) {
+    String writer, String form, String version, String line, boolean old, boolean namedByForm) {
   private static final Pattern REQUEST_ID =
       Pattern.compile(
           "phone/([^/]+)/([^/]+)(?:/edit-\\d{1,9}-of-([0-9a-f]{16}))?(/r[0-9a-f]{6})?(?:/lacks-\\d{1,9})?/(\\d{1,9})");
@@ -42,6 +43,7 @@ public record FormLine(
     boolean old = id.group(4) == null;
     return new FormLine(
         old ? "phone/" + id.group(1) : form,
+        form,
         version,
         String.join("/", version, id.group(5), record.valueText()),
         old,

@@ -184,6 +184,13 @@ public final class FrontierRecords {
     return found == null ? null : resolved(found);
   }
 
+  boolean lacks(RecordId id) {
+    return id.position() == Long.MAX_VALUE
+        || unit(id.unit())
+            .startingWith(new Entry(id.unit(), id.position() + 1, id.root()))
+            .isEmpty();
+  }
+
   /** Whether it is not denied, excluded or a repeat. */
   boolean stands(PlacedRecord record) {
     return unit(record.unit()).statusOf(record).stands();
@@ -270,7 +277,8 @@ public final class FrontierRecords {
     return List.copyOf(distinct);
   }
 
-  private Stream<PlacedRecord> superseding(RecordId id) {
+  /** The standing records that list an id, with or without the right to. */
+  Stream<PlacedRecord> superseding(RecordId id) {
     return listed(held.superseding(id)).filter(this::stands);
   }
 

@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /** One sum: the count that it starts from, if it has one, and what is added to that. */
@@ -42,15 +40,7 @@ final class MergedSum {
     return liveCounts(sum)
         .filter(one ->
             chosen.counts().contains(one)
-                || Query.Counts.mayAwait(CountCoverage.countOf(one), this::lacks));
-  }
-
-  private boolean lacks(RecordId id) {
-    return id.position() == Long.MAX_VALUE
-        || sum.frontier()
-            .unit(id.unit())
-            .startingWith(new Entry(id.unit(), id.position() + 1, id.root()))
-            .isEmpty();
+                || Query.Counts.mayAwait(CountCoverage.countOf(one), sum.frontier()::lacks));
   }
 
   static Stream<PlacedRecord> liveCounts(SeriesRecords sum) {

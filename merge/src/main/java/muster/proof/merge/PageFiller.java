@@ -103,7 +103,7 @@ final class PageFiller implements RowSource {
           case Query.Values _, Query.Doubts _, Query.Requested _, Query.Overruled _ ->
               op != Op.SHEET;
           case Query.Contested _ -> op == Op.SET;
-          case Query.Newest _, Query.Counts _ -> op == Op.ADD;
+          case Query.Newest _, Query.Counts _, Query.Named _ -> op == Op.ADD;
           case Query.Sheets _ -> op == Op.SHEET;
           case Query.History _, Query.Unit _, Query.Select _, Query.WithPending _ -> true;
         };
@@ -117,6 +117,8 @@ final class PageFiller implements RowSource {
       case Query.History _, Query.Unit _, Query.Select _, Query.WithPending _ ->
           list(series, series.all());
       case Query.Requested asked -> list(series, series.standing().filter(one -> isOf(asked, one)));
+      case Query.Named asked ->
+          list(series, series.standing().filter(one -> asked.matches(one.record())));
       case Query.Newest asked -> addNewest(series, asked);
       case Query.Counts _ -> list(series, new MergedSum(series).openCounts());
       case Query.Sheets _ -> addSheet(series);

@@ -33,6 +33,12 @@ public sealed interface Query {
     return keys == null ? null : keys.kind();
   }
 
+  /** False if it has rules by which only audits of old answers still go. */
+  default boolean isAnswered() {
+    return version() != QueryVersion.V1
+        && !(this instanceof Doubts doubts && doubts.rules() != DoubtRules.THIRD);
+  }
+
   /** The same question, for another page. */
   Query with(Page page);
 
@@ -190,6 +196,30 @@ public sealed interface Query {
   }
 
   /**
+   * The standing adds on these keys whose name or request id looks like a text, as {@link Report}s.
+   */
+  record Named(Keys keys, String name, Page page) implements Query {
+    public Named {
+      MalformedException.require(
+          !name.isEmpty() && name.getBytes(UTF_8).length <= FieldRecord.MAX_KEY_BYTES,
+          "a name to look for has 1 to " + FieldRecord.MAX_KEY_BYTES + " bytes");
+      MalformedException.require(
+          page.version().isAtLeast(QueryVersion.V3),
+          "a search by name needs the roster at level 0.5");
+    }
+
+    public boolean matches(FieldRecord record) {
+      return record.op() == Op.ADD
+          && Inclusions.textsOf(record).anyMatch(text -> Spelling.areAlike(text, name));
+    }
+
+    @Override
+    public Named with(Page other) {
+      return new Named(keys, name, other);
+    }
+  }
+
+  /**
    * The candidates of the sheets with these names, each as a {@link Report}. The one that gives the
    * rows is counted, others of its version are duplicates, and rivals are void.
    */
@@ -306,6 +336,10 @@ public sealed interface Query {
                         case SECOND -> 6;
                         case THIRD -> 9;
                       }));
+      case Named named -> {
+        named.keys().write(out.u8(14));
+        out.text(named.name());
+      }
       case Sheets sheets -> sheets.keys().write(out.u8(10));
       case Counts counts -> counts.keys().write(out.u8(11));
       case Select select -> {
@@ -356,6 +390,8 @@ public sealed interface Query {
               Filter.read(in),
               in.optional(Grouping::read),
               Page.read(in, version));
+      case 14 ->
+          new Named(Keys.read(in), in.text(FieldRecord.MAX_KEY_BYTES), Page.read(in, version));
       default -> throw new MalformedException("unknown type of query");
     };
   }

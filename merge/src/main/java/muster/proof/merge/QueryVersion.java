@@ -2,6 +2,8 @@ package muster.proof.merge;
 
 import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
 
 /**
  * The rules by which a query is answered. It is the query's first byte, which hubs sign, and a hub
@@ -10,9 +12,12 @@ import muster.proof.codec.MalformedException;
 public enum QueryVersion {
   /** Up to release 0.4.0. Its answers never change, since proofs and decisions hold them. */
   V1(1),
-  V2(2);
+  /** Of release 0.4.1, and of any cluster below level 0.5. Its answers never change either. */
+  V2(2),
+  /** It has the values of version 2, and more doubts. */
+  V3(3);
 
-  public static final QueryVersion LATEST = V2;
+  public static final QueryVersion LATEST = V3;
 
   private final int number;
 
@@ -28,7 +33,16 @@ public enum QueryVersion {
             new MalformedException(
                 "a query has format version "
                     + number
-                    + ", and this program reads versions 1 and 2"));
+                    + ", and this program reads versions 1 to 3"));
+  }
+
+  /** The latest that all hubs of a roster can confirm. */
+  public static QueryVersion latestAt(Roster roster) {
+    return roster.allows(ReleaseLevel.V0_5) ? V3 : V2;
+  }
+
+  public boolean isAtLeast(QueryVersion other) {
+    return number >= other.number;
   }
 
   public int number() {

@@ -13,10 +13,22 @@ import muster.proof.log.SheetRow;
 
 /** Finds where another candidate of a sheet would give a series other rows. */
 final class RivalVersions {
-  /** One version's rows in the series. A count is no part of {@code added}. */
-  private record Rows(PlacedRecord first, PlacedRecord last, long count, BigInteger added) {
-    static Rows of(PlacedRecord row) {
-      return new Rows(row, row, 1, row.record().op() == Op.ADD ? row.amount() : BigInteger.ZERO);
+  /**
+   * One version's rows in the series. A count is no part of {@code added}.
+   *
+   * @param names the sum of its rows' {@link SerialNumbers#markOf}
+   */
+  private record Rows(
+      PlacedRecord first, PlacedRecord last, long count, BigInteger added, BigInteger names) {
+    static Rows of(PlacedRecord row, QueryVersion version) {
+      return new Rows(
+          row,
+          row,
+          1,
+          row.record().op() == Op.ADD ? row.amount() : BigInteger.ZERO,
+          version.isAtLeast(QueryVersion.V3)
+              ? SerialNumbers.markOf(row.record())
+              : BigInteger.ZERO);
     }
 
     Rows and(Rows other) {
@@ -24,13 +36,14 @@ final class RivalVersions {
           first.id().compareTo(other.first.id()) < 0 ? first : other.first,
           last.id().compareTo(other.last.id()) > 0 ? last : other.last,
           count + other.count,
-          added.add(other.added));
+          added.add(other.added),
+          names.add(other.names));
     }
 
     /** What two versions must agree in. */
     List<Object> effect() {
       return last.record().op() == Op.ADD
-          ? List.of(added)
+          ? List.of(added, names)
           : List.of(count, last.report().content());
     }
   }
@@ -80,7 +93,7 @@ final class RivalVersions {
       if (SheetChoice.sheetOf(candidate).parts().contains(row.part())) {
         bySheet
             .computeIfAbsent(sheet, _ -> new HashMap<>())
-            .merge(candidate.id(), Rows.of(record), Rows::and);
+            .merge(candidate.id(), Rows.of(record, series.version()), Rows::and);
       }
     }
   }

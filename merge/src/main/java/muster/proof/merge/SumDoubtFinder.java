@@ -36,6 +36,9 @@ public final class SumDoubtFinder {
           .filter(RevivalFinder.inSum(finder.sum))
           .forEach(one -> found.accept(Cause.REVIVED, one));
     }
+    if (finder.sum.version().isAtLeast(QueryVersion.V3)) {
+      WaybillDoubts.find(merged, found);
+    }
     finder.findOldRecords();
     finder.findTakesOfCancelledRefs();
     ImportDoubts.find(merged, found);

@@ -70,7 +70,7 @@ final class Transcript {
       case "revoke" -> roster = roster.plus(new RosterChange.Revoke(written(first).log.entry()));
       case "grant" -> grant(requireNonNull(logs.get(first)).unit(), fields(words, 2));
       case "lack" -> logs.put(written(first).logName, written(first).before());
-      case "sum", "set", "log", "status", "doubts", "counts", "newest" -> {
+      case "sum", "set", "log", "status", "doubts", "counts", "named", "newest" -> {
         return ask(words.getFirst(), first).toList();
       }
       default -> append(words);
@@ -94,6 +94,9 @@ final class Transcript {
               .map(report -> report.status().name().toLowerCase(Locale.ROOT));
       case "counts" ->
           rows(new Query.Counts(key, Page.FIRST), Report.class).map(report -> labelOf(report.id()));
+      case "named" ->
+          rows(new Query.Named(Keys.all("k"), subject, Page.FIRST), Report.class)
+              .map(report -> labelOf(report.id()));
       case "newest" ->
           rows(new Query.Newest(key, Long.MAX_VALUE, false, Page.FIRST), Report.class)
               .map(report -> labelOf(report.id()));

@@ -66,9 +66,6 @@ class TwoEditorsModelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/moved-delivery-outlives-another-units-change.md",
-      withExceptions = AssertionError.class)
   void theDoubtFollowsADeliveryToAnotherKey() {
     Version first = write("A", "water", "w", 100, null);
     write("B", "water", "w", 0, first);
@@ -140,14 +137,14 @@ class TwoEditorsModelTest {
   private void mendAtTwoGatewaysThenCorrect(String correctionIdAtB) {
     Version mendedAtA = mendNumber(write("A", "water", "w", 100, null, formId("f")));
     Version firstAtB = write("B", "water", "w", 100, null, "phone/p/f/1");
-    Version mendedAtB = write("B", "water", "x", 100, null, "phone/p/f2/1");
+    Version mendedAtB = write("B", "water", "x7", 100, null, "phone/p/f2/1");
     write("B", "water", "w", 0, firstAtB, "phone/p/f2/2");
-    write("A", "water", "x", 90, mendedAtA, secondEditId());
-    write("B", "water", "x", 90, mendedAtB, correctionIdAtB);
+    write("A", "water", "x7", 90, mendedAtA, secondEditId());
+    write("B", "water", "x7", 90, mendedAtB, correctionIdAtB);
   }
 
   private Version mendNumber(Version ofFormF) {
-    Version mended = write("A", "water", "x", 100, ofFormF, editId("f", 1));
+    Version mended = write("A", "water", "x7", 100, ofFormF, editId("f", 1));
     write("A", "water", "w", 0, ofFormF, editId("f", 2));
     return mended;
   }
@@ -189,7 +186,7 @@ class TwoEditorsModelTest {
     boolean isPhone = unit.equals("A");
     int move = random.nextInt(8);
     int amount = move == 0 ? 0 : random.nextBoolean() ? old.amount : 70 + 10 * random.nextInt(3);
-    String name = move < 4 ? old.name : (move == 4 ? "x" : "y") + old.name.length() + old.name;
+    String name = move < 4 ? old.name : (move == 4 ? "x7" : "y") + old.name.length() + old.name;
     String key = move == 1 || move == 7 ? "rice" : "water";
     boolean stays = key.equals(old.key);
     Version next = write(unit, key, name, amount, isPhone || stays ? old : null);

@@ -1,0 +1,237 @@
+package muster.hub.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.RandomLogs.Log;
+import muster.hub.index.kv.MemoryHome;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.Device;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.RecordRole;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Citations;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Result;
+import muster.proof.merge.TakeIds;
+import muster.proof.roster.Roster;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Holds the index to the merge on the doubts that version 3 brings. Records arrive one at a time,
+ * and both versions are asked in turn, so that no kept verdict may go stale or serve the wrong one.
+ */
+class ThirdVersionTwinTest {
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 32);
+  private static final String KIND = RandomDetails.KIND;
+  private static final List<String> NAMES = List.of("WB-1", "WB-1", "wb-1", "T-2", "pending", "f");
+
+  /** How often each cause was given for a row that is in no doubt by version 2. */
+  private final Map<Cause, Integer> added = new EnumMap<>(Cause.class);
+
+  @Test
+  void onWaybillsThatMoveBetweenKeys() {
+    play(
+        SEEDS,
+        20,
+        1,
+        (logs, ids) -> logs.random.nextInt(9) == 0 ? count(logs, ids) : load(logs, ids));
+
+    requireSeen(Cause.UNSURE_NAME, Cause.DISPUTED_MOVE);
+  }
+
+  @Test
+  void onSheetsBesideTakesAndCounts() {
+    play(
+        2 * SEEDS,
+        20,
+        1,
+        (logs, ids) ->
+            switch (logs.random.nextInt(9)) {
+              case 0 -> count(logs, ids);
+              case 1 -> load(logs, ids);
+              case 2 -> take();
+              case 3, 4 -> sheet(logs);
+              default -> row(logs);
+            });
+
+    requireSeen(Cause.ENTERED_TWICE, Cause.RIVAL_VERSIONS, Cause.PRESUMED_COUNTED);
+  }
+
+  /** The longer ones pass the number of reports that are compared. */
+  @Test
+  void onPhonesWithLongHistories() {
+    play(SEEDS / 8, 100, 10, (logs, ids) -> report(logs, ids, 12));
+    play(SEEDS / 8, 700, 175, (logs, ids) -> report(logs, ids, 2));
+
+    requireSeen(Cause.HIDDEN_REPORT);
+  }
+
+  private void requireSeen(Cause... causes) {
+    for (Cause cause : causes) {
+      assertThat(added.getOrDefault(cause, 0)).as("%s among %s", cause, added).isGreaterThan(5);
+    }
+  }
+
+  private void play(
+      int seeds, int steps, int stride, BiFunction<RandomLogs, List<RecordId>, FieldRecord> next) {
+    for (int seed = 0; seed < seeds; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      Roster roster = logs.upTo(0).roster();
+      List<Log> all = new ArrayList<>();
+      roster.units().stream()
+          .limit(2)
+          .forEach(unit -> all.add(new Log(unit.id(), List.of(), List.of())));
+      List<RecordId> ids = new ArrayList<>();
+      Index index = logs.index(new MemoryHome());
+      Cut before = null;
+      for (int step = 0; step < steps; step++) {
+        int writer = step < all.size() ? step : logs.random.nextInt(all.size());
+        all.set(writer, all.get(writer).plus(List.of(next.apply(logs, ids))));
+        Entry end = all.get(writer).entry();
+        ids.add(new RecordId(end.unit(), end.size() - 1, end.root()));
+        if (step >= all.size() && (step + 1) % stride == 0) {
+          Cut at = RandomLogs.cut(List.copyOf(all), roster);
+          IndexTest.catchUp(index, logs.holdings(at));
+          compare(index, at, "seed " + seed);
+          if (before != null && step % 4 == 0) {
+            compare(index, before, "seed " + seed + ", a record back");
+          }
+          before = at;
+        }
+      }
+    }
+  }
+
+  private void compare(Index index, Cut at, String story) {
+    Keys all = Keys.all(KIND);
+    List<RecordId> ofOld =
+        IndexTest.assertPagesMatch(
+                index, new Query.Doubts(all, Page.FIRST.in(QueryVersion.V2)), at, story)
+            .stream()
+            .flatMap(Result::ids)
+            .toList();
+    for (Result row :
+        IndexTest.assertPagesMatch(index, new Query.Doubts(all, Page.FIRST), at, story)) {
+      if (row.ids().anyMatch(id -> !ofOld.contains(id))) {
+        added.merge(((Result.Doubt) row).cause(), 1, Integer::sum);
+      }
+    }
+    IndexTest.assertPagesMatch(
+        index, new Query.Select(all, false, Filter.NONE, null, Page.FIRST), at, story);
+    IndexTest.assertPagesMatch(index, new Query.Named(all, "Wb-1", Page.first(3)), at, story);
+  }
+
+  private static FieldRecord load(RandomLogs logs, List<RecordId> ids) {
+    String id = logs.pick(List.of("", "", "phone/%d/f/rabcdef/1", "phone/%d/g/rabcdef/1"));
+    return record(
+        logs.pick(List.of("a", "a", "b", "c")),
+        Op.ADD,
+        id.replace("%d", "" + logs.random.nextInt(20)),
+        some(logs, ids),
+        logs.pick(List.of("0", "5", "5", "7")),
+        Details.NONE.withName(logs.pick(NAMES)));
+  }
+
+  private static FieldRecord count(RandomLogs logs, List<RecordId> ids) {
+    List<Entry> covers =
+        ids.stream()
+            .skip(Math.max(0, ids.size() - 2))
+            .map(id -> new Entry(id.unit(), id.position() + 1, id.root()))
+            .toList();
+    return record(
+        "a",
+        Op.COUNT,
+        "",
+        List.of(),
+        "" + logs.random.nextInt(2),
+        Details.NONE.withCount(Count.covering(covers)));
+  }
+
+  private static FieldRecord take() {
+    String id = TakeIds.ofSubtraction("T-2", KIND, "a");
+    return record("a", Op.ADD, id, List.of(), "-5", Details.NONE.withRole(RecordRole.TAKE));
+  }
+
+  private static FieldRecord row(RandomLogs logs) {
+    Details details =
+        Details.NONE
+            .withRow(new SheetRow("s", part(logs)))
+            .withName(logs.pick(List.of("", "WB-1", "WB-1", "T-2")));
+    byte[] blob =
+        Citations.blob(
+            new byte[0], logs.random.nextInt(3) == 0 ? List.of(logs.pick(NAMES)) : List.of());
+    byte[] amount = logs.pick(List.of("0", "5", "5", "-5")).getBytes(UTF_8);
+    return FieldRecord.of(KIND, "a", Op.ADD, 9, "", List.of(), amount, blob, details);
+  }
+
+  private static FieldRecord sheet(RandomLogs logs) {
+    Hash part = part(logs);
+    SheetVersion version =
+        new SheetVersion(part, List.of(part), List.of(), List.of(), false, List.of());
+    return record("s", Op.SHEET, "", List.of(), "{}", Details.NONE.withSheet(version));
+  }
+
+  private static Hash part(RandomLogs logs) {
+    return Hash.of(new byte[] {(byte) logs.random.nextInt(3)});
+  }
+
+  /** Its clock mostly runs on, and an edit may be made long after. */
+  private static FieldRecord report(RandomLogs logs, List<RecordId> ids, int oneEditIn) {
+    long clockMillis =
+        (long) ids.size() + (logs.random.nextInt(25) == 0 ? logs.random.nextInt(600) : 0);
+    boolean resolves = logs.random.nextInt(300) == 0;
+    Device device =
+        new Device(
+            1,
+            clockMillis,
+            logs.random.nextInt(oneEditIn) == 0 ? clockMillis + logs.random.nextInt(150) : null);
+    return record(
+        "a",
+        Op.SET,
+        "",
+        resolves ? some(logs, ids) : List.of(),
+        logs.pick(List.of("\"open\"", "\"open\"", "\"closed\"")),
+        resolves ? Details.NONE : Details.NONE.withDevice(device));
+  }
+
+  private static List<RecordId> some(RandomLogs logs, List<RecordId> ids) {
+    return Stream.generate(() -> logs.pick(ids))
+        .limit(ids.isEmpty() ? 0 : logs.random.nextInt(3))
+        .distinct()
+        .toList();
+  }
+
+  /** A count is dated before all else, so that no add is in doubt for being late. */
+  private static FieldRecord record(
+      String key, Op op, String id, List<RecordId> supersedes, String value, Details details) {
+    return FieldRecord.of(
+        KIND,
+        key,
+        op,
+        op == Op.COUNT ? 1 : 9,
+        id,
+        supersedes,
+        value.getBytes(UTF_8),
+        new byte[0],
+        details);
+  }
+}

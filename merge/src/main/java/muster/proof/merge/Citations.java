@@ -1,0 +1,50 @@
+package muster.proof.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+
+/**
+ * The cells of a sheet's row that may be a waybill or a truck's ref. Its blob ends with them, so
+ * that a load which is also on record under that name is seen to count twice.
+ */
+public final class Citations {
+  /** Any later ones are ignored. */
+  public static final int MAX_IN_A_ROW = 4;
+
+  private static final String MARK = "\n#";
+
+  private Citations() {}
+
+  /** A row's blob, with the first of these cells at its end. */
+  public static byte[] blob(byte[] start, List<String> cells) {
+    String end =
+        cells.stream().limit(MAX_IN_A_ROW).map(cell -> MARK + cell).collect(Collectors.joining());
+    return new Encoder().raw(start).raw(end.getBytes(UTF_8)).toByteArray();
+  }
+
+  /**
+   * The texts by which another record of a row's load may go: the citations of a delivery, or the
+   * ids of the takes that an issue cites or is named by.
+   */
+  public static List<String> labelsOf(FieldRecord row) {
+    if (row.op() != Op.ADD || row.details().row() == null || row.valueText().equals("0")) {
+      return List.of();
+    }
+    Stream<String> cells =
+        row.isProtected() || row.blobLength() == 0
+            ? Stream.empty()
+            : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW);
+    return row.valueText().startsWith("-")
+        ? Stream.concat(cells, Stream.of(row.details().name()))
+            .filter(text -> !text.isEmpty())
+            .map(ref -> TakeIds.labelOf(ref, Series.of(row)))
+            .toList()
+        : cells.filter(text -> !text.isEmpty()).toList();
+  }
+}

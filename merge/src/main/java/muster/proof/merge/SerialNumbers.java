@@ -1,0 +1,62 @@
+package muster.proof.merge;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+
+/** Tells a name that surely stands for one load from one that people may type for any. */
+public final class SerialNumbers {
+  /** A digit other than 0, or the first of a series such as WB-0. */
+  private static final Pattern NUMBERED = Pattern.compile("[1-9]|\\A[a-z]++-?0\\z");
+
+  /** What people type where a form demands a number. */
+  private static final Pattern FILLER =
+      Pattern.compile("1|99?|([0-9])\\1{2,}+|123(4(5(6(7(8(90?)?)?)?)?)?)?");
+
+  private SerialNumbers() {}
+
+  /** Not so {@code pending}, {@code 000/100234}, {@code 999} or {@code 123}. */
+  public static boolean isPlain(String name) {
+    String fold = Spelling.fold(name);
+    return Stream.of(fold.split("/", -1)).allMatch(part -> NUMBERED.matcher(part).find())
+        && !FILLER.matcher(fold).matches();
+  }
+
+  /** The same for adds that need no serial number to be one load: those of one form or sheet. */
+  public static String sourceOf(RecordId identity, FieldRecord add) {
+    FormLine line = FormLine.of(add);
+    SheetRow row = add.details().row();
+    if (line != null) {
+      return "form " + line.form();
+    }
+    return row == null ? identity.text() : "sheet " + row.sheet();
+  }
+
+  /**
+   * Two lists of records have equal sums of these only if their amounts have the same names and
+   * citations.
+   */
+  public static BigInteger markOf(FieldRecord record) {
+    String name = record.details().name();
+    List<String> cited = Citations.labelsOf(record);
+    if (record.op() != Op.ADD
+        || record.valueText().equals("0")
+        || (name.isEmpty() && cited.isEmpty())) {
+      return BigInteger.ZERO;
+    }
+    Encoder texts = new Encoder().text(name).list(cited, (text, out) -> out.text(text));
+    return new BigInteger(1, Hash.of(texts).toArray());
+  }
+
+  /** Whether a gateway of another release may have given this line of a form another name. */
+  public static boolean mayBeNamedOtherwise(FormLine line, FieldRecord add) {
+    return line.isNewReading() || !isPlain(add.details().name());
+  }
+}
