@@ -28,7 +28,45 @@ A forced change declares the silent hubs lost. But a retired hub that has said "
 A hub of 0.4.0 has no note, and its retired hubs may be long gone. Demanding a forced change would put a declared loss in every proof. So a hub that starts with no note treats the epochs before the one that its records are settled in as it treats forced ones:
 it calls their retired hubs, and waits for those that answer. Every start writes a note at once. If that write fails for a whole run, the next start is as trusting.
 
-A hub of 0.4.0 that stays and has shares never says yes, so upgrade before changing hubs.
+Hubs of 0.4.0 no longer link with this release, so their empty answer, which stood for a yes that needed no note, is no longer understood.
+
+## Two hand-overs that never ended
+
+Both were taken to need a better place than the notes, and a review advised a record of completion in the signed roster. Neither did.
+
+### A finished hand-over was forgotten
+
+The review read seed 9420571 as two old disks with a budget of one. Printing each note as it was read and written showed one old disk, and [a read error that overwrote the other hub's note](bugs/hand-over-waits-after-old-disks.md).
+
+| Option | Outcome |
+|---|---|
+| The authority signs "done" into the roster | Reasoned, not built. It takes a second trip to an offline key after every change, and the stall stays until somebody makes it. If all present hubs do lose their disks, it is also wrong: the retired hubs then have the only shares, and the record would still say that they may go |
+| `submit` keeps the `W` signed notes, and shows them again | Reasoned, not built. It needs no key, but is wrong in the same case |
+| **A note is never replaced by one that knows less** | Chosen. `W` notes then outlast the fault budget, as the design meant. No format or message changes |
+
+So a note lives and dies with the shares that it speaks of, and that is right. `hubsThatHaveAllLostTheirDisksAskForTheRetiredOnesWhichStillHaveTheFiles` gets a photo back that way.
+
+### A file that a declared loss left short
+
+Its holders said "not yet" for as long as a hub that might have one more share was down, although [nobody was about to stop any of them](bugs/hand-over-of-shares-never-ends.md).
+
+| Option | Outcome |
+|---|---|
+| Finish without the file (ff829eeb) | Lost it at the next change, and was undone |
+| Never allow for `f` with shares from before a forced change | No state, but a leftover of a broken upload holds up changes for ever after |
+| Keep the hand-over open, and tell `submit` separately that retired hubs may go | Reasoned, not built. A second, ordinary change needs a second noted epoch in the signed report, and so a release level. And it is not safe: one restart of the holder lets the others finish |
+| List the short files in the note | The list has no bound, and a holder that was down never makes it |
+| **Each hub notes the last epoch in which its own lap found no such file** | Chosen. One number, which rises only on the hub's own evidence, so a lost note or a missed hand-over errs toward waiting |
+
+The number follows the end of the old note, which 0.4.1 reads without it. The yes is an ordinary one, so hubs of 0.4.1 count it. A holder that still runs 0.4.1 waits as before.
+
+`SilentHoldersTest.afterADeclaredLossOnlyTheChangeThatRetiresAHolderWaitsForAShortFile` draws such a file, up to three changes that must end, restarts, and then a change that retires a holder. With the hand-over's epoch put in place of the hub's own number,
+7 of its 12 seeds lose the file. Its first two forms asked for more than can be had:
+
+| Seeds that failed | Why | The test now |
+|---|---|---|
+| 34 of 60 waited | With `f + b` hubs emptied and one more down, an ordinary change waits for that one. Emptied hubs are cleared by `R` whole peers or by all, and neither was to be had | Forces those changes, as the manual says |
+| 6 of 200 lost the file | All had `b = 1` and `k = 2`, and retired the holder that was down. The one running holder said "not yet", and was passed over, as a liar must be | Retires that hub only if more than `b` holders run |
 
 ## What the random tests then found
 
@@ -69,6 +107,7 @@ The tests were written with the fixes, so flaws were put back afterwards to see 
 
 - A liar that lists a leftover share which it lacks can make that file look worth rebuilding, and hold up the hand-over until it is stopped. That cannot be told from `f` emptied disks.
 - After a forced `resolve-fork`, `submit` waits for a stopped hub of the other branch only if it had said that it has more to hand over. That is right, and forcing again ends it.
-- After a forced change, [the hand-over waits](bugs/hand-over-of-shares-never-ends.md) over a file that only a stopped hub of the roster could complete. Nothing tells that from a leftover. Start that hub, or force it out.
+- After a declared loss, a change that retires a stopped hub waits if that hub could complete a file. Nothing tells such a file from a leftover. It does not wait if no more than `b` holders of the file are running to say so.
+- A note is cut down to the roster with which it is read. A hub whose damaged roster is cut back past a change would thus forget that hand-over, and learn it again from its peers. That is by the code, and was not run.
 - With `k` = 1 and over 160 hubs, the coding of a file of 100 MiB passes the 4 MiB of a message. By the code, it is then never saved, and stays at its unit. That takes an `f` of half the hubs, and was not run.
 - Lists show that a share is there, and not that it is sound. Rot that nobody has read counts against `f`.

@@ -29,7 +29,7 @@ These ran with `--erasing --granting --attaching`. The aim was 20,000 on the las
 |---|---|---|
 | `ac3f03ee7` | 5,100 | One, by [a key that outlived its erasure](bugs/wiped-hub-keeps-key-after-failed-syncs.md), since fixed |
 | `bf51e0beb` | 5,000 | One, by [a hand-over that did not end](bugs/returned-hub-is-awaited-for-ever.md), since fixed |
-| `34e2f9c74` | 1,000 | One, by [another such hand-over](bugs/hand-over-waits-after-old-disks.md), which is open |
+| `34e2f9c74` | 1,000 | One, by [another such hand-over](bugs/hand-over-waits-after-old-disks.md), which stayed open in 0.4.1 |
 
 ## What the last fixes taught
 

@@ -12,4 +12,4 @@ Status: fixed, before any release
 
 **Test.** `ShareHandOverTest.theNextChangeFreesNoHubWithAShareOfThatFile`.
 
-**Cost.** The wait is back.
+**Cost.** The wait was back, until [each hub came to remember such files](hand-over-of-shares-never-ends.md).

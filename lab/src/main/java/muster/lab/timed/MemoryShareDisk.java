@@ -19,6 +19,10 @@ public final class MemoryShareDisk implements ShareDisk {
   byte @Nullable [] note;
   boolean readsFail;
   boolean listingsFail;
+
+  /** As with a bad sector, which a new note mends. */
+  boolean noteIsUnreadable;
+
   boolean writesFail;
   long bytesRead;
   private boolean vanished;
@@ -117,7 +121,7 @@ public final class MemoryShareDisk implements ShareDisk {
 
   @Override
   public byte @Nullable [] readNote() throws IOException {
-    if (readsFail && note != null) {
+    if ((readsFail || noteIsUnreadable) && note != null) {
       throw new IOException("Input/output error");
     }
     return note;
@@ -125,7 +129,10 @@ public final class MemoryShareDisk implements ShareDisk {
 
   @Override
   public boolean writeNote(byte[] next) {
-    return write(() -> note = next.clone());
+    return write(() -> {
+      note = next.clone();
+      noteIsUnreadable = false;
+    });
   }
 
   private boolean write(Runnable change) {

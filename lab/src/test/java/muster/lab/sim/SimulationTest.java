@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import muster.lab.LabMain;
 import muster.lab.sim.Simulation.Extra;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final long SEEDS = 200;
@@ -89,10 +88,7 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hand-over-waits-after-old-disks.md",
-      withExceptions = AssertionError.class)
-  void aHandOverOfSharesEndsAfterBothNewHubsHadOldDisks() {
+  void aHandOverOfSharesStaysDoneAfterAnOldDiskAndAReadError() {
     run(LongStream.of(9420571), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
   }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a change of hubs is called done, with three hubs of which any one rebuilds a file. */
 class ShareHandOverTest {
@@ -51,6 +50,44 @@ class ShareHandOverTest {
     cluster.serving().getFirst().destroy();
     cluster.serving().forEach(Member::start);
     cluster.changeHubs(3, List.of(3, 4, 5), 1, 0);
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aHandOverStaysDoneAfterEveryHubHasFailedToReadItsNote() {
+    cluster.changeHubs(3, FIRST, 1, 0);
+    assertOutlivesTheFirstHubs();
+    cluster.serving().forEach(hub -> hub.disk.setFailing(true, false, false));
+    cluster.serving().forEach(Member::start);
+    cluster.run(10);
+    cluster.serving().forEach(hub -> hub.disk.setFailing(false, false, false));
+
+    assertOutlivesTheFirstHubs();
+  }
+
+  @Test
+  void aNoteThatCanNeverBeReadIsReplacedOnceItsHubHasLearntAllAgain() {
+    cluster.changeHubs(2, FIRST, 1, 0);
+    Member hub = cluster.serving().getFirst();
+    hub.disk.note = new byte[0];
+    hub.disk.noteIsUnreadable = true;
+    hub.start();
+
+    assertOutlivesTheFirstHubs();
+    assertThat(hub.disk.noteIsUnreadable).isFalse();
+  }
+
+  @Test
+  void hubsThatHaveAllLostTheirDisksAskForTheRetiredOnesWhichStillHaveTheFiles() {
+    cluster.changeHubs(2, FIRST, 1, 0);
+    assertThat(cluster.runUntil(() -> awaited().isEmpty(), 120)).isTrue();
+    first.forEach(Member::crash);
+    cluster.serving().forEach(Member::destroy);
+    cluster.serving().forEach(Member::start);
+    cluster.run(60);
+    assertThat(awaited()).isEqualTo(FIRST);
+
+    cluster.startAll();
     assertOutlivesTheFirstHubs();
   }
 
@@ -101,12 +138,14 @@ class ShareHandOverTest {
     assertThat(cluster.runUntil(() -> awaited().isEmpty(), 60)).isTrue();
   }
 
-  @Test
-  void aHubWhoseSharesAreDeletedWhileItRunsCountsAsEmptiedAcrossARestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubWhoseSharesAreDeletedWhileItRunsCountsAsEmptiedAcrossARestart(boolean noteIsUnreadable) {
     first.get(2).disk.shares.clear();
     first.get(1).crash();
     first.get(0).disk.deleteSharesFromOutside();
     cluster.run(5);
+    first.get(0).disk.noteIsUnreadable = noteIsUnreadable;
     first.get(0).start();
     cluster.changeHubs(1, List.of(1), 1, 0);
     cluster.run(30);
@@ -288,9 +327,6 @@ class ShareHandOverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hand-over-of-shares-never-ends.md",
-      withExceptions = AssertionError.class)
   void norDoesItWaitForThatHubOverAFileOfWhichOnlyHubsThatStayHaveShares() {
     ShareCluster six = withOneShareOfTwoAtTheFirstHub();
     six.hubs.get(1).destroy();
@@ -326,6 +362,63 @@ class ShareHandOverTest {
     six.run(120);
 
     assertThat(six.hubs.getLast().node().awaitedHubs()).contains(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesALaterOneWhateverRestartsCameBetween(int retired) {
+    ShareCluster six = withOneShareOfTwoAtTheFirstHub();
+    six.hubs.get(1).crash();
+    six.changeHubs(1, List.of(5), 2, 0, true);
+    six.run(30);
+    six.hubs.get(5).destroy();
+    six.changeHubs(1, List.of(4), 2, 0, false);
+    assertThat(six.runUntil(() -> six.hubs.getLast().node().awaitedHubs().isEmpty(), 120))
+        .as("a change that retires neither holder ends")
+        .isTrue();
+    six.hubs.get(4).destroy();
+    six.serving().stream().filter(hub -> hub.id != 1).forEach(Member::start);
+
+    assertWaitsForTheSecondShare(six, retired);
+  }
+
+  @Test
+  void aHolderThatWasDownDuringTheForcedChangeIsNotFreedEither() {
+    ShareCluster six = withOneShareOfTwoAtTheFirstHub();
+    six.hubs.subList(0, 2).forEach(Member::crash);
+    six.changeHubs(1, List.of(5), 2, 0, true);
+    assertThat(six.runUntil(() -> six.hubs.getLast().node().awaitedHubs().isEmpty(), 120)).isTrue();
+    six.hubs.getFirst().start();
+    six.run(30);
+
+    assertWaitsForTheSecondShare(six, 0);
+  }
+
+  @Test
+  void aShareThatWasShownToBeLeftOverHoldsUpNoLaterChange() {
+    ShareCluster six = withOneShareOfTwoAtTheFirstHub();
+    six.hubs.get(1).destroy();
+    six.changeHubs(1, List.of(5), 2, 0, true);
+    six.run(30);
+    six.startAll();
+    six.run(30);
+    six.hubs.getFirst().start();
+    six.hubs.get(2).destroy();
+    six.changeHubs(2, List.of(0, 2), 2, 0, false);
+
+    assertThat(six.runUntil(() -> six.hubs.getFirst().node().hasHandedOver(), 120)).isTrue();
+  }
+
+  private static void assertWaitsForTheSecondShare(ShareCluster six, int retired) {
+    six.changeHubs(1, List.of(retired), 2, 0, false);
+    Member last = six.hubs.getLast();
+    assertThat(six.runUntil(() -> last.node().awaitedHubs().isEmpty(), 120)).isFalse();
+
+    six.hubs.get(1).start();
+    assertThat(six.runUntil(() -> last.node().awaitedHubs().isEmpty(), 120)).isTrue();
+    six.hubs.subList(0, 2).forEach(Member::destroy);
+    Attached file = six.saved.getFirst();
+    assertThat(six.fetch(last, file)).isEqualTo(six.bytesOf(file));
   }
 
   /** The second hub has the only other share. */

@@ -101,6 +101,41 @@ class SilentHoldersTest {
     assertOutlivesTheRetiredHubs(cluster);
   }
 
+  @ParameterizedTest
+  @MethodSource("muster.lab.timed.ShareFaultsTest#seeds")
+  void afterADeclaredLossOnlyTheChangeThatRetiresAHolderWaitsForAShortFile(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int liars = random.nextInt(2);
+    ShareCluster cluster =
+        savedAtTheFewestHubs(new ShareCluster(seed, random.nextInt(8, 13), 2, liars));
+    int needed = Keepers.of(cluster.roster, 0).needed();
+    List<Member> holders = List.copyOf(cluster.hubs.subList(0, needed));
+    int emptied = random.nextInt(4);
+    cluster.hubs.stream().skip(needed).forEach(hub -> loseShares(hub, hub.id < needed + emptied));
+    holders.getFirst().crash();
+    cluster.hubs.stream().skip(needed).forEach(Member::start);
+
+    for (int change = random.nextInt(1, 4); change > 0; change--) {
+      List<Member> others = new ArrayList<>(cluster.serving());
+      others.removeAll(holders);
+      Member retired = others.get(random.nextInt(others.size()));
+      // An ordinary change does without f + b hubs, the emptied and the one that is down together.
+      boolean forced = cluster.roster.lastForcedEpoch() == 0 || emptied + 1 > 2 + liars;
+      cluster.changeHubs(1, List.of(retired.id), 2, liars, forced);
+      assertThat(cluster.runUntil(() -> isCalledDone(cluster), 120)).as("it ends").isTrue();
+      retired.destroy();
+      cluster.serving().stream()
+          .filter(hub -> hub.node != null && random.nextBoolean())
+          .forEach(Member::start);
+      cluster.run(random.nextInt(10));
+    }
+    // Only more holders than may lie can speak for the one that is down.
+    int first = needed - 1 > liars ? 0 : 1;
+    cluster.changeHubs(1, List.of(holders.get(random.nextInt(first, needed)).id), 2, liars);
+
+    assertOutlivesTheRetiredHubs(cluster);
+  }
+
   /** Six hubs, of which two rebuild a file. Only the holders run. */
   private static ShareCluster withTwoSharesLeft(boolean lossIsKnown) {
     ShareCluster cluster = savedAtTheFewestHubs(new ShareCluster(1, 6, 1, 0));
@@ -139,6 +174,7 @@ class SilentHoldersTest {
   }
 
   private static boolean isCalledDone(ShareCluster cluster) {
-    return cluster.serving().stream().anyMatch(hub -> hub.node().awaitedHubs().isEmpty());
+    return cluster.serving().stream()
+        .anyMatch(hub -> hub.node != null && hub.node().awaitedHubs().isEmpty());
   }
 }

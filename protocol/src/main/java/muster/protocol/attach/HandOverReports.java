@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers what hubs say of the hand-over to one epoch, through others where it has no link. */
 final class HandOverReports {
-  private static final int KEEPS_NO_NOTE = -1;
-
   /** {@code clearsAsker} says that the hub misses no share at the one that asked. */
   private record DirectAnswer(HandOverReport report, boolean clearsAsker, BitSet reached) {
     static DirectAnswer read(Decoder in) {
@@ -90,13 +87,9 @@ final class HandOverReports {
         > context.roster.quorum().liars();
   }
 
+  /** The last hand-over that the hub will know to be done after a restart. */
   int notedEpoch(int hub) {
     return notedEpochs.getOrDefault(hub, 0);
-  }
-
-  /** Whether that hub will know after a restart that this hand-over is done. */
-  boolean hasNoted(int hub) {
-    return notedEpoch(hub) == epoch || notedEpoch(hub) == KEEPS_NO_NOTE;
   }
 
   void answer(
@@ -158,21 +151,18 @@ final class HandOverReports {
 
   private void askDirectly(int hub) {
     BiConsumer<Claim, Boolean> onRefill = refill.listenTo(hub);
-    context.<Optional<DirectAnswer>>ask(
+    context.ask(
         hub,
         AskHandOver::new,
         ShareContext.PROMPT_MILLIS,
-        in -> in.remaining() == 0 ? Optional.empty() : Optional.of(DirectAnswer.read(in)),
+        DirectAnswer::read,
         answer -> {
           asked.remove(hub);
-          if (answer != null && answer.isEmpty()) {
-            // So answers a hub of 0.4.0 that has nothing to hand over. It needs no note.
-            count(new Claim(hub, lineage, true, Unheard.NOBODY, false, KEEPS_NO_NOTE));
-          } else if (answer != null && take(answer.get().report) && hub != context.self) {
-            reachedBy.put(hub, answer.get().reached);
-            Claim claim = answer.get().report.claim();
+          if (answer != null && take(answer.report) && hub != context.self) {
+            reachedBy.put(hub, answer.reached);
+            Claim claim = answer.report.claim();
             if (claim.hub() == hub) {
-              onRefill.accept(claim, answer.get().clearsAsker);
+              onRefill.accept(claim, answer.clearsAsker);
             }
           }
         });

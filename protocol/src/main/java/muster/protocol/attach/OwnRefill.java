@@ -4,11 +4,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import muster.proof.roster.Quorum;
 import muster.protocol.wire.AttachmentMessage.DoubtShares;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out when a hub that lost its disk has its shares back. It cannot know what it had, so it
@@ -29,19 +31,24 @@ final class OwnRefill {
 
   private final ShareContext context;
   private Refill refill = new Refill(0);
-  private int mendedLosses;
 
-  OwnRefill(ShareContext context, int mendedLosses) {
+  /** Null until the hub's note has been read, or something newer is known. */
+  private @Nullable Integer mendedLosses;
+
+  OwnRefill(ShareContext context) {
     this.context = context;
-    this.mendedLosses = mendedLosses;
+  }
+
+  void recall(HandOverNote note) {
+    mendedLosses = Objects.requireNonNullElse(mendedLosses, note.mendedLosses());
   }
 
   boolean isPending() {
-    return context.host.diskLosses() != mendedLosses;
+    return context.host.diskLosses() != mendedLosses();
   }
 
   int mendedLosses() {
-    return mendedLosses;
+    return Objects.requireNonNullElse(mendedLosses, HandOverNote.UNMENDED);
   }
 
   /**
@@ -75,7 +82,9 @@ final class OwnRefill {
     if (vanished || context.host.diskLosses() != refill.losses) {
       refill = new Refill(context.host.diskLosses());
     }
-    mendedLosses = vanished ? HandOverNote.UNMENDED : mendedLosses;
+    if (vanished) {
+      mendedLosses = HandOverNote.UNMENDED;
+    }
   }
 
   /**
@@ -85,11 +94,13 @@ final class OwnRefill {
     noticeLosses();
     int losses = refill.losses;
     boolean ended =
-        losses != mendedLosses
+        losses != mendedLosses()
             && IntStream.rangeClosed(firstEpoch, context.roster.quorum().epoch())
                 .mapToObj(context.roster::quorum)
                 .allMatch(this::isClearedIn);
-    mendedLosses = ended ? losses : mendedLosses;
+    if (ended) {
+      mendedLosses = losses;
+    }
     return ended;
   }
 

@@ -106,7 +106,6 @@ final class ShareCensus {
         request,
         out -> {
           out.optional(same ? null : sound, (all, to) -> to.list(all, ShareName::write));
-          // A hub of 0.4.0 takes an answer with this ending for silence.
           if (!namesAll || !unreadable.isEmpty()) {
             out.optional(
                 namesAll ? unreadable : null,

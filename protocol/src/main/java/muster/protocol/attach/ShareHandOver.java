@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * {@code f + b} of them say that their files are saved today, every saved file is. The hubs to wait
  * for come from the roster, and one that says nothing has not said yes. Nor does the yes of an
  * emptied hub make up for a silent one.
+ *
+ * <p>A declared loss may leave a saved file with too few shares to rebuild, until a silent hub
+ * returns. Such a file holds up only a change that retires a hub which has or may have a share.
  */
 final class ShareHandOver {
   private static final long ASK_MILLIS = 300;
@@ -37,7 +40,9 @@ final class ShareHandOver {
   private HandOverReports reports;
   private @Nullable HandOverNote written;
   private List<Integer> awaited;
+  private boolean noteIsUnread = true;
   private int doneEpoch;
+  private int sweptEpoch;
   private int excusedEpoch;
   private long linkedAtMillis = Long.MAX_VALUE;
   private long askAtMillis = Long.MIN_VALUE;
@@ -46,12 +51,10 @@ final class ShareHandOver {
     this.context = context;
     this.key = key;
     awaited = context.roster.quorum().hubs();
-    HandOverNote note = HandOverNote.load(context);
-    refill = new OwnRefill(context, note.mendedLosses());
+    refill = new OwnRefill(context);
     reports = new HandOverReports(context, key, refill, this::heard);
-    doneEpoch = note.doneEpoch();
-    excusedEpoch = Math.max(note.excusedEpoch(), context.roster.lastForcedEpoch());
-    owing.addAll(note.owing());
+    excusedEpoch = context.roster.lastForcedEpoch();
+    readNote();
   }
 
   /** The hubs whose word is still needed. With none, the hand-over is done. */
@@ -78,6 +81,30 @@ final class ShareHandOver {
         .anyMatch(quorum ->
             silentOf(Stream.of(quorum), heard).size()
                 >= lackedShares + (quorum.epoch() < excusedEpoch ? 0 : quorum.crashes()));
+  }
+
+  /**
+   * Whether a declared loss may have left a saved file of that epoch so short. That stays possible
+   * after the hand-over, until this hub has itself been through its shares and found none such.
+   */
+  boolean lossMayHide(int lackedShares, int firstEpoch, Set<Integer> heard) {
+    return Math.max(firstEpoch, sweptEpoch) < excusedEpoch
+        && silentOf(quorumsFrom(Math.max(firstEpoch, doneEpoch)), heard).size() >= lackedShares;
+  }
+
+  /**
+   * Whether all hubs that have or may have a share of such a file stay, and the silent are down.
+   */
+  boolean needsOnlyHubsThatStay(Set<Integer> holders, int firstEpoch, Set<Integer> heard) {
+    return context.serves(context.self)
+        && holders.stream().allMatch(context::serves)
+        && silentSince(firstEpoch, heard).stream()
+            .allMatch(hub -> context.serves(hub) && !mayRun(hub));
+  }
+
+  /** A lap in that epoch has found each file of this hub saved, or left over from an upload. */
+  void sweptIn(int epoch) {
+    sweptEpoch = Math.max(sweptEpoch, epoch);
   }
 
   /** The hubs that were not heard, of those that may have a share of such a file. */
@@ -132,6 +159,9 @@ final class ShareHandOver {
 
   void tick() {
     followRoster();
+    if (noteIsUnread) {
+      readNote();
+    }
     refill.noticeLosses();
     linkedAtMillis = Math.min(linkedAtMillis, context.millis + LINKING_MILLIS);
     judge();
@@ -145,6 +175,32 @@ final class ShareHandOver {
         context.host.callRetiredHubs();
       }
       reports.ask();
+    }
+  }
+
+  private void readNote() {
+    HandOverNote note = HandOverNote.load(context);
+    if (note != null) {
+      noteIsUnread = false;
+      doneEpoch = Math.max(doneEpoch, note.doneEpoch());
+      sweptIn(note.sweptEpoch());
+      excusedEpoch = Math.max(excusedEpoch, note.excusedEpoch());
+      note.owing().forEach(this::sawAtWork);
+      refill.recall(note);
+    }
+  }
+
+  /** A note that cannot be read may be the last to know, so only one that knows all replaces it. */
+  private void writeNote() {
+    if (noteIsUnread && (isUnderWay() || refill.isPending())) {
+      return;
+    }
+    HandOverNote note =
+        new HandOverNote(
+            doneEpoch, sweptEpoch, excusedEpoch, refill.mendedLosses(), List.copyOf(owing));
+    if (!note.equals(written) && context.disk.writeNote(note.toBytes(context.roster))) {
+      written = note;
+      noteIsUnread = false;
     }
   }
 
@@ -181,11 +237,7 @@ final class ShareHandOver {
             .sorted()
             .toList();
     doneEpoch = awaited.isEmpty() ? epoch : doneEpoch;
-    HandOverNote note =
-        new HandOverNote(doneEpoch, excusedEpoch, refill.mendedLosses(), List.copyOf(owing));
-    if (!note.equals(written) && context.disk.writeNote(note.toBytes(context.roster))) {
-      written = note;
-    }
+    writeNote();
     if (awaited.isEmpty() && !needless) {
       List<Integer> returned = returned();
       awaited = returned.isEmpty() ? yetToNote() : returned;
@@ -236,7 +288,8 @@ final class ShareHandOver {
   /** Once retired hubs are gone only the notes can tell, so those must outlast the fault budget. */
   private List<Integer> yetToNote() {
     Quorum present = context.roster.quorum();
-    List<Integer> left = present.hubs().stream().filter(hub -> !reports.hasNoted(hub)).toList();
+    List<Integer> left =
+        present.hubs().stream().filter(hub -> reports.notedEpoch(hub) < present.epoch()).toList();
     return present.hubs().size() - left.size() >= present.receipts() ? List.of() : left;
   }
 

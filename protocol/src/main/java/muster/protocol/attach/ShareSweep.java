@@ -45,6 +45,10 @@ final class ShareSweep {
   private boolean counting;
   private long nextAtMillis;
   private boolean lapIsClean;
+
+  /** Whether the lap has met a file that may have been saved, and waits for a hub that stays. */
+  private boolean lapHasShortFile;
+
   private Unheard unheardInLap = Unheard.NOBODY;
 
   /** Null until a lap in this epoch has been clean. */
@@ -86,6 +90,7 @@ final class ShareSweep {
       nextAtMillis = context.millis;
       ofCleanLap = null;
       unheardInLap = Unheard.NOBODY;
+      lapHasShortFile = false;
       lapIsClean = isAwaited();
       after = lapIsClean ? ShareName.LEAST : after;
     }
@@ -113,7 +118,11 @@ final class ShareSweep {
       if (lapIsClean && (ofCleanLap == null || !unheardInLap.includes(ofCleanLap))) {
         ofCleanLap = unheardInLap;
       }
+      if (lapIsClean && !lapHasShortFile) {
+        handOver.sweptIn(epoch);
+      }
       unheardInLap = Unheard.NOBODY;
+      lapHasShortFile = false;
       nextAtMillis = context.millis + (after.equals(ShareName.LEAST) ? 1_000 : 0);
       lapIsClean = true;
       after = ShareName.LEAST;
@@ -163,14 +172,26 @@ final class ShareSweep {
     if (name.hash().equals(ShareCensus.EMPTY_FILE)) {
       return;
     }
-    if (lacked <= 0
-        || own.isUnreadable(name)
-        || handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
-      lapIsClean = false;
-      context.host.callRetiredHubs();
-      return;
+    if (lacked <= 0 || own.isUnreadable(name)) {
+      spoilLap();
+    } else if (handOver.lossMayHide(lacked, firstEpoch, holders.certain())) {
+      lapHasShortFile = true;
+      if (!handOver.needsOnlyHubsThatStay(holders.of(name), firstEpoch, holders.certain())) {
+        spoilLap();
+      }
+    } else if (handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
+      spoilLap();
+    } else {
+      noteLeftOver(lacked, handOver.silentSince(firstEpoch, holders.certain()));
     }
-    List<Integer> silent = handOver.silentSince(firstEpoch, holders.certain());
+  }
+
+  private void spoilLap() {
+    lapIsClean = false;
+    context.host.callRetiredHubs();
+  }
+
+  private void noteLeftOver(int lacked, List<Integer> silent) {
     if (silent.size() >= lacked) {
       unheardInLap = unheardInLap.and(new Unheard(silent, lacked));
       if (!handOver.awaited().isEmpty()) {
