@@ -7,6 +7,7 @@ import muster.api.secret.Encrypter;
 import muster.api.secret.Exposure;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Copier;
+import muster.client.outbox.KeptRecords;
 import muster.client.outbox.ReplacedIds;
 import muster.io.disk.Disk;
 import muster.proof.codec.Encoder;
@@ -25,13 +26,11 @@ import muster.proof.roster.Roster;
  */
 public final class ProtectedCopier {
   private final Copier copier = new Copier();
-  private final SigningKey key;
   private final Encrypter writer;
   private final Roster roster;
-  private final long givenOut;
   private final RowHashes hashes;
   private final ReplacedIds replaced;
-  private boolean masks;
+  private long maskedFrom = Long.MAX_VALUE;
 
   /**
    * @param from the position in that outbox of the first record to be copied
@@ -39,12 +38,23 @@ public final class ProtectedCopier {
    */
   public ProtectedCopier(Disk outbox, long from, long givenOut, SigningKey key, Roster roster)
       throws IOException {
-    this.key = key;
     this.roster = roster;
-    this.givenOut = givenOut;
     writer = new Encrypter(key);
     hashes = new RowHashes(outbox, from, key, roster);
     replaced = ReplacedIds.read(outbox);
+    if (roster.allows(ReleaseLevel.V0_5) && !roster.protections().isEmpty()) {
+      // The first such record may be one that a carry leaves out.
+      KeptRecords.visit(
+          outbox,
+          givenOut,
+          Long.MAX_VALUE,
+          (record, position) -> {
+            if (position < maskedFrom
+                && (Protector.isExposed(record, key, roster, List.of()) || hashes.areIn(record))) {
+              maskedFrom = position;
+            }
+          });
+    }
   }
 
   /** The old outbox's table, with all that has been masked since. */
@@ -58,13 +68,8 @@ public final class ProtectedCopier {
 
   /** The copy has yet to be encrypted. */
   FieldRecord copy(FieldRecord record, RecordId id) {
-    masks =
-        masks
-            || (roster.allows(ReleaseLevel.V0_5)
-                && id.position() >= givenOut
-                && (Protector.isExposed(record, key, roster, List.of()) || hashes.areIn(record)));
     FieldRecord copy = copier.copy(record, id);
-    if (!masks) {
+    if (id.position() < maskedFrom) {
       return hashes.hideIn(copy);
     }
     RecordId origin = Objects.requireNonNull(copy.details().origin());
