@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.view.Unsaved;
 import org.junit.jupiter.api.Test;
 
 class CatchUpPriorityTest {
@@ -44,7 +45,7 @@ class CatchUpPriorityTest {
             false,
             0,
             0,
-            0,
+            Unsaved.NONE,
             0,
             SyncStatus.Refusing.NOBODY),
         millis);

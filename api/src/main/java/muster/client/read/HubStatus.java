@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param records how many records the hub's frontier holds
  * @param behindRecords how many more records its peers list
  * @param catchUp null unless it has been far behind them for some seconds
+ * @param unsaved what its units wait to have saved; null at a hub before 0.5
  * @param unindexedRecords how many of those that it holds are not yet ready for queries
  * @param lost whether the hub lost its disk and has not recovered yet
  * @param uncounted whether it is lost, damaged, retired or has yet to take over, so that its word
@@ -50,6 +51,7 @@ public record HubStatus(
     long records,
     long behindRecords,
     @Nullable CatchUp catchUp,
+    @Nullable UnsavedRecords unsaved,
     long unindexedRecords,
     boolean lost,
     boolean uncounted,
@@ -85,6 +87,7 @@ public record HubStatus(
         records,
         behindRecords,
         catchUp,
+        unsaved,
         unindexedRecords,
         lost,
         uncounted,
@@ -113,6 +116,24 @@ public record HubStatus(
    * @param leftMillis an estimate; null while the hub is not gaining on its peers
    */
   public record CatchUp(long fetchedRecords, @JsonProperty("left_ms") @Nullable Long leftMillis) {}
+
+  /**
+   * The records of the hub's connected units that are not yet saved.
+   *
+   * @param records how many wait for each reason
+   * @param longest some of the units, those that have had no save for longest first
+   * @param windowBytes how much the hub may have under way to its peers
+   */
+  public record UnsavedRecords(
+      Map<String, Long> records, List<WaitingUnit> longest, long windowBytes) {}
+
+  /**
+   * A unit with records that are not yet saved.
+   *
+   * @param waitedMillis since its last save, or since it began to wait
+   */
+  public record WaitingUnit(
+      String name, String reason, long records, @JsonProperty("waited_ms") long waitedMillis) {}
 
   /**
    * Records of protected kinds that came unencrypted.

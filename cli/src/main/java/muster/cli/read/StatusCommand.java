@@ -27,6 +27,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Show a hub's peers, lag, units and disk, and if it may stop; or a unit's outbox.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final long NOTABLE_WAIT_MILLIS = 2_000;
+  private static final int MAX_WAITING_UNITS = 5;
+
   @Parameters(paramLabel = "HUB|UNITDIR", description = Hubs.DESCRIPTION + " Or a unit's folder.")
   private Path node;
 
@@ -76,6 +79,19 @@ public final class StatusCommand implements Callable<Integer> {
           "%,d records fetched, %s",
           catchUp.fetchedRecords(),
           leftMillis == null ? "not gaining yet" : "about " + Words.duration(leftMillis) + " left");
+    }
+    if (hub.unsaved() != null) {
+      hub.unsaved().longest().stream()
+          .filter(unit -> unit.waitedMillis() >= NOTABLE_WAIT_MILLIS)
+          .limit(MAX_WAITING_UNITS)
+          .forEach(unit ->
+              fact(
+                  "Unsaved",
+                  "%s of %s, no save for %s: %s",
+                  Words.count(unit.records(), "record"),
+                  unit.name(),
+                  Words.duration(unit.waitedMillis()),
+                  explain(unit.reason())));
     }
     fact("Root", "%s", hub.root());
     fact(
@@ -196,6 +212,19 @@ public final class StatusCommand implements Callable<Integer> {
           Objects.requireNonNullElse(unit.version(), "-"),
           notes);
     }
+  }
+
+  private static String explain(String reason) {
+    return switch (reason) {
+      case "disk" -> "this hub's disk or memory is behind";
+      case "busy" -> "this hub's cores or downlink are full";
+      case "peers" -> "too few hubs are in reach";
+      case "gap" -> "the hubs in reach lack earlier records of this unit";
+      case "turn" -> "the cluster is saving as fast as it can";
+      case "pulls" -> "other hubs are fetching earlier records of this unit";
+      case "receipts" -> "too few hubs have signed for them";
+      default -> reason;
+    };
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.

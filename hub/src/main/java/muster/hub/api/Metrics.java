@@ -33,6 +33,7 @@ final class Metrics {
     HubStatus.LinkUse links = totals.links();
     double age = hub.ageMillis() == null ? Double.NaN : hub.ageMillis() / 1e3;
     HubStatus.Sampling coding = Objects.requireNonNullElse(hub.sampling(), HubStatus.Sampling.NONE);
+    HubStatus.UnsavedRecords unsaved = Objects.requireNonNull(hub.unsaved());
     return MetricSnapshots.of(
         flag("muster_complete", "Reads are complete", hub.status().equals(Reading.COMPLETE)),
         flag("muster_lost", "The hub is recovering from a lost disk", hub.lost()),
@@ -45,6 +46,13 @@ final class Metrics {
         gauge("muster_behind_records", "Records that peers list beyond those", hub.behindRecords()),
         gauge(
             "muster_unindexed_records", "Records held and not yet indexed", hub.unindexedRecords()),
+        perReason(
+            "muster_unsaved_records", "Of its units, by what they wait for", unsaved.records()),
+        gauge(
+            "muster_unsaved_wait_seconds",
+            "The longest that any of its units has gone without a save",
+            unsaved.longest().isEmpty() ? 0 : unsaved.longest().getFirst().waitedMillis() / 1e3),
+        gauge("muster_window_bytes", "What it may have under way to peers", unsaved.windowBytes()),
         gauge("muster_hubs", "Hubs on the roster", hub.budget().hubs()),
         gauge("muster_hubs_in_reach", "Hubs in reach, with this one", hub.hubsInReach()),
         gauge(
@@ -135,6 +143,17 @@ final class Metrics {
                 .value(total.doubleValue())
                 .build()));
     return counter.build();
+  }
+
+  private static MetricSnapshot perReason(String name, String help, Map<String, Long> levels) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    levels.forEach((reason, level) ->
+        gauge.dataPoint(
+            GaugeDataPointSnapshot.builder()
+                .labels(Labels.of("reason", reason))
+                .value(level.doubleValue())
+                .build()));
+    return gauge.build();
   }
 
   private static MetricSnapshot perPeer(

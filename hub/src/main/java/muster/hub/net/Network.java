@@ -181,7 +181,7 @@ public final class Network {
         .threads()
         .bulkDonors
         .execute(() -> {
-          Event fetched = new Event.Fetched(links.donor().apply(pull).runs());
+          Event fetched = new Event.Fetched(links.donor().apply(pull));
           links.threads().onLoop(() -> links.node().accept(fetched));
         });
   }

@@ -3,8 +3,10 @@ package muster.hub.read;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,12 +30,14 @@ import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.view.Unsaved;
 import muster.protocol.wire.PreviousRelease;
 import org.jspecify.annotations.Nullable;
 
 /** Describes one view of the hub to its operator. */
 final class StatusReport {
   private static final int MAX_DENIED_UNITS = 100;
+  private static final int MAX_WAITING_UNITS = 20;
 
   private final HubView view;
   private final Moment now;
@@ -80,6 +84,7 @@ final class StatusReport {
         IntStream.range(1, holdings.count()).mapToLong(holdings::sizeAt).sum(),
         view.sync().behindRecords(),
         catchUp(),
+        unsaved(),
         unindexedRecords,
         view.standing().lost(),
         !view.standing().countsFor(view.hub(), roster, roster.quorum().epoch()) || view.damaged(),
@@ -125,6 +130,21 @@ final class StatusReport {
                 .map(one ->
                     new HubStatus.DeniedUnit(names.unit(one.log().unit()), one.count(), one.last()))
                 .toList());
+  }
+
+  private HubStatus.UnsavedRecords unsaved() {
+    Unsaved unsaved = view.sync().unsaved();
+    Map<String, Long> records = new LinkedHashMap<>();
+    unsaved.recordsByReason().forEach((reason, count) -> records.put(reason.label(), count));
+    return new HubStatus.UnsavedRecords(
+        records,
+        unsaved.logs().stream()
+            .limit(MAX_WAITING_UNITS)
+            .map(log ->
+                new HubStatus.WaitingUnit(
+                    names.unit(log.unit()), log.reason().label(), log.records(), log.millis()))
+            .toList(),
+        unsaved.windowBytes());
   }
 
   private HubStatus.@Nullable CatchUp catchUp() {

@@ -24,6 +24,7 @@ import muster.protocol.Moment;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.view.Unsaved;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,7 +36,9 @@ class AttachmentLoopTest {
   void aQuestionThatANodeLeavesUnansweredGoesToTheNext(@TempDir Path folder) throws IOException {
     Roster roster = roster();
     var held = new Holdings(roster, List.of(roster), false, List.of(), Sizes.of(2), List.of(), 0);
-    var sync = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, 0, SyncStatus.Refusing.NOBODY);
+    var sync =
+        new SyncStatus(
+            List.of(), 0, null, 0, false, 0, 0, Unsaved.NONE, 0, SyncStatus.Refusing.NOBODY);
     var view =
         new HubView(
             0,

@@ -18,6 +18,7 @@ import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
+import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Greetings;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
@@ -25,6 +26,7 @@ import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Turn;
+import muster.protocol.save.LogSender;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.standing.CurrentStanding;
@@ -65,7 +67,9 @@ class ReceiptSignerTest {
     Intake intake = new Intake(store, ledger, turn);
     CurrentStanding currentStanding =
         new CurrentStanding(identity, new RosterRepair(store), ledger, store, turn);
-    ReceiptGatherer gatherer = new ReceiptGatherer(ledger, intake, turn);
+    LogSender logs =
+        new LogSender(ledger, intake, peers, new Witnesses(0, store, turn), monitor, turn);
+    ReceiptGatherer gatherer = new ReceiptGatherer(ledger, intake, logs, turn);
     signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
     peers.enrol(OTHERS, OTHERS);
     for (Peer peer : peers.all()) {

@@ -26,6 +26,7 @@ import muster.protocol.view.HubView;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.view.Unsaved;
 import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.Statement;
@@ -102,7 +103,9 @@ class MinimumFrontierTest {
   private HubView holding(List<OwnInventory> made, long... sizes) {
     var held =
         new Holdings(roster, List.of(roster), false, List.of(), Sizes.of(sizes), List.of(), 0);
-    var sync = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, 0, SyncStatus.Refusing.NOBODY);
+    var sync =
+        new SyncStatus(
+            List.of(), 0, null, 0, false, 0, 0, Unsaved.NONE, 0, SyncStatus.Refusing.NOBODY);
     return new HubView(0, true, false, held, standing, true, List.of(own), made, Map.of(), sync);
   }
 

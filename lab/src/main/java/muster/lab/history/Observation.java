@@ -158,7 +158,8 @@ public sealed interface Observation
     }
 
     public static boolean isLevel(String name) {
-      return Stream.of("_ms", "_records", "_per_s", "feeding").anyMatch(name::endsWith);
+      return Stream.of("_ms", "_records", "_per_s", "feeding", "window_bytes")
+          .anyMatch(name::endsWith);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import muster.client.read.HubStatus;
 import muster.hub.read.HubGauges;
 import muster.protocol.view.HubView;
+import muster.protocol.view.Unsaved;
 import muster.transport.circuit.Tally;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.LinkState;
@@ -38,6 +39,11 @@ public final class LinkFigures {
     figures.put("downlink_wait_ms", use.downlinkWaitMillis());
     figures.put("lag_ms", use.lagMillis());
     figures.put("feeding", (long) List.of(Feeding.values()).indexOf(links.own().feeding()));
+    Unsaved unsaved = view == null ? Unsaved.NONE : view.sync().unsaved();
+    figures.put("window_bytes", unsaved.windowBytes());
+    unsaved
+        .recordsByReason()
+        .forEach((reason, records) -> figures.put("waits_" + reason.label() + "_records", records));
     return figures;
   }
 }

@@ -310,7 +310,7 @@ final class SimHub extends Machine {
       case Effect.Serve(int hub, PeerMessage.Pull pull) ->
           links.toPeers(List.of(hub), pull.lane(), answer(live, pull));
       case Effect.Fetch(PeerMessage.Pull pull) -> {
-        Event fetched = new Event.Fetched(answer(live, pull).runs());
+        Event fetched = new Event.Fetched(answer(live, pull));
         later(syncMicros / 4, () -> handle(fetched));
       }
       case Effect.Check _ -> later(checkMicros, () -> handle(new Event.Checked()));

@@ -148,7 +148,7 @@ final class HubSite extends Site<VirtualReplica.Image> {
       boolean urgent = false;
       for (Effect effect : node.handle(event, computer.now())) {
         switch (effect) {
-          case Effect.Fetch fetch -> read(fetch.pull(), it -> post(new Event.Fetched(it.runs())));
+          case Effect.Fetch fetch -> read(fetch.pull(), it -> post(new Event.Fetched(it)));
           case Effect.Publish(HubView view) -> publish(view);
           case Effect.WakeAt(long nanos) ->
               timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);

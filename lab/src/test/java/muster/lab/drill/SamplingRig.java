@@ -285,11 +285,11 @@ final class SamplingRig {
     private LinkState linkState() {
       Map<Integer, PathState> paths = new TreeMap<>();
       answerBytes.forEach((hub, bytes) ->
-          paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, bytes, 0)));
+          paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, 0, bytes, 0)));
       LinkState usual = LinkState.UNMEASURED;
       Map<Integer, HubLoad> answering = new TreeMap<>();
       paths.keySet().forEach(hub -> answering.put(hub, usual.own()));
-      return new LinkState(usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0, 0);
+      return new LinkState(usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0, 0, 0);
     }
 
     private void work() {

@@ -110,7 +110,7 @@ final class TwoHubs {
         case Effect.ToPeer(_, Message message) -> send(message);
         case Effect.Broadcast(_, _, Bundle bundle) -> send(bundle);
         case Effect.Serve serve -> send(donor.answer(serve.pull()));
-        case Effect.Fetch fetch -> post(new Event.Fetched(donor.answer(fetch.pull()).runs()));
+        case Effect.Fetch fetch -> post(new Event.Fetched(donor.answer(fetch.pull())));
         case Effect.Check _ -> post(new Event.Checked());
         case Effect.ToUnit(_, Message message) -> toUnits.add(message);
         case Effect.Publish(HubView published) -> view = published;

@@ -97,12 +97,12 @@ class ForgedClockTest {
   private void deliver(Message message) {
     Map<Integer, PathState> paths = new HashMap<>();
     for (int hub = 1; hub <= LIAR; hub++) {
-      paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, 0, 0));
+      paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, 0, 0, 0));
     }
     LinkState usual = LinkState.UNMEASURED;
     victim.handle(
         new Event.Tick(
-            new LinkState(usual.uplinkBytesPerSecond(), usual.own(), Map.of(), paths, 0, 0)));
+            new LinkState(usual.uplinkBytesPerSecond(), usual.own(), Map.of(), paths, 0, 0, 0)));
     victim.handle(new Event.FromPeer(LIAR, Wire.decode(Wire.encode(message))));
   }
 }

@@ -56,10 +56,10 @@ class OverloadTest {
   }
 
   @Test
-  void theHeavyUnitsRecordsWaitInItsOutboxAndTheLightOneGoesOn() {
+  void bothUnitsRecordsAreAcceptedAndWaitOnTheHubsDisk() {
     overload();
 
-    assertThat(heavy.progress().accepted()).isBetween(1L, BACKLOG_RECORDS / 10L);
+    assertThat(heavy.progress().accepted()).isEqualTo(BACKLOG_RECORDS);
     assertThat(light.progress().accepted()).isEqualTo(light.progress().queued());
 
     receiptsLost = false;

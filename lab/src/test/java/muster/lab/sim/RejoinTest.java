@@ -3,9 +3,12 @@ package muster.lab.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import muster.proof.log.Run;
 import muster.protocol.view.Coverage;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -72,21 +75,25 @@ class RejoinTest {
   }
 
   @Test
-  void thePushesEndThoughTheUnitGoesOnWriting() {
+  void eachIsPushedOnceThoughTheUnitGoesOnWriting() {
     strand(1_000);
-    AtomicInteger releases = new AtomicInteger();
+    Map<Long, Integer> copies = new HashMap<>();
     stage.world.network.tamper((_, frame) -> {
-      releases.addAndGet(isRelease(frame) ? 1 : 0);
+      if (Wire.decode(frame) instanceof Bundle bundle) {
+        for (Run run : bundle.runs()) {
+          LongStream.range(run.start(), run.end()).forEach(at -> copies.merge(at, 1, Integer::sum));
+        }
+      }
       return List.of(frame);
     });
+
     stage.world.network.heal();
     unit.start();
     stage.world.scheduler.every(20, () -> stage.add(unit, 1, 1));
     stage.until(() -> stage.held(1, unit) > 3_000);
 
-    int sent = releases.get();
-    assertThat(sent).isPositive();
-    stage.throughout(() -> releases.get() == sent);
+    assertThat(copies).containsKeys(0L, 3_000L);
+    assertThat(copies.values()).allMatch(count -> count < HUBS);
   }
 
   /** Leaves records at hub 0, which is cut off, and turns their unit off. */

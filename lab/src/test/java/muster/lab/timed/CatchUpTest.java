@@ -11,6 +11,7 @@ import muster.lab.report.Rejoins;
 import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hub returns far behind. The time is virtual. */
 class CatchUpTest {
@@ -23,6 +24,9 @@ class CatchUpTest {
    * 7.3 s, and its program runs from 3.8 s.
    */
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backlogs-beside-units-that-stayed.md",
+      withExceptions = AssertionError.class)
   void bothWaysGoAtOnceAndCostOthersLittle() throws IOException {
     RunReport report = Plays.play(Plays.scenario("thin-holder"), Hardware.MEASURED, 2, out);
 

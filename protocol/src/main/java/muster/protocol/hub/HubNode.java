@@ -40,9 +40,10 @@ import muster.protocol.repair.UnrepairableDamage;
 import muster.protocol.replica.Donor;
 import muster.protocol.replica.Replica;
 import muster.protocol.save.Admission;
-import muster.protocol.save.BacklogPush;
 import muster.protocol.save.Bundler;
 import muster.protocol.save.Fanout;
+import muster.protocol.save.LogRecovery;
+import muster.protocol.save.LogSender;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.save.SharedRoom;
@@ -108,7 +109,8 @@ public final class HubNode implements Node {
   private final SharedRoom room;
   private final UnitService desk;
   private final Puller puller;
-  private final BacklogPush release;
+  private final LogSender logs;
+  private final LogRecovery logRecovery;
   private final OverheardHeads heartbeats;
   private final PeerRecords peerRecords;
   private final UnrepairableDamage salvage;
@@ -160,31 +162,32 @@ public final class HubNode implements Node {
             ledger, listing, currentStanding, peers, witnesses, monitor, random, turn);
     listener = new InventoryListener(ledger, peers, witnesses, announcer, monitor, turn);
     recovery = new StandingRecovery(identity, rosterRepair, turn);
-    gatherer = new ReceiptGatherer(ledger, intake, turn);
+    logs = new LogSender(ledger, intake, peers, witnesses, monitor, turn);
+    gatherer = new ReceiptGatherer(ledger, intake, logs, turn);
     signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
     signers = new SignerChoice(peers, monitor, turn);
     Fanout fanout =
         new Fanout(() -> ledger.roster().quorum().receipts(), peers, monitor, signers, turn);
-    bundler = new Bundler(peers, fanout, monitor, gatherer, signer, random, turn);
+    bundler = new Bundler(peers, logs, fanout, monitor, gatherer, signer, random, turn);
     checkPlan =
         new CheckPlan(ledger, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
     room = new SharedRoom(replica, ledger, intake, peers, witnesses, turn);
-    Admission admission = new Admission(ledger, intake, room, bundler, peers, monitor, turn);
+    Admission admission = new Admission(ledger, intake, room, logs, monitor, turn);
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
-    release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
+    logRecovery = new LogRecovery(ledger, intake, logs, bundler, monitor, turn);
     desk =
         new UnitService(
             ledger,
             intake,
             bundler,
-            release,
+            logs,
             gatherer,
             admission,
             monitor,
             publisher::isCurrentSince,
             turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
-    PullServer donations = new PullServer(monitor, release::covers, turn);
+    PullServer donations = new PullServer(monitor, logs::notPushed, turn);
     heartbeats = new OverheardHeads(intake::overhear, turn);
     peerRecords = new PeerRecords(self, ledger, intake, heartbeats, signer, puller, donations);
     checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
@@ -219,7 +222,7 @@ public final class HubNode implements Node {
       case Event.UnitUp(long session, long unit) -> desk.open(session, unit);
       case Event.UnitDown(long session) -> desk.close(session);
       case Event.FromUnit(long session, Message message) -> desk.receive(session, message);
-      case Event.Fetched(List<Run> runs) -> release.fetched(runs);
+      case Event.Fetched(Pulled answer) -> logs.fetched(answer);
       case Event.Checked _ -> checked();
       case Event.ReadWaits(boolean waits) -> readWaits = waits;
       case Event.Synced(long mark) -> synced(mark);
@@ -252,7 +255,7 @@ public final class HubNode implements Node {
 
   private void linked(int hub, boolean up) {
     peers.linked(hub, up);
-    release.linkChanged(hub);
+    logRecovery.linkChanged();
     if (!up) {
       puller.lostPeer();
     }
@@ -361,6 +364,7 @@ public final class HubNode implements Node {
   private void synced(long mark) {
     List<Roster> before = ledger.holdings().rosterBranches();
     boolean grown = ledger.synced(mark);
+    followSyncs();
     boolean rosterChanged = !ledger.holdings().rosterBranches().equals(before);
     if (identity.synced(mark) || rosterChanged || currentStanding.isMending()) {
       enrolment.refreshStanding();
@@ -374,6 +378,10 @@ public final class HubNode implements Node {
     bundler.joinReceipts();
     desk.synced();
     ingestion.synced();
+  }
+
+  private void followSyncs() {
+    intake.room().syncWait().follow(intake.mark(), ledger.syncedMark(), turn.millis());
   }
 
   private void freshRead(long unit, long size) {
@@ -450,12 +458,13 @@ public final class HubNode implements Node {
 
   private void chores() {
     long now = turn.millis();
+    followSyncs();
     monitor.tick(
         intake.addedRecords() - puller.pulledRecords(),
         intake.addedBytes() - puller.pulledBytes(),
         new FeedingChoice.Progress(
             intake.addedRecords(), behindRecords, publisher.takesWrites(), now),
-        intake.room().pressure(),
+        intake.room().lagMillis(),
         ledger.roster().quorum());
     greetings.tick();
     routes.tick(monitor.roundTripMillis());
@@ -463,7 +472,7 @@ public final class HubNode implements Node {
     listener.tick();
     listing.review(witnesses.all());
     puller.tick();
-    release.tick();
+    logRecovery.tick();
 
     room.tick();
     desk.tick();
@@ -475,7 +484,7 @@ public final class HubNode implements Node {
         now < busyUntilMillis
             || puller.isBusy()
             || desk.isHolding()
-            || release.isBusy()
+            || logRecovery.isBusy()
             || heartbeats.isBusy();
     choresAtMillis = now + (busy ? BUSY_CHORES_MILLIS : IDLE_CHORES_MILLIS);
   }
@@ -494,7 +503,7 @@ public final class HubNode implements Node {
       peers.all().forEach(Peer::restart);
     }
     enrolment.refreshStanding();
-    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room);
+    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.unsaved(), room);
     intake.room().setSavingStopped(room.haveFilledTogether());
     room.save();
     if (publisher.isStalled()) {

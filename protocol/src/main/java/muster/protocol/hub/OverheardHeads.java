@@ -13,7 +13,7 @@ import muster.protocol.view.Heard;
 /**
  * The heartbeats that peers pass on, each of which costs a signature and saves no record. Only a
  * few are checked for each tick, and a hub that lags puts them off. Their lag would otherwise pass
- * for that of records, and hubs would hold their units back for it.
+ * for that of records, and hubs would send less for it.
  */
 final class OverheardHeads {
   private static final int CHECKS_FOR_EACH_TICK = 64;

@@ -19,6 +19,7 @@ import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.view.Unsaved;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the hub's readers what it holds and has heard, as a {@link HubView}. */
@@ -31,11 +32,11 @@ final class Publisher {
   private final InventoryAnnouncer announcer;
   private final Turn turn;
   private final CatchUpMeter catchUp = new CatchUpMeter();
-  private final DiskStall stall = new DiskStall();
   private final Map<Integer, PeerPace> paces = new HashMap<>();
   private @Nullable HubView published;
   private SyncStatus status =
-      new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, 0, SyncStatus.Refusing.NOBODY);
+      new SyncStatus(
+          List.of(), 0, null, 0, false, 0, 0, Unsaved.NONE, 0, SyncStatus.Refusing.NOBODY);
   private Map<Integer, Heard> heard = Map.of();
 
   Publisher(
@@ -56,10 +57,9 @@ final class Publisher {
   }
 
   /** Takes the figures that are too costly to keep up with each event. */
-  void survey(long pulledRecords, boolean crawling, int waitingUnits, SharedRoom room) {
+  void survey(long pulledRecords, boolean crawling, Unsaved unsaved, SharedRoom room) {
     Holdings held = ledger.stored();
     heard = intake.heard().all();
-    stall.check(intake.mark(), ledger.syncedMark(), turn.millis());
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
     status =
         new SyncStatus(
@@ -70,19 +70,19 @@ final class Publisher {
             crawling,
             intake.repeatedBytes(),
             intake.keptBytes(),
-            waitingUnits,
+            unsaved,
             room.keptBackBytes(),
             room.refusing());
   }
 
   /** What readers and peers are told of the disk. */
   boolean takesWrites() {
-    return intake.room().writable() && !stall.isStalled();
+    return intake.room().writable() && !isStalled();
   }
 
   /** Whether the disk has long left a write undone. */
   boolean isStalled() {
-    return stall.isStalled();
+    return intake.room().syncWait().isStalled();
   }
 
   /** Whether readers now see all that was saved before that moment. */

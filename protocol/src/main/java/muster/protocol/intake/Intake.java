@@ -57,7 +57,7 @@ public final class Intake {
     this.logBytes = new LogBytes(ledger);
     this.reorderBuffer = new ReorderBuffer(turn);
     this.kept = new KeptRuns(replica, ledger, turn);
-    this.listing = new Listing(ledger, turn);
+    this.listing = new Listing(ledger);
     this.room = new WriteRoom(replica);
     this.heard = new HeardUnits(ledger, turn);
     this.unchecked = new UncheckedRuns(ledger, turn, heard::note);
@@ -298,7 +298,9 @@ public final class Intake {
       return true;
     }
     Outcome outcome = addUnasked(run);
-    if (outcome == Outcome.GAP) {
+    // On a branch that is not the longest, a run that is early looks like one that does not fit.
+    if (outcome == Outcome.GAP
+        || (outcome == Outcome.MISMATCH && run.start() > grownSize(run.unit()))) {
       reorderBuffer.park(run, false);
     } else if (outcome == Outcome.ADDED && isNews) {
       heard.note(run.head());
@@ -430,8 +432,14 @@ public final class Intake {
       return;
     }
     do {
-      reorderBuffer.release(unit, () -> ledger.writtenSize(unit), this::addParked);
+      reorderBuffer.release(unit, () -> grownSize(unit), this::addParked);
     } while (kept.joinNext(unit, run -> splice(run, _ -> false)));
+  }
+
+  /** The size of the branch of a log that grew last, which is the one that early runs wait for. */
+  private long grownSize(long unit) {
+    LogState log = ledger.find(unit);
+    return log == null ? 0 : log.newest.size() > 1 ? log.grownSize : log.size;
   }
 
   private boolean addParked(Run run) {

@@ -253,6 +253,7 @@ public final class Ledger {
         replica.append(splice.base(), splice.position(), fresh, run.seal(), splice.after().root()));
     log.peaks = null;
     log.appended = true;
+    log.grownSize = run.end();
     noteChecked(noteAppend(log));
     if (run.unit() == UnitId.ROSTER && fresh.stream().anyMatch(RosterChange.Erase::isIn)) {
       erasures = Erasures.onAny(written(UnitId.ROSTER).stream().map(this::rosterOf).toList());

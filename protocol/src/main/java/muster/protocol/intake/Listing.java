@@ -9,7 +9,6 @@ import java.util.Objects;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
-import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.BranchPrefix;
 import muster.protocol.view.Holdings;
@@ -30,24 +29,20 @@ public final class Listing {
   private static final class Tail {
     long start;
     long end;
-    long movedAtMillis;
     boolean reviewed;
 
-    Tail(long start, long movedAtMillis) {
+    Tail(long start) {
       this.start = start;
-      this.movedAtMillis = movedAtMillis;
     }
   }
 
   private final Ledger ledger;
-  private final Turn turn;
   private final Map<Long, Tail> tails = new HashMap<>();
   private List<WitnessLog> reviewedWitnesses = List.of();
   private boolean grown;
 
-  Listing(Ledger ledger, Turn turn) {
+  Listing(Ledger ledger) {
     this.ledger = ledger;
-    this.turn = turn;
   }
 
   /** Whether an entry reaches into records that are left out. */
@@ -58,18 +53,11 @@ public final class Listing {
 
   /** The ordinals of the logs that are not listed whole. */
   public BitSet shortened() {
-    return shortenedFor(0);
-  }
-
-  /** Those of them of which nothing more has been listed for so long. */
-  public BitSet shortenedFor(long millis) {
     Holdings held = ledger.stored();
     BitSet ordinals = new BitSet();
     tails.forEach((unit, tail) -> {
       List<Branch> branches = held.branches(unit);
-      if (branches.size() == 1
-          && branches.getFirst().size() > tail.start
-          && turn.millis() - tail.movedAtMillis >= millis) {
+      if (branches.size() == 1 && branches.getFirst().size() > tail.start) {
         ordinals.set(UnitId.ordinal(unit));
       }
     });
@@ -107,7 +95,6 @@ public final class Listing {
     Tail tail = tails.get(unit);
     if (tail != null && size > tail.start) {
       tail.start = size;
-      tail.movedAtMillis = turn.millis();
       grown = true;
       if (size >= tail.end) {
         tails.remove(unit);
@@ -165,7 +152,7 @@ public final class Listing {
   void fromUnit(Run run, long sizeBefore) {
     // Where one receipt saves a record, there may be no peer to wait for.
     if (run.end() > sizeBefore && ledger.roster().quorum().receipts() > 1) {
-      Tail tail = tails.computeIfAbsent(run.unit(), _ -> new Tail(sizeBefore, turn.millis()));
+      Tail tail = tails.computeIfAbsent(run.unit(), _ -> new Tail(sizeBefore));
       tail.end = Math.max(tail.end, run.end());
     }
   }

@@ -32,6 +32,9 @@ final class LogState {
   /** Of the longest branch of {@link #newest}. */
   long size;
 
+  /** Of the branch that a checked run last went to, or 0 if none has since the start. */
+  long grownSize;
+
   /** Of the last append. */
   long mark;
 

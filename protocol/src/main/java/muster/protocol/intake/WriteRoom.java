@@ -9,10 +9,14 @@ public final class WriteRoom {
   /** Past this, records from peers are dropped, and pulled again once the disk has caught up. */
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
+  /** A full buffer counts as this much lag. */
+  private static final int FULL_BUFFER_MILLIS = 600;
+
   /** Kept runs are in no hurry, and must not be why units are paused. */
   private static final double RESUME_PRESSURE = 0.25;
 
   private final Replica replica;
+  private final SyncWait syncWait = new SyncWait();
   private boolean writable = true;
   private boolean savingStopped;
   private boolean spareRoomSpent;
@@ -47,6 +51,16 @@ public final class WriteRoom {
       spareRoomSpent = LogBytes.of(run, run.start()) >= replica.spareBytes();
     }
     return pullsWhileFull();
+  }
+
+  public SyncWait syncWait() {
+    return syncWait;
+  }
+
+  /** How far the disk is behind: by its slow syncs, or by the writes that have gathered. */
+  public long lagMillis() {
+    long gatheredMillis = (long) (FULL_BUFFER_MILLIS * Math.min(1, pressure()));
+    return writable ? Math.max(gatheredMillis, syncWait.lagMillis()) : gatheredMillis;
   }
 
   public boolean writable() {

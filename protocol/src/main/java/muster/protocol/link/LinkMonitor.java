@@ -34,9 +34,6 @@ public final class LinkMonitor {
   /** One long pause counts for no more than this. */
   private static final long MAX_LATE_MILLIS = 250;
 
-  /** A full buffer of unsynced writes counts as this much lag. */
-  private static final int FULL_DISK_MILLIS = 600;
-
   /** A path with a longer wait is full, whatever share of the cluster's records it carries. */
   public static final int FULL_WAIT_MILLIS = 150;
 
@@ -86,13 +83,13 @@ public final class LinkMonitor {
   /**
    * Takes the totals of what the hub has been pushed, and tells the transport how it is doing.
    *
-   * @param diskPressure from 0 for an idle disk to 1 for one that must turn records away
+   * @param diskLagMillis how far the disk is behind
    */
   public void tick(
       long liveRecords,
       long liveBytes,
       FeedingChoice.Progress progress,
-      double diskPressure,
+      long diskLagMillis,
       Quorum quorum) {
     long now = turn.millis();
     records.follow(liveRecords, now);
@@ -128,10 +125,7 @@ public final class LinkMonitor {
         suspects.add(peer.hub());
       }
     }
-    int lagMillis =
-        (int)
-            Math.max(
-                lateMillis, diskPressure < 1 ? FULL_DISK_MILLIS * diskPressure : FULL_DISK_MILLIS);
+    int lagMillis = (int) Math.max(lateMillis, (double) diskLagMillis);
     Mesh.Advice advice =
         new Mesh.Advice(feeding.feeding(), lagMillis, suspects, quorum.receipts() - 1);
     if (!advice.equals(advised)) {
@@ -212,6 +206,11 @@ public final class LinkMonitor {
   /** To the median peer. */
   public long roundTripMillis() {
     return roundTripMillis;
+  }
+
+  /** The least round trip lately, to the median peer. */
+  public long distanceMillis() {
+    return (long) distanceMillis;
   }
 
   /** How much longer than distance explains a record takes to reach most hubs. */

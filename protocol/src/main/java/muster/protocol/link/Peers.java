@@ -30,6 +30,16 @@ public final class Peers {
     return enrolled;
   }
 
+  /** Whether there is a link over which records could be pushed. */
+  public boolean hasLinkedPartner() {
+    for (Peer peer : enrolled) {
+      if (peer.partner && peer.direct) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public @Nullable Peer get(int hub) {
     return hub >= 0 && hub < byId.size() && byId.get(hub).enrolled ? byId.get(hub) : null;
   }

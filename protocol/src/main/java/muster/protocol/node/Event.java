@@ -1,12 +1,12 @@
 package muster.protocol.node;
 
-import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.protocol.confirm.AskerLane;
 import muster.protocol.confirm.Wanted;
 import muster.protocol.replica.Replica;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
 import muster.transport.flow.LinkState;
 
 /** Something that has happened to a hub. The first event is a {@link Tick}. */
@@ -35,7 +35,7 @@ public sealed interface Event {
   record FromUnit(long session, Message message) implements Event {}
 
   /** What an {@link Effect.Fetch} has read. */
-  record Fetched(List<Run> runs) implements Event {}
+  record Fetched(PeerMessage.Pulled answer) implements Event {}
 
   /** The signatures of the last {@link Effect.Check} have been looked at. */
   record Checked() implements Event {}

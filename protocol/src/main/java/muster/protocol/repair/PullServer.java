@@ -1,10 +1,10 @@
 package muster.protocol.repair;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
+import java.util.Objects;
+import java.util.function.Function;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.node.Effect;
@@ -12,7 +12,9 @@ import muster.protocol.node.Turn;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.Want;
+import muster.transport.flow.Feeding;
 import muster.transport.flow.TokenBucket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what to give for a pull. The transport sends catch-ups with what live records leave, so
@@ -30,15 +32,17 @@ public final class PullServer {
   private static final long REPAIR_BURST_MILLIS = 1_000;
 
   private final LinkMonitor monitor;
-  private final LongPredicate pushing;
+  private final Function<Want, @Nullable Want> notPushed;
   private final Turn turn;
   private final RecentlyServed handouts = new RecentlyServed();
   private final Map<Integer, TokenBucket> repairs = new HashMap<>();
 
-  /** {@code pushing} names the logs that every hub is about to be sent anyway. */
-  public PullServer(LinkMonitor monitor, LongPredicate pushing, Turn turn) {
+  /**
+   * {@code notPushed} leaves out of a want what every hub that takes pushes is about to be sent.
+   */
+  public PullServer(LinkMonitor monitor, Function<Want, @Nullable Want> notPushed, Turn turn) {
     this.monitor = monitor;
-    this.pushing = pushing;
+    this.notPushed = notPushed;
     this.turn = turn;
   }
 
@@ -47,8 +51,10 @@ public final class PullServer {
       return;
     }
     double uplink = monitor.links().uplinkBytesPerSecond();
-    List<Want> wants = new ArrayList<>(asked.wants());
-    wants.removeIf(want -> RecentlyServed.counts(want) && pushing.test(want.unit()));
+    List<Want> wants =
+        monitor.feedingOf(peer) == Feeding.PUSHED
+            ? asked.wants().stream().map(notPushed).filter(Objects::nonNull).toList()
+            : asked.wants();
     List<Want> granted =
         asked.lane() == Lane.BULK ? handouts.grant(peer.hub(), wants, turn.millis()) : wants;
     int maxBytes =

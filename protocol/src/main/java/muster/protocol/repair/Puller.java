@@ -247,14 +247,19 @@ public final class Puller {
     if (helpful) {
       source.served(asked, turn.millis());
       source.peer.noteGiving(true, turn.millis());
-    } else if (bulk
-        && runs.isEmpty()
-        && asked.pull().wants().stream().allMatch(RecentlyServed::counts)) {
+    } else if (runs.isEmpty()
+        && asked.pull().wants().stream()
+            .allMatch(want -> (bulk && RecentlyServed.counts(want)) || isOfFork(want))) {
       source.declinedAll(turn.millis());
     } else {
       source.failed(turn.millis());
       source.peer.noteGiving(false, turn.millis());
     }
+  }
+
+  /** A hub lists a fork before it has pushed it, and leaves it to those pushes. */
+  private boolean isOfFork(Want want) {
+    return want.unit() != UnitId.ROSTER && ledger.written(want.unit()).size() > 1;
   }
 
   private boolean take(PullSource source, Want want, Run run) {

@@ -47,18 +47,24 @@ public final class Donor {
     return new Run(from, null, records, branch.seal().at(branch, from + records.size()));
   }
 
-  private @Nullable Run answer(Want want, int maxBytes) {
-    Branch branch = branchFor(want);
-    if (branch == null) {
-      return null;
-    }
-    long to = Math.min(want.size(), branch.size());
+  /** Where an answer from that branch begins. */
+  public static long startOf(Want want, Branch branch) {
     long from = want.from();
     for (Entry have : want.haves()) {
       if (have.size() > from && branch.holds(have.size(), have.root())) {
         from = have.size();
       }
     }
+    return from;
+  }
+
+  private @Nullable Run answer(Want want, int maxBytes) {
+    Branch branch = branchFor(want);
+    if (branch == null) {
+      return null;
+    }
+    long to = Math.min(want.size(), branch.size());
+    long from = startOf(want, branch);
     return from < to ? run(branch, from, to, maxBytes) : null;
   }
 

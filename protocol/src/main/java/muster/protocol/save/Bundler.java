@@ -1,10 +1,11 @@
 package muster.protocol.save;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.random.RandomGenerator;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
@@ -13,12 +14,11 @@ import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
-import muster.protocol.save.Pushes.Push;
+import muster.protocol.save.LogSender.Push;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.Batching;
-import org.jspecify.annotations.Nullable;
 
-/** Gathers what units have sent into bundles. At low rates each run leaves at once. */
+/** Sends what the {@link LogSender} has ready, in bundles. At low rates each run leaves at once. */
 public final class Bundler {
 
   private static final int MAX_ENTRIES = Bundle.MAX_ENTRIES;
@@ -29,15 +29,16 @@ public final class Bundler {
   /** Of the time from one bundle to the next. */
   private static final double NEARLY_DUE = 0.7;
 
+  private record Ask(UnitSession session, Entry entry) {}
+
   private final Peers peers;
+  private final LogSender logs;
   private final Fanout fanout;
   private final LinkMonitor monitor;
   private final ReceiptGatherer gatherer;
   private final ReceiptSigner signer;
   private final Turn turn;
-  private final Pushes pushes = new Pushes();
-  private final Map<UnitSession, Entry> asks = new LinkedHashMap<>();
-  private final Map<UnitSession, Entry> olderAsks = new HashMap<>();
+  private final SequencedSet<Ask> asks = new LinkedHashSet<>();
   private final Map<Long, Head> heartbeats = new LinkedHashMap<>();
   private long counter;
   private Batching batching;
@@ -49,6 +50,7 @@ public final class Bundler {
   /** Counters start at random, so that a receipt for an earlier run's bundle finds nothing. */
   public Bundler(
       Peers peers,
+      LogSender logs,
       Fanout fanout,
       LinkMonitor monitor,
       ReceiptGatherer gatherer,
@@ -56,6 +58,7 @@ public final class Bundler {
       RandomGenerator random,
       Turn turn) {
     this.peers = peers;
+    this.logs = logs;
     this.fanout = fanout;
     this.monitor = monitor;
     this.gatherer = gatherer;
@@ -74,95 +77,74 @@ public final class Bundler {
     return peers.all().stream().noneMatch(Peer::reachable);
   }
 
-  void push(UnitSession session, Run run) {
-    pushes.add(new Push(session, run));
-  }
-
   void ask(UnitSession session, Entry entry) {
-    asks.put(session, entry);
-  }
-
-  /**
-   * Asks again for a session's newest entry, and for the first that was overdue until that is
-   * saved. Hubs that lag behind a steady writer never hold its newest.
-   *
-   * @param arrived what the peers have of the log, which is asked for until they have that first
-   */
-  void askAgain(UnitSession session, Entry newest, @Nullable Entry arrived) {
-    Entry first = session.overdue;
-    if (first == null || first.size() <= session.savedSize || first.size() >= newest.size()) {
-      boolean same = newest.equals(first) && newest.size() > session.savedSize;
-      session.overdueAtMillis = same ? session.overdueAtMillis : turn.millis();
-      session.overdue = newest;
-    } else {
-      olderAsks.put(session, first);
-    }
-    long wanted = olderAsks.getOrDefault(session, newest).size();
-    if (arrived != null && session.savedSize < arrived.size() && arrived.size() < wanted) {
-      olderAsks.put(session, arrived);
-    }
-    ask(session, newest);
+    asks.add(new Ask(session, entry));
   }
 
   void heartbeat(Head head) {
     heartbeats.put(head.unit(), head);
   }
 
-  long queuedBytes() {
-    return pushes.bytes();
-  }
-
   public long dueAtMillis() {
-    if (!pushes.isEmpty() || !asks.isEmpty()) {
-      return nextAtMillis();
-    }
-    return heartbeats.isEmpty() ? Long.MAX_VALUE : Math.max(nextAtMillis(), heartbeatsAtMillis);
+    long atMillis =
+        Math.min(logs.readyAtMillis(), heartbeats.isEmpty() ? Long.MAX_VALUE : heartbeatsAtMillis);
+    atMillis = asks.isEmpty() ? atMillis : Long.MIN_VALUE;
+    return atMillis == Long.MAX_VALUE ? atMillis : Math.max(atMillis, nextAtMillis());
   }
 
   private long nextAtMillis() {
-    return sentAtMillis + Math.max(spacingMillis, batching.bundleMillis(pushes.bytes()));
+    return sentAtMillis + Math.max(spacingMillis, batching.bundleMillis(logs.readyBytes()));
   }
 
   /** Receipts are leaving for many peers. A bundle that is nearly due shares their packets. */
   public void joinReceipts() {
-    if (!pushes.isEmpty()
+    if (logs.isReady()
         && turn.millis() - sentAtMillis >= NEARLY_DUE * (nextAtMillis() - sentAtMillis)) {
       flush();
     }
   }
 
-  /** Sends one bundle. */
+  /** Sends one bundle, and before it any runs that no head ends or that nobody waits for. */
   public void flush() {
     batching = monitor.batching();
-    List<Push> taken = pushes.take(batching.bundleBytes(monitor.links().lossShare()), MAX_ENTRIES);
-
     List<UnitSession> sessions = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
-    for (Push push : taken) {
-      sessions.add(push.session());
-      runs.add(push.run());
+    List<Run> unnumbered = new ArrayList<>(0);
+    for (Push push : logs.take(batching.bundleBytes(monitor.links().lossShare()), MAX_ENTRIES)) {
+      UnitSession waiter = push.waiter();
+      boolean signable = waiter != null && push.run().end() == push.run().head().size();
+      (signable ? runs : unnumbered).add(push.run());
+      if (signable) {
+        sessions.add(waiter);
+      } else if (waiter != null) {
+        ask(waiter, push.end());
+      }
+    }
+    if (!unnumbered.isEmpty()) {
+      fanout.send(new Bundle(self(), Bundle.UNNUMBERED, unnumbered, List.of(), List.of()));
     }
     List<Entry> asked = new ArrayList<>();
-    for (var each = asks.entrySet().iterator();
-        each.hasNext() && sessions.size() + 1 < MAX_ENTRIES; ) {
-      Map.Entry<UnitSession, Entry> ask = each.next();
-      Entry older = olderAsks.remove(ask.getKey());
-      if (older != null) {
-        sessions.add(ask.getKey());
-        asked.add(older);
-      }
-      sessions.add(ask.getKey());
-      asked.add(ask.getValue());
-      each.remove();
+    while (!asks.isEmpty() && sessions.size() < MAX_ENTRIES) {
+      Ask ask = asks.removeFirst();
+      sessions.add(ask.session);
+      asked.add(ask.entry);
     }
+    if (!sessions.isEmpty() || !heartbeats.isEmpty()) {
+      send(runs, asked, sessions);
+    } else if (unnumbered.isEmpty()) {
+      return;
+    }
+    // What did not fit follows with no wait.
+    sentAtMillis = logs.isReady() ? Long.MIN_VALUE / 2 : turn.millis();
+    spacingMillis = fanout.spacingMillis();
+  }
+
+  private void send(List<Run> runs, List<Entry> asked, List<UnitSession> sessions) {
     List<Head> heads = heartbeats.values().stream().limit(MAX_ENTRIES).toList();
     heads.forEach(head -> heartbeats.remove(head.unit()));
     heartbeatsAtMillis = turn.millis() + (heartbeats.isEmpty() ? HEARTBEAT_MILLIS : 0);
     Bundle bundle = new Bundle(self(), ++counter, runs, asked, heads);
-    fanout.send(bundle, false);
-    // What did not fit follows with no wait.
-    sentAtMillis = pushes.isEmpty() ? turn.millis() : Long.MIN_VALUE / 2;
-    spacingMillis = fanout.spacingMillis();
+    fanout.send(bundle);
     if (!sessions.isEmpty()) {
       gatherer.expect(bundle, sessions);
       signer.consider(bundle, null);

@@ -1,7 +1,9 @@
 package muster.protocol.save;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
@@ -45,16 +47,10 @@ public final class Fanout {
   /**
    * A hub that has no direct link, or takes no pushes, pulls the records. It gets the manifest if
    * receipts are overdue. One with no link also gets it if saving needs it, or for the heartbeats.
-   *
-   * @param unlisted whether the records are old, and yet no hub can pull them
    */
-  void send(Bundle bundle, boolean unlisted) {
-    long takers =
-        peers.all().stream()
-            .filter(peer ->
-                peer.partner() && peer.direct() && monitor.feedingOf(peer) == Feeding.PUSHED)
-            .count();
-    boolean tooFew = takers + 1 < receipts.getAsInt();
+  void send(Bundle bundle) {
+    boolean tooFew = isTooFew(EnumSet.of(Feeding.PUSHED));
+    boolean needsOutrun = tooFew && isTooFew(EnumSet.of(Feeding.PUSHED, Feeding.CATCHING_UP));
     List<Integer> pushedTo = new ArrayList<>();
     for (Peer peer : peers.all()) {
       if (!peer.partner() || !peer.reachable()) {
@@ -64,18 +60,31 @@ public final class Fanout {
           switch (monitor.feedingOf(peer)) {
             case PUSHED -> true;
             // It may be far behind in other logs only.
-            case CATCHING_UP -> unlisted || tooFew;
-            case OUTRUN -> unlisted && tooFew;
+            case CATCHING_UP -> tooFew;
+            // The window then goes by this hub, and so no longer outruns it.
+            case OUTRUN -> needsOutrun;
           };
       if (peer.direct() && pushed) {
         pushedTo.add(peer.hub());
       } else if (!bundle.asks().isEmpty()
-          || (!peer.direct() && (tooFew || !bundle.heartbeats().isEmpty()))) {
+          || (!peer.direct()
+              && bundle.counter() != Bundle.UNNUMBERED
+              && (tooFew || !bundle.heartbeats().isEmpty()))) {
         peers.send(peer, bundle.withoutRecords());
       }
     }
     if (!pushedTo.isEmpty()) {
       turn.emit(signers.address(pushedTo, bundle, receipts.getAsInt() - 1));
     }
+  }
+
+  /** Whether the linked peers that are fed in these ways cannot save a record with this hub. */
+  private boolean isTooFew(Set<Feeding> feedings) {
+    int hubs = 1;
+    for (Peer peer : peers.all()) {
+      boolean answers = peer.partner() && peer.direct() && !monitor.isSilent(peer);
+      hubs += answers && feedings.contains(monitor.feedingOf(peer)) ? 1 : 0;
+    }
+    return hubs < receipts.getAsInt();
   }
 }

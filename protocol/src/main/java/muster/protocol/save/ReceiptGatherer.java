@@ -112,13 +112,15 @@ public final class ReceiptGatherer {
 
   private final Ledger ledger;
   private final Intake intake;
+  private final LogSender logs;
   private final Turn turn;
   private final SequencedMap<Long, Open> open = new LinkedHashMap<>();
   private final Set<Integer> doubted = new HashSet<>();
 
-  public ReceiptGatherer(Ledger ledger, Intake intake, Turn turn) {
+  public ReceiptGatherer(Ledger ledger, Intake intake, LogSender logs, Turn turn) {
     this.ledger = ledger;
     this.intake = intake;
+    this.logs = logs;
     this.turn = turn;
   }
 
@@ -231,12 +233,11 @@ public final class ReceiptGatherer {
 
   private void finish(UnitSession session, Entry entry) {
     session.saved(entry.size());
-    session.askAtMillis = turn.millis() + session.patienceMillis;
-    session.progressAtMillis = session.askAtMillis;
     Entry waiting = session.waiting;
     if (waiting != null && waiting.size() <= entry.size()) {
       session.waiting = null;
     }
+    logs.saved(session, entry.size());
     intake.saved(entry);
   }
 

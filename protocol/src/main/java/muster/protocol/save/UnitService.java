@@ -1,6 +1,7 @@
 package muster.protocol.save;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -34,14 +35,14 @@ import muster.protocol.intake.WorkShare;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
-import muster.protocol.replica.BranchPrefix;
 import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
+import muster.protocol.view.Unsaved;
+import muster.protocol.view.WaitReason;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused.Cause;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
-import org.jspecify.annotations.Nullable;
 
 /** Serves the units that are connected to this hub. */
 public final class UnitService {
@@ -51,8 +52,7 @@ public final class UnitService {
   private static final long HELLO_MICROS = 5_000;
 
   private static final long FILL_EVERY_MILLIS = 5_000;
-  private static final long MAX_PATIENCE_MILLIS = 2_000;
-  private static final int MAX_PUSHED_AGAIN_BYTES = 1 << 20;
+  private static final long MAX_SHOWING_MILLIS = 2_000;
 
   private record Unsynced(long mark, UnitSession session, Entry entry) {}
 
@@ -62,7 +62,7 @@ public final class UnitService {
   private final Ledger ledger;
   private final Intake intake;
   private final Bundler bundler;
-  private final BacklogPush backlog;
+  private final LogSender logs;
   private final ReceiptGatherer gatherer;
   private final Admission admission;
   private final LinkMonitor monitor;
@@ -84,14 +84,11 @@ public final class UnitService {
 
   private final RosterSpread rosterSpread;
 
-  /** Every hub signs a bundle that asks again, so overdue saves are asked for together. */
-  private long asksAtMillis = Long.MIN_VALUE;
-
   public UnitService(
       Ledger ledger,
       Intake intake,
       Bundler bundler,
-      BacklogPush backlog,
+      LogSender logs,
       ReceiptGatherer gatherer,
       Admission admission,
       LinkMonitor monitor,
@@ -102,7 +99,7 @@ public final class UnitService {
     this.ledger = ledger;
     this.intake = intake;
     this.bundler = bundler;
-    this.backlog = backlog;
+    this.logs = logs;
     this.gatherer = gatherer;
     this.monitor = monitor;
     this.turn = turn;
@@ -135,8 +132,18 @@ public final class UnitService {
     return engaged.stream().anyMatch(UnitSession::isHolding);
   }
 
-  public int waitingUnits() {
-    return (int) engaged.stream().filter(session -> session.waiting != null).count();
+  public Unsaved unsaved() {
+    List<Unsaved.Log> waiting = new ArrayList<>();
+    for (UnitSession session : engaged) {
+      WaitReason reason =
+          session.isKeptWaiting() ? admission.reasonFor(session) : logs.reasonFor(session);
+      if (reason != null) {
+        long millis = turn.millis() - session.savedAtMillis;
+        waiting.add(new Unsaved.Log(session.unit, reason, session.unsavedRecords(), millis));
+      }
+    }
+    waiting.sort(Comparator.comparingLong(Unsaved.Log::millis).reversed());
+    return new Unsaved(logs.windowBytes(), waiting);
   }
 
   public void receive(long id, Message message) {
@@ -145,10 +152,13 @@ public final class UnitService {
       return;
     }
     engaged.add(session);
+    if (!session.isBusy()) {
+      session.beginsToWait();
+    }
     switch (message) {
       case UnitMessage.Hello hello ->
           session.share.began(hello.log().size(), (double) hello.bytesPerSecond(), turn.millis());
-      case UnitMessage.Append append -> session.share.saw(append, turn.millis());
+      case UnitMessage.Append append -> session.saw(append);
       default -> {}
     }
     if (session.isHolding() || !admission.takes(session, message)) {
@@ -211,69 +221,23 @@ public final class UnitService {
   public void tick() {
     admission.tick(engaged);
     engaged.removeIf(session -> !session.isBusy() && session.reservedBytes == 0);
-    if (admission.isUplinkFull()) {
-      // The held records would leave it no room.
-      backlog.fetch();
-    }
     serveHeld();
     memory.tick();
     rosterSpread.tick(ledger.holdings(), sessions.values(), turn.millis());
-    boolean mayAsk = turn.millis() >= asksAtMillis;
     for (UnitSession session : engaged) {
-      Entry waiting = session.waiting;
-      if (waiting != null && turn.millis() >= session.progressAtMillis) {
-        session.progressAtMillis = Long.MAX_VALUE;
-        gatherer.sendProgress(session);
-      }
-      if (mayAsk && waiting != null && turn.millis() >= session.askAtMillis) {
-        asksAtMillis = turn.millis() + leastPatienceMillis() / 2;
-        session.progressAtMillis = progressDueMillis();
-        pushKeptAgain(session);
-        bundler.askAgain(session, waiting, arrivedOf(session, waiting));
-        backlog.overdue(Objects.requireNonNull(session.overdue), session.overdueAtMillis);
-        session.patienceMillis = Math.min(2 * session.patienceMillis, mostPatienceMillis());
-        session.askAtMillis = turn.millis() + session.patienceMillis;
-      }
+      showProgress(session);
     }
     answerInquiries();
   }
 
-  /**
-   * The part of an entry's log that enough peers list, if that has been growing. It is worth an ask
-   * of its own only once the usual ones have gone unanswered.
-   */
-  private @Nullable Entry arrivedOf(UnitSession session, Entry entry) {
-    if (session.patienceMillis < MAX_PATIENCE_MILLIS) {
-      return null;
-    }
-    long size = backlog.listedByEnough(UnitId.ordinal(session.unit));
-    // Receipts for what was saved before the unit came here would pass for progress.
-    if (session.firstListed == null) {
-      session.firstListed = size;
-    }
-    List<Branch> reaching =
-        ledger.written(session.unit).stream().filter(branch -> branch.size() >= size).toList();
-    boolean isPart = reaching.size() == 1 && size < entry.size() && ledger.hasWritten(entry);
-    return isPart && size > session.firstListed
-        ? new BranchPrefix(reaching.getFirst(), size).entry()
-        : null;
-  }
-
-  /**
-   * No inventory lists runs beyond this hub's gap, so nobody can pull those whose push was lost.
-   * Peers that have all the earlier records get a second's worth more.
-   */
-  private void pushKeptAgain(UnitSession session) {
-    long position = backlog.listedByEnough(UnitId.ordinal(session.unit));
-    double bytesLeft = Math.min(MAX_PUSHED_AGAIN_BYTES, monitor.links().uplinkBytesPerSecond());
-    Run run;
-    while (bytesLeft > 0
-        && admission.allowsRelease()
-        && (run = intake.keptToPush(session.unit, position)) != null) {
-      bundler.push(session, run.withBefore(null));
-      admission.released(run.byteSize());
-      bytesLeft -= run.byteSize();
-      position = run.end();
+  /** Shows a unit the receipts that there are, if they have not become enough in good time. */
+  private void showProgress(UnitSession session) {
+    long waitedMillis = session.shownAtMillis - session.savedAtMillis;
+    long dueMillis =
+        250 + 4 * monitor.roundTripMillis() + Math.min(waitedMillis, MAX_SHOWING_MILLIS);
+    if (session.waiting != null && turn.millis() - session.shownAtMillis >= dueMillis) {
+      session.shownAtMillis = turn.millis();
+      gatherer.sendProgress(session);
     }
   }
 
@@ -369,14 +333,15 @@ public final class UnitService {
     } else if (!intake.heard().hear(head)) {
       session.refuse(Cause.BAD_SIGNATURE, "the head is not signed by this unit's key");
     } else if (run.records().isEmpty()) {
-      touch(session, run, append.wantsReceipts());
+      touch(session, append);
     } else {
-      write(session, run, append.wantsReceipts());
+      write(session, append);
     }
   }
 
   /** An empty run: a heartbeat, or a request for receipts. */
-  private void touch(UnitSession session, Run run, boolean wantsReceipts) {
+  private void touch(UnitSession session, UnitMessage.Append append) {
+    Run run = append.run();
     Entry entry = run.head().entry();
     intake.settle(session.unit);
     if (run.before() != null) {
@@ -392,14 +357,14 @@ public final class UnitService {
       // A forced change may have left the unit with the only copy of records that were saved.
       askToFill(session, entry);
     }
-    if (wantsReceipts && entry.size() > 0) {
+    if (append.wantsReceipts() && entry.size() > 0) {
       session.savedSize = Math.min(session.savedSize, entry.size() - 1);
-      await(session, entry);
-      bundler.ask(session, entry);
+      await(session, append);
     }
   }
 
-  private void write(UnitSession session, Run run, boolean wantsReceipts) {
+  private void write(UnitSession session, UnitMessage.Append append) {
+    Run run = append.run();
     Peaks before = run.before() != null ? run.before() : session.peaks;
     if (before == null || before.size() != run.start()) {
       session.refuse(Cause.MALFORMED, "a run that does not continue the last needs its peaks");
@@ -430,31 +395,24 @@ public final class UnitService {
           turn.warn("log " + session.unit + " has forked; it may have been restored or cloned");
         }
         session.peaks = before.appendAll(FieldRecord.leafHashes(run.records()));
-        spread(session, run, outcome, wantsReceipts);
+        spread(session, append, outcome);
       }
     }
   }
 
-  private void spread(UnitSession session, Run run, Outcome outcome, boolean wantsReceipts) {
-    Entry entry = run.head().entry();
+  private void spread(UnitSession session, UnitMessage.Append append, Outcome outcome) {
+    Entry entry = append.run().head().entry();
     acknowledge(session, entry);
-    // A fill wants no receipts, and is not pushed. If the peers lack it too, it goes as a backlog.
-    if (wantsReceipts) {
-      requestReceipts(session, run, outcome);
+    if (append.wantsReceipts()) {
+      if (outcome == Outcome.HELD && !intake.listing().leavesOut(entry)) {
+        logs.skip(session, append.run());
+      }
+      await(session, append);
+    } else if (outcome != Outcome.GAP) {
+      logs.filled(session, entry);
     }
     if (outcome == Outcome.GAP) {
-      admission.metGap(session);
       askToFill(session, entry);
-    }
-  }
-
-  private void requestReceipts(UnitSession session, Run run, Outcome outcome) {
-    await(session, run.head().entry());
-    if (outcome == Outcome.HELD) {
-      bundler.ask(session, run.head().entry());
-    } else if (session.pushesNext
-        && (outcome == Outcome.GAP ? intake.mayPushKept(run) : !backlog.defers(run))) {
-      bundler.push(session, run.withBefore(null));
     }
   }
 
@@ -472,29 +430,15 @@ public final class UnitService {
     synced();
   }
 
-  private void await(UnitSession session, Entry entry) {
+  private void await(UnitSession session, UnitMessage.Append append) {
+    Entry entry = append.run().head().entry();
     if (session.roaming && bundler.reachesNobody()) {
       // The sides of a partition can add up to a save, even if one is a single hub.
       intake.listing().listUpTo(entry.unit(), entry.size());
     }
-    if (session.waiting == null) {
-      session.progressAtMillis = progressDueMillis();
-      session.patienceMillis = leastPatienceMillis();
-      session.askAtMillis = turn.millis() + session.patienceMillis;
-    }
     session.waiting = entry;
-  }
-
-  /** When to show a unit the receipts that there are, if they have not become enough by then. */
-  private long progressDueMillis() {
-    return turn.millis() + 250 + 4 * monitor.roundTripMillis();
-  }
-
-  private long leastPatienceMillis() {
-    return 300 + 4 * monitor.roundTripMillis() + 4 * monitor.queueMillis();
-  }
-
-  private long mostPatienceMillis() {
-    return Math.max(MAX_PATIENCE_MILLIS, 2 * leastPatienceMillis());
+    if (logs.want(session, append.run(), session.share.isReturning(append))) {
+      bundler.ask(session, entry);
+    }
   }
 }

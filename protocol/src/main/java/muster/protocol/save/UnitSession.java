@@ -41,6 +41,8 @@ final class UnitSession {
   final UnitShare share;
   private final Deque<Message> held = new ArrayDeque<>(0);
   private long heldBytes;
+  private long firstSize = Long.MAX_VALUE;
+  private long writtenSize;
   private final Set<Hash> standingsSent = new HashSet<>();
 
   /**
@@ -57,27 +59,16 @@ final class UnitSession {
   /** The newest head that wants receipts and has not had enough. */
   @Nullable Entry waiting;
 
-  /** The entry for which receipts were first asked again. It may since have been saved. */
-  @Nullable Entry overdue;
-
-  long overdueAtMillis;
-
-  /** How much of the log enough peers listed when a save was first long overdue. */
-  @Nullable Long firstListed;
-
-  /** Whether the run that was last admitted is to go to the other hubs. If not, it goes later. */
-  boolean pushesNext;
-
   /** What {@link UnitMemory} has set aside for it, and it has yet to use. */
   long reservedBytes;
 
   boolean awaitsMemory;
-  long bytesSinceSave;
   long savedAtMillis = Long.MIN_VALUE / 2;
   long savedSize;
-  long askAtMillis;
-  long progressAtMillis;
-  long patienceMillis;
+
+  /** When its unit was last shown receipts, or began to wait for them. */
+  long shownAtMillis;
+
   long fillAtMillis = Long.MIN_VALUE / 2;
   boolean closed;
 
@@ -92,7 +83,27 @@ final class UnitSession {
   void saved(long size) {
     savedSize = size;
     savedAtMillis = turn.millis();
-    bytesSinceSave = 0;
+    shownAtMillis = turn.millis();
+  }
+
+  /** Nothing was unsaved until now. */
+  void beginsToWait() {
+    savedAtMillis = turn.millis();
+    shownAtMillis = turn.millis();
+  }
+
+  /** Learns from a batch that has just come how much its unit has written. */
+  void saw(UnitMessage.Append append) {
+    share.saw(append, turn.millis());
+    if (append.wantsReceipts()) {
+      firstSize = Math.min(firstSize, Math.min(append.run().start(), append.run().end() - 1));
+      writtenSize = append.run().end() + append.behind();
+    }
+  }
+
+  /** It may count too few until its first save, since a unit does not say what is saved. */
+  long unsavedRecords() {
+    return Math.max(0, writtenSize - Math.max(firstSize, savedSize));
   }
 
   boolean isBusy() {

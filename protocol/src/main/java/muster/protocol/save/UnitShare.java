@@ -15,12 +15,9 @@ final class UnitShare {
   /** A unit may have this long's worth of its own rate unanswered, which covers a round trip. */
   private static final long CREDIT_MILLIS = 800;
 
-  /** A unit that is behind may send this many live records for each that it makes, so it gains. */
-  private static final int LIVE_FOR_EACH_MADE = 2;
-
   private static final long MADE_MEMORY_MILLIS = 2_000;
 
-  /** What a unit makes between two batches counts up to this. A greater rush is a backlog. */
+  /** What a unit makes between two batches counts up to this. */
   private static final long MAX_MADE_BYTES = 128 << 10;
 
   /** A unit whose last hub has just failed brings up to so much, which is no backlog. */
@@ -46,6 +43,7 @@ final class UnitShare {
   private long oldRecords;
   private long tookAtMillis;
   private double resumableBytes;
+  private boolean returning;
   private @Nullable Credit given;
   private long givenAtMillis;
 
@@ -79,16 +77,16 @@ final class UnitShare {
     }
   }
 
-  boolean isBacklog(Append append, long nowMillis) {
-    if (append.behind() == 0) {
-      return append.run().start() < oldRecords
-          && append.run().byteSize() > Math.max(resumableBytes, made.perSecond(nowMillis));
+  /** Whether a batch is part of what the unit wrote while it had no hub, or is behind that. */
+  boolean isReturning(Append append) {
+    Run run = append.run();
+    if (run.start() < oldRecords && !run.records().isEmpty()) {
+      double oldBytes = (double) (oldRecords - run.start()) * run.byteSize() / run.records().size();
+      returning |= oldBytes > resumableBytes;
     }
-    double allowed = LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
-    // For a quiet unit one batch is many seconds' worth, which its meter would soon forget.
-    return taken.perSecond(nowMillis) >= allowed
-        || (append.run().start() < oldRecords
-            && append.run().byteSize() > allowed * (1_000 + nowMillis - tookAtMillis) / 1_000);
+    boolean was = returning;
+    returning &= append.behind() > 0;
+    return was;
   }
 
   void took(int bytes, long nowMillis) {

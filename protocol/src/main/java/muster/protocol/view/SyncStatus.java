@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param crawling whether answers to pulls are arriving, but slowly
  * @param repeatedBytes of records that have come since then although the hub had them
  * @param parkedBytes records that are held beyond a gap
- * @param waitingUnits connected units whose newest records are not yet saved
  * @param keptBackBytes the room kept for records that hubs beyond a partition may have taken
  */
 public record SyncStatus(
@@ -26,7 +25,7 @@ public record SyncStatus(
     boolean crawling,
     long repeatedBytes,
     long parkedBytes,
-    int waitingUnits,
+    Unsaved unsaved,
     long keptBackBytes,
     Refusing refusing) {
   /**

@@ -21,7 +21,7 @@ class PullServerTest {
   private final Turn turn = new Turn(new Moment(0, 0));
   private final Peers peers = new Peers(0, turn);
   private final LinkMonitor monitor = new LinkMonitor(peers, turn);
-  private final PullServer donations = new PullServer(monitor, _ -> false, turn);
+  private final PullServer donations = new PullServer(monitor, want -> want, turn);
 
   @Test
   void onePeersRepairsGoAheadOfLiveRecordsOnlyUpToItsShareOfTheUplink() {

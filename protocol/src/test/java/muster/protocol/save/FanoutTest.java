@@ -23,31 +23,31 @@ class FanoutTest {
 
   @Test
   void aHubThatPullsIsPushedNothingWhileTheOthersCanSave() {
-    assertThat(send(PLAIN, 2, false)).containsExactly(new Effect.Broadcast(List.of(1), PLAIN));
+    assertThat(send(PLAIN, 2)).containsExactly(new Effect.Broadcast(List.of(1), PLAIN));
   }
 
   @Test
   void aHubThatIsCatchingUpIsPushedToWhenSavingNeedsIt() {
-    assertThat(send(PLAIN, 3, false)).containsExactly(new Effect.Broadcast(List.of(1, 2), PLAIN));
+    assertThat(send(PLAIN, 3)).containsExactly(new Effect.Broadcast(List.of(1, 2), PLAIN));
   }
 
   @Test
-  void whatNobodyCanPullIsPushedToEveryHubThatMayBeNeeded() {
-    assertThat(send(PLAIN, 3, true)).containsExactly(new Effect.Broadcast(List.of(1, 2, 3), PLAIN));
+  void soIsOneThatWasOutrunWhenSavingNeedsItToo() {
+    assertThat(send(PLAIN, 4)).containsExactly(new Effect.Broadcast(List.of(1, 2, 3), PLAIN));
   }
 
   @Test
   void everyHubIsAskedForAReceiptThatIsOverdue() {
     Bundle ask = new Bundle(0, 1, List.of(), List.of(new Entry(1, 1, Hash.ZERO)), List.of());
 
-    assertThat(send(ask, 2, false))
+    assertThat(send(ask, 2))
         .containsExactly(
             new Effect.ToPeer(2, ask),
             new Effect.ToPeer(3, ask),
             new Effect.Broadcast(List.of(1), ask));
   }
 
-  private static List<Effect> send(Bundle bundle, int receipts, boolean unlisted) {
+  private static List<Effect> send(Bundle bundle, int receipts) {
     Turn turn = new Turn(new Moment(0, 0));
     Peers peers = new Peers(0, turn);
     peers.enrol(List.of(1, 2, 3), List.of(1, 2, 3));
@@ -60,7 +60,7 @@ class FanoutTest {
             Map.of(
                 1, load(Feeding.PUSHED), 2, load(Feeding.CATCHING_UP), 3, load(Feeding.OUTRUN))));
     new Fanout(() -> receipts, peers, monitor, new SignerChoice(peers, monitor, turn), turn)
-        .send(bundle, unlisted);
+        .send(bundle);
     return turn.end();
   }
 

@@ -2,6 +2,7 @@ package muster.protocol.save;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -16,92 +17,76 @@ import muster.proof.log.Seal;
 import muster.protocol.wire.UnitMessage.Append;
 import org.junit.jupiter.api.Test;
 
-/** What a hub takes from one unit while it can spare nothing for backlogs. */
+/** Which of a unit's batches take their turns with those of units that return. */
 class UnitShareTest {
-  private static final int STEP_MILLIS = 20;
   private static final int BATCH_RECORDS = 10;
   private static final SigningKey KEY = SigningKey.generate(new Random(1));
   private static final FieldRecord RECORD =
       FieldRecord.of("kind", "key", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[700]);
 
   private final UnitShare share = new UnitShare(0);
-  private long nowMillis;
   private long made;
   private long taken;
 
   @Test
-  void noneOfAnOldBacklogPassesForLiveRecords() {
-    returnWith(400);
+  void allOfAnOldBacklogDoes() {
+    returnWith(400, 0);
 
-    write(0, 5_000);
-
-    assertThat(taken).isZero();
+    assertThat(sendAll()).hasSize(40).containsOnly(true);
   }
 
   @Test
-  void aBacklogThatFitsOneBatchIsStillABacklog() {
-    returnWith(3);
+  void soDoesABacklogThatFitsOneBatch() {
+    returnWith(3, 0);
 
-    assertThat(share.isBacklog(nextBatch(), nowMillis)).isTrue();
+    assertThat(sendAll()).containsExactly(true);
   }
 
   @Test
-  void whatAQuietUnitBringsFromAFailedHubIsLive() {
-    made = 3;
-    share.began(made, 1, nowMillis);
+  void whatAQuietUnitBringsFromAFailedHubDoesNot() {
+    returnWith(3, 1);
 
-    assertThat(share.isBacklog(nextBatch(), nowMillis)).isFalse();
+    assertThat(sendAll()).containsExactly(false);
   }
 
   @Test
-  void aBusyUnitCatchesUpWithoutSendingItAllAtOnce() {
-    returnWith(5_000);
+  void norDoesWhatABusyUnitBringsFromAnotherHub() {
+    returnWith(500, 1e3 * RECORD.encodedSize());
 
-    write(20, 4_000);
-    assertThat(made - taken).isGreaterThan(2_000);
-
-    write(20, 8_000);
-    assertThat(taken).isEqualTo(made);
+    assertThat(sendAll()).containsOnly(false);
   }
 
   @Test
-  void aUnitThatComesFromAnotherHubGainsFromTheStart() {
-    made = 500;
-    share.began(made, 1e3 * RECORD.encodedSize(), nowMillis);
+  void newRecordsDoUntilTheUnitHasCaughtUp() {
+    returnWith(20, 0);
+    made += 30;
+    assertThat(sendAll()).hasSize(5).containsOnly(true);
 
-    write(20, 400);
-
-    assertThat(made - taken).isZero();
+    made += 30;
+    assertThat(sendAll()).containsOnly(false);
   }
 
   @Test
-  void aUnitThatKeepsUpIsNeverHeldBack() {
-    returnWith(0);
+  void aUnitThatStayedNeverDoesHoweverMuchItWrites() {
+    returnWith(0, 0);
+    made += 2_000;
 
-    for (int step = 0; step < 200; step++) {
-      write(BATCH_RECORDS, STEP_MILLIS);
-      assertThat(taken).isEqualTo(made);
-    }
+    assertThat(sendAll()).containsOnly(false);
   }
 
-  private void returnWith(long records) {
+  private void returnWith(long records, double bytesPerSecond) {
     made = records;
-    share.began(records, 0, nowMillis);
+    share.began(records, bytesPerSecond, 0);
   }
 
-  private void write(int recordsInAStep, long millis) {
-    for (long end = nowMillis + millis; nowMillis < end; nowMillis += STEP_MILLIS) {
-      made += recordsInAStep;
-      while (taken < made) {
-        Append batch = nextBatch();
-        share.saw(batch, nowMillis);
-        if (share.isBacklog(batch, nowMillis)) {
-          break;
-        }
-        share.took(batch.run().byteSize(), nowMillis);
-        taken = batch.run().end();
-      }
+  private List<Boolean> sendAll() {
+    List<Boolean> returning = new ArrayList<>();
+    while (taken < made) {
+      Append batch = nextBatch();
+      returning.add(share.isReturning(batch));
+      taken = batch.run().end();
     }
+    return returning;
   }
 
   private Append nextBatch() {

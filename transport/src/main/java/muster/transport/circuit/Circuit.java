@@ -106,6 +106,11 @@ public final class Circuit {
     return sender.queue(trafficClass).bytes();
   }
 
+  /** The age of the oldest message of that class that has yet to leave whole. */
+  public long waitMicros(TrafficClass trafficClass, long nowMicros) {
+    return sender.queue(trafficClass).waitMicros(nowMicros);
+  }
+
   /** Whether a packet is about to leave, which a control message could share. */
   public boolean isAboutToSend() {
     return sender.wants(TrafficClass.CONTROL) || sender.wants(TrafficClass.LIVE);

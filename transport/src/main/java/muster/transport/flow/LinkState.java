@@ -13,6 +13,7 @@ import java.util.function.ToIntFunction;
  * @param paths by id, the hubs that are linked
  * @param lossShare of the packets that it has lately sent
  * @param arrivingBytesPerSecond all that its downlink has lately brought
+ * @param uplinkQueueMillis the delay that its packets meet on every path, after they have left
  */
 public record LinkState(
     double uplinkBytesPerSecond,
@@ -20,14 +21,15 @@ public record LinkState(
     Map<Integer, HubLoad> peers,
     Map<Integer, PathState> paths,
     double lossShare,
-    double arrivingBytesPerSecond) {
+    double arrivingBytesPerSecond,
+    int uplinkQueueMillis) {
   /** Before anything is measured, nothing is known to be short. */
   public static final LinkState UNMEASURED =
       new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 0), Map.of());
 
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
-    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0);
+    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0);
   }
 
   /**
@@ -59,8 +61,24 @@ public record LinkState(
    * @param spareHubs how many of the slowest are ignored in any case
    */
   public int paceQueueMillis(int spareHubs) {
-    int rank = Math.max(spareHubs, mayBeOutrun());
-    return Math.max(worst(rank, HubLoad::intakeMillis), median(HubLoad::sendWaitMillis));
+    return Math.max(
+        worst(paceRank(spareHubs), HubLoad::intakeMillis), median(HubLoad::sendWaitMillis));
+  }
+
+  /** The rank from the worst of the hub that sets that pace. */
+  public int paceRank(int spareHubs) {
+    return Math.max(spareHubs, mayBeOutrun());
+  }
+
+  /** The age of the oldest live message that has yet to leave for a peer that is answering. */
+  public int longestLiveWaitMillis() {
+    int longest = 0;
+    for (Map.Entry<Integer, PathState> path : paths.entrySet()) {
+      if (peers.containsKey(path.getKey())) {
+        longest = Math.max(longest, path.getValue().liveWaitMillis());
+      }
+    }
+    return longest;
   }
 
   /** How many more hubs may be left to pull at their own pace. Of three, one may. */

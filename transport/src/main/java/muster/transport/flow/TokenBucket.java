@@ -33,10 +33,6 @@ public final class TokenBucket {
     balance = balance(nowMillis) - amount;
   }
 
-  void forgiveDebt(long nowMillis) {
-    balance = Math.max(0, balance(nowMillis));
-  }
-
   /** How long until it is no longer overdrawn. */
   public long debtMillis(long nowMillis) {
     return (long) Math.ceil(Math.max(0, -balance(nowMillis)) * 1000 / perSecond);

@@ -1,7 +1,6 @@
 /**
- * The rates at which a hub takes records in: from its units, and by pulling. The protocol drives
- * these with the {@link muster.transport.flow.LinkState} that the transport measures, and decides
- * no rate of its own.
+ * What a hub's transport has measured, as a {@link muster.transport.flow.LinkState}, and the pace
+ * of batches and pulls that follows from it.
  */
 @NullMarked
 package muster.transport.flow;

@@ -290,7 +290,7 @@ public final class Mesh {
     lostPackets.follow(tally.packetsLost(), nowMicros / 1000);
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
-    state = new LinkState(uplink, own, peers, paths, loss, stream);
+    state = new LinkState(uplink, own, peers, paths, loss, stream, sharedQueueMillis);
     broadcaster.tick(state, stream, lag, answering, nowMicros);
   }
 

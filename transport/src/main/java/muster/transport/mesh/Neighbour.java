@@ -1,6 +1,7 @@
 package muster.transport.mesh;
 
 import muster.transport.circuit.Circuit;
+import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
@@ -88,6 +89,7 @@ final class Neighbour {
         load().feeding(),
         circuit.roundTripMicros() / 1000,
         (int) waitMillis,
+        (int) (circuit.waitMicros(TrafficClass.LIVE, nowMicros) / 1000),
         circuit.answerBytes(),
         circuit.unfinishedBulkBytes());
   }

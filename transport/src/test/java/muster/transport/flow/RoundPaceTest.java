@@ -27,8 +27,8 @@ class RoundPaceTest {
     Map<Integer, PathState> paths = new HashMap<>();
     for (long millis : roundTripsMillis) {
       paths.put(
-          paths.size(), new PathState(new CircuitClock(0, 0), Feeding.PUSHED, millis, 0, 0, 0));
+          paths.size(), new PathState(new CircuitClock(0, 0), Feeding.PUSHED, millis, 0, 0, 0, 0));
     }
-    return new LinkState(1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond);
+    return new LinkState(1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond, 0);
   }
 }

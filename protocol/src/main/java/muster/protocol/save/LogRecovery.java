@@ -1,0 +1,330 @@
+package muster.protocol.save;
+
+import java.util.List;
+import muster.proof.log.Entry;
+import muster.protocol.intake.Intake;
+import muster.protocol.intake.Ledger;
+import muster.protocol.intake.Listing;
+import muster.protocol.intake.SyncWait;
+import muster.protocol.link.LinkMonitor;
+import muster.protocol.node.Turn;
+import muster.protocol.replica.Branch;
+import muster.protocol.save.LogCursor.Flight;
+import muster.protocol.save.LogCursor.State;
+import muster.protocol.view.Holdings;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one rule for a log whose receipts are overdue, whatever the cause: read how much of it enough
+ * peers list, ask them to sign for that, and go on from there. What some of them list is left to be
+ * pulled, and the log sends no more until it has been.
+ */
+public final class LogRecovery {
+  /** Beyond the usual time of a save and the queues that are known. */
+  private static final long MARGIN_MILLIS = 300;
+
+  private static final int MAX_DOUBLINGS = 1;
+  private static final int THIN_BYTES_PER_MILLI = 16;
+  private static final long ADOPT_EVERY_MILLIS = 1_000;
+
+  /** Links come up about together, and a peer that missed the first pushes must pull them. */
+  private static final long GATHER_MILLIS = 400;
+
+  /** A longer wait for the processor counts as a queue of a part of its length. */
+  private static final int LAG_FOR_EACH_QUEUE_MILLI = 2;
+
+  /** What all hubs together start with, and the bounds on the part of each. */
+  private static final long FIRST_BYTES = 128 << 10;
+
+  private static final long LEAST_FIRST_BYTES = 16 << 10;
+  private static final long MOST_FIRST_BYTES = 64 << 10;
+
+  /** A longer way starts with as much for each such time. */
+  private static final long FIRST_MILLIS = 400;
+
+  /** What all hubs together may have on its way to one whose cores are full. */
+  private static final long STRAINED_BYTES = 2 << 20;
+
+  private static final int STRAINED_LAG_MILLIS = 40;
+  private static final long STRAINED_MEMORY_MILLIS = 5_000;
+
+  private final Ledger ledger;
+  private final Listing listing;
+  private final SyncWait syncWait;
+  private final LogSender sender;
+  private final PeerListings listings;
+  private final Bundler bundler;
+  private final LinkMonitor monitor;
+  private final Turn turn;
+  private long adoptAtMillis = Long.MIN_VALUE;
+  private long strainedAtMillis = Long.MIN_VALUE / 2;
+  private int heardPeers;
+  private boolean couldSave;
+
+  /** Every hub signs a bundle that asks, so logs that ask again do so together. */
+  private long asksAtMillis = Long.MIN_VALUE;
+
+  public LogRecovery(
+      Ledger ledger,
+      Intake intake,
+      LogSender sender,
+      Bundler bundler,
+      LinkMonitor monitor,
+      Turn turn) {
+    this.ledger = ledger;
+    this.listing = intake.listing();
+    this.syncWait = intake.room().syncWait();
+    this.sender = sender;
+    this.listings = sender.listings;
+    this.bundler = bundler;
+    this.monitor = monitor;
+    this.turn = turn;
+  }
+
+  public boolean isBusy() {
+    return heardPeers > 0 && !sender.cursors.all().isEmpty();
+  }
+
+  /**
+   * A link has come or gone, and what it carried may be lost, so no log waits longer than usual.
+   */
+  public void linkChanged() {
+    for (LogCursor log : sender.cursors.all()) {
+      log.timeouts = 0;
+      log.asks = 0;
+    }
+  }
+
+  public void tick() {
+    listings.refresh();
+    if (listings.heardPeers() > heardPeers) {
+      linkChanged();
+      if (!couldSave) {
+        adoptSoleLogs();
+      }
+    }
+    heardPeers = listings.heardPeers();
+    couldSave = listings.canSave();
+    sender.window.review(measures(), turn.millis());
+    if (turn.millis() >= adoptAtMillis) {
+      adoptAtMillis = turn.millis() + ADOPT_EVERY_MILLIS;
+      adoptUnlistedLogs();
+    }
+    long patienceMillis = patienceMillis();
+    long unsentSinceMillis = turn.millis() - monitor.links().longestLiveWaitMillis();
+    boolean relaysAreBusy = monitor.links().worst(0, HubLoad::sendWaitMillis) > MARGIN_MILLIS;
+    boolean mayAsk = turn.millis() >= asksAtMillis;
+    for (LogCursor log : List.copyOf(sender.cursors.all())) {
+      Flight oldest = log.flights.peekFirst();
+      if (oldest != null && oldest.sentAtMillis() >= unsentSinceMillis - 50) {
+        log.leftAtMillis = turn.millis();
+      }
+      if (oldest != null && relaysAreBusy && mayBeRelayed(log, oldest)) {
+        log.seenAtMillis = turn.millis();
+      }
+      boolean overdue =
+          turn.millis() - log.savedAtMillis > patienceMillis
+              && (log.saved < log.sentTo || log.state != State.QUEUED || !listings.canSave());
+      if (overdue || log.state == State.PAUSED || log.waiter() == null) {
+        review(log, patienceMillis, overdue && mayAsk);
+      }
+    }
+  }
+
+  private SaveWindow.Measures measures() {
+    LinkState links = monitor.links();
+    int hubs = ledger.roster().quorum().hubs().size();
+    int rank = links.paceRank(monitor.spareHubs());
+    // A disk's syncs take as long however little is sent, so as far as this one's go, lag is no
+    // queue.
+    long lagMillis =
+        Math.max(links.worst(rank, HubLoad::lagMillis), links.own().lagMillis() / 2)
+            - 2 * syncWait.lagMillis();
+    long linkMillis =
+        Math.max(
+            links.worst(rank, HubLoad::linkMillis),
+            Math.max(links.median(HubLoad::sendWaitMillis), links.own().sendWaitMillis() / 2));
+    boolean backlogsOnly = sender.waitsWithBacklogsOnly();
+    // The hub's own units wait in that queue. A longer route looks like one, so only backlogs heed
+    // it.
+    linkMillis =
+        Math.max(linkMillis, backlogsOnly && sender.isSaving() ? links.uplinkQueueMillis() / 2 : 0);
+    strainedAtMillis = lagMillis > STRAINED_LAG_MILLIS ? turn.millis() : strainedAtMillis;
+    // Where cores are short, a smaller window would only make smaller and dearer bundles.
+    boolean strained = turn.millis() - strainedAtMillis < STRAINED_MEMORY_MILLIS;
+    return new SaveWindow.Measures(
+        linkMillis,
+        lagMillis / LAG_FOR_EACH_QUEUE_MILLI,
+        Math.clamp(FIRST_BYTES / hubs, LEAST_FIRST_BYTES, MOST_FIRST_BYTES)
+            * Math.max(1, wayMillis() / FIRST_MILLIS),
+        strained ? STRAINED_BYTES / hubs : 0,
+        wayMillis(),
+        sender.waitingLogs(),
+        backlogsOnly);
+  }
+
+  private long patienceMillis() {
+    return MARGIN_MILLIS
+        + Math.max(
+            2 * sender.window.usualMillis(),
+            4
+                * Math.max(
+                    wayMillis(),
+                    monitor.roundTripMillis() + monitor.links().median(HubLoad::intakeMillis)));
+  }
+
+  private long wayMillis() {
+    return monitor.distanceMillis() + 2 * syncWait.lagMillis();
+  }
+
+  /**
+   * What this hub alone holds is pushed even if it is listed, as after a restart. Pulled, it would
+   * reach each hub in another order, and leave every hub lacking some of what its witnesses list.
+   */
+  private void adoptSoleLogs() {
+    Holdings held = ledger.holdings();
+    for (int ordinal = 1; ordinal < held.count(); ordinal++) {
+      long unit = held.unitAt(ordinal);
+      if (held.branchesAt(ordinal).size() == 1 && !sender.cursors.has(unit)) {
+        long elsewhere = listings.heldByAny(unit, null);
+        if (elsewhere < held.sizeAt(ordinal)) {
+          sender.adopt(held.branchesAt(ordinal).getFirst().entry(), elsewhere);
+        }
+      }
+    }
+    for (LogCursor log : sender.cursors.all()) {
+      if (log.waiter() == null) {
+        rest(log, GATHER_MILLIS);
+      }
+    }
+  }
+
+  private void rest(LogCursor log, long millis) {
+    log.restUntilMillis = turn.millis() + millis;
+    sender.setAside(log);
+  }
+
+  /** Nobody can pull what this hub does not list, so each such log must have a cursor. */
+  private void adoptUnlistedLogs() {
+    for (int ordinal : listing.shortened().stream().toArray()) {
+      Entry tip = ledger.stored().branchesAt(ordinal).getFirst().entry();
+      if (!sender.cursors.has(tip.unit()) && ledger.hasWritten(tip)) {
+        sender.adopt(tip, listing.listedOf(tip.unit()));
+      }
+    }
+  }
+
+  private void review(LogCursor log, long patienceMillis, boolean mayAsk) {
+    Branch branch = sender.cursors.branchOf(log);
+    long held = Math.max(log.saved, listings.heldByEnough(log.unit, branch));
+    sender.arrived(log, held);
+    if (log.waiter() == null && leave(log, branch, patienceMillis)) {
+      return;
+    }
+    if (heardPeers > 0) {
+      goOnFrom(held, log, branch, patienceMillis);
+    }
+    UnitSession waiter = log.waiter();
+    if (waiter != null && mayAsk) {
+      ask(held, log, waiter, branch, patienceMillis);
+    }
+  }
+
+  /**
+   * A unit that has gone is likely to send its records through another hub. So its log rests while
+   * they arrive that way, and ends once they can be pulled. Says whether it has ended.
+   */
+  private boolean leave(LogCursor log, @Nullable Branch branch, long patienceMillis) {
+    boolean pullable =
+        !listing.leavesOut(log.tip)
+            && (log.timeouts > 0 || listings.heldByAny(log.unit, branch) >= log.tip.size());
+    if (log.flights.isEmpty() && (pullable || (branch == null && log.state == State.PAUSED))) {
+      sender.end(log);
+      return true;
+    }
+    long carried = listings.heldByAnHonestPeer(log.unit, branch);
+    if (log.session != null || (log.sentTo > 0 && carried > log.sentTo)) {
+      log.session = null;
+      log.sentTo = Math.max(log.sentTo, carried);
+      rest(log, patienceMillis);
+    }
+    return false;
+  }
+
+  private void goOnFrom(long held, LogCursor log, @Nullable Branch branch, long patienceMillis) {
+    if (held < log.next && turn.millis() >= timeoutAtMillis(log, patienceMillis)) {
+      sender.giveUp(log);
+      log.movedAtMillis = turn.millis();
+      // Pulls have their chance first. If they bring nothing either, the records are pushed again.
+      boolean pullsFailed = log.timeouts++ % 2 == 1 && held == log.heldAtTimeout;
+      log.heldAtTimeout = held;
+      log.next = pullsFailed ? held : log.next;
+    }
+    if (log.state == State.PAUSED && turn.millis() >= log.restUntilMillis) {
+      if (log.flights.isEmpty()) {
+        log.next = Math.max(Math.min(held, log.tip.size()), pullable(log, branch, held));
+      }
+      if (held >= log.next || !log.flights.isEmpty()) {
+        sender.resume(log);
+      }
+    }
+  }
+
+  /** A relay sends several copies, perhaps on a thinner link. But any hub may claim to be busy. */
+  private boolean mayBeRelayed(LogCursor log, Flight oldest) {
+    long leavingMillis = Math.max(0, log.leftAtMillis - oldest.sentAtMillis());
+    return turn.millis() - log.leftAtMillis
+        < 3 * leavingMillis + oldest.bytes() / THIN_BYTES_PER_MILLI;
+  }
+
+  /** A flight that may still be waiting for some uplink is not lost. */
+  private static long timeoutAtMillis(LogCursor log, long patienceMillis) {
+    return Math.max(log.movedAtMillis, Math.max(log.leftAtMillis, log.seenAtMillis))
+        + ((2 * patienceMillis) << Math.min(log.timeouts, MAX_DOUBLINGS));
+  }
+
+  /** How much of what was sent, or never had to be, the peers that lack it can pull. */
+  private long pullable(LogCursor log, @Nullable Branch branch, long held) {
+    if (branch == null || branch.size() <= held || ledger.written(log.unit).size() > 1) {
+      // Nothing is listed beyond a gap, and a fork is listed whether or not any peer has it.
+      return Math.min(log.next, listings.heldByAnHonestPeer(log.unit, branch));
+    }
+    return Math.min(log.next, listing.leavesOut(log.tip) ? listing.listedOf(log.unit) : log.next);
+  }
+
+  /**
+   * Asks at once for more that has arrived. Now and then it also asks for all that was sent, which
+   * peers then pull first, and for which a unit in a partition can collect too few receipts to
+   * save.
+   */
+  private void ask(
+      long held, LogCursor log, UnitSession waiter, @Nullable Branch branch, long patienceMillis) {
+    long arrived = Math.min(held, log.tip.size());
+    boolean again =
+        turn.millis() - log.askedAtMillis
+            >= patienceMillis << Math.min(log.asks, MAX_DOUBLINGS + 1);
+    if (!again && (arrived <= Math.max(log.askedSize, log.saved) || !listings.canSave())) {
+      return;
+    }
+    asksAtMillis = turn.millis() + patienceMillis / 4;
+    log.askedSize = arrived;
+    ask(log, waiter, branch, arrived);
+    if (again) {
+      log.askedAtMillis = turn.millis();
+      log.asks++;
+      ask(log, waiter, branch, heardPeers == 0 ? log.tip.size() : log.next);
+    }
+  }
+
+  private void ask(LogCursor log, UnitSession waiter, @Nullable Branch branch, long size) {
+    if (size >= log.tip.size()) {
+      bundler.ask(waiter, log.tip);
+    } else if (size > Math.max(log.saved, log.wantedAfter)
+        && branch != null
+        && size <= branch.size()) {
+      bundler.ask(waiter, new Entry(log.unit, size, branch.rootAt(size)));
+    }
+  }
+}
