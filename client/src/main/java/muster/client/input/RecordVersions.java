@@ -3,7 +3,6 @@ package muster.client.input;
 import java.util.regex.Pattern;
 import muster.client.table.Table;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -60,24 +59,12 @@ public final class RecordVersions {
     return spellsMeaning(record) && OF_AN_IMPORT.matcher(record.requestId()).lookingAt();
   }
 
-  /** The record as a cluster with this roster can take it. */
+  /** The record, unless a cluster with this roster cannot take it. */
   public static FieldRecord fitting(FieldRecord record, Roster roster) {
-    if (record.version() == 1 || roster.allows(ReleaseLevel.V0_4)) {
-      return record;
+    if (record.version() > 1) {
+      requireSecond(roster, "Any record but a plain `set`, `add` or `log`");
     }
-    if (!record.fitsVersion1()) {
-      throw needsRelease(
-          record.op() == Op.COUNT
-              ? "A count"
-              : record.details().attachments().isEmpty()
-                  ? "A name, a sheet or a cancellation"
-                  : "An attachment");
-    }
-    if (record.details().role() == RecordRole.PLAIN
-        && SPELLED.matcher(record.requestId()).matches()) {
-      throw needsRelease("An id such as " + record.requestId());
-    }
-    return record.withVersion(1);
+    return record;
   }
 
   /** Refuses what needs records of version 2, unless the roster allows those. */
@@ -91,7 +78,7 @@ public final class RecordVersions {
   public static RefusedException needsRelease(String what) {
     return new RefusedException(
         what + " needs a cluster at release 0.4, and this unit's roster is not there yet.",
-        "Nothing was written. Once all hubs run 0.4, the authority turns it on with"
-            + " `muster roster set AUTH --release 0.4`.");
+        "Nothing was written. Once all hubs are upgraded, the authority turns it on with"
+            + " `muster roster set AUTH --release 0.5`.");
   }
 }

@@ -385,7 +385,7 @@ class CounterTest {
     MemoryUnit early = old.enrol("desk");
     ProofFile foreign = early.beginCount(WATER);
 
-    assertThatThrownBy(() -> early.count(WATER, 1)).hasMessageContaining("--release 0.4");
+    assertThatThrownBy(() -> early.count(WATER, 1)).hasMessageContaining("--release 0.5");
     assertThatThrownBy(() -> desk.count(new CountRequest(found(WATER, 1), foreign, false, null)))
         .isInstanceOf(RefusedException.class);
     assertThatThrownBy(() -> new CountRequest(found(WATER, 1), null, true, null))

@@ -36,7 +36,7 @@ class RecordVersionsTest {
 
     assertThat(RecordVersions.fitting(given, AFTER).hasSpelledId()).isFalse();
     assertThatThrownBy(() -> RecordVersions.fitting(given, BEFORE))
-        .hasMessageContaining("--release 0.4");
+        .hasMessageContaining("--release 0.5");
   }
 
   @ParameterizedTest
@@ -69,11 +69,12 @@ class RecordVersionsTest {
   }
 
   @Test
-  void aTakeIsWrittenInEitherVersionAndANameOnlyInTheSecond() {
+  void aTakeOrANameIsWrittenOnlyInTheSecondVersion() {
     FieldRecord take = delivery("take:1").with(Details.NONE.withRole(RecordRole.TAKE));
     FieldRecord named = delivery("").with(Details.NONE.withName("WB-881"));
 
-    assertThat(RecordVersions.fitting(take, BEFORE)).isEqualTo(delivery("take:1"));
+    assertThatThrownBy(() -> RecordVersions.fitting(take, BEFORE))
+        .isInstanceOf(RefusedException.class);
     assertThat(RecordVersions.fitting(take, AFTER)).isEqualTo(take);
     assertThat(RecordVersions.fitting(named, AFTER)).isEqualTo(named);
     assertThatThrownBy(() -> RecordVersions.fitting(named, BEFORE))
