@@ -64,7 +64,7 @@ test('the product jar has each native library once', () => {
 test('the libraries that a hub needs lie unpacked, so that it starts on a full disk', () => {
   const native = readdirSync(`${BUILD}/lib`).filter((name) => name.endsWith('.so'));
 
-  assert.deepEqual(native.map((name) => name.match(/rocksdb|zstd/)?.[0]).sort(), ['rocksdb', 'zstd']);
+  assert.deepEqual(native.map((name) => name.match(/Corretto|netty|rocksdb|zstd/)?.[0]).sort(), ['Corretto', 'netty', 'rocksdb', 'zstd']);
 });
 
 test('the start-up archive serves the product and the lab', () => {

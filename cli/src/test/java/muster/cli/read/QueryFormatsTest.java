@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -227,20 +226,20 @@ class QueryFormatsTest {
   }
 
   @Test
-  void aProgramOfTheLastReleaseGetsItsOwnFormOfNoDoubtOrIsToldToUpgrade() throws Exception {
+  void aProgramThatAsksOnlyForSignedBytesGetsItsDoubts() throws Exception {
     cluster.save(0, set("ford", "F1", "1"), set("ford", "F2", "1"), set("ford", "f2", "2"));
     cluster.awaitCurrent(0);
 
-    HttpResponse<byte[]> clear = askAsTheLastRelease("F1");
+    HttpResponse<byte[]> clear = askForDoubts("F1");
     Evidence signed = ApiJson.MAPPER.readValue(clear.body(), Reading.class).evidence();
     assertThat(signed.decoded().results()).isEmpty();
 
-    HttpResponse<byte[]> doubted = askAsTheLastRelease("F2");
-    assertThat(doubted.statusCode()).isEqualTo(400);
-    assertThat(new String(doubted.body(), UTF_8)).contains("may be in doubt", "Upgrade");
+    HttpResponse<byte[]> doubted = askForDoubts("F2");
+    signed = ApiJson.MAPPER.readValue(doubted.body(), Reading.class).evidence();
+    assertThat(signed.decoded().results()).isNotEmpty();
   }
 
-  private static HttpResponse<byte[]> askAsTheLastRelease(String key) throws Exception {
+  private static HttpResponse<byte[]> askForDoubts(String key) throws Exception {
     JsonNode api = ApiJson.MAPPER.readTree(hub.resolve("api.json").toFile());
     String query = "/v1/query?kind=ford&doubts=true&canonical_only=true&key=" + key;
     try (HttpClient http = HttpClient.newHttpClient()) {
