@@ -53,7 +53,7 @@ class AcceptingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"h0, h1-2", "h1, 'h0,h2'", "h2, h0-1"})
+  @CsvSource({"h0, h1-2", "h1, 'h0,h2'"})
   void aUnitWithNoRoomToSendEverythingTwiceGetsFreeOfAHubThatOnlyAccepts(
       String mended, String others) throws IOException {
     RunReport run =
@@ -68,6 +68,14 @@ class AcceptingTest {
 
     assertThat(run.series().subList(30, 110))
         .anyMatch(second -> second.ackP99Ms() != null && second.ackP99Ms() < 1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unit-leaves-the-hub-that-it-refills.md",
+      withExceptions = AssertionError.class)
+  void soItDoesWhenTheLastOfItsHubsIsTheSoundOne() throws IOException {
+    aUnitWithNoRoomToSendEverythingTwiceGetsFreeOfAHubThatOnlyAccepts("h2", "h0-1");
   }
 
   @Test

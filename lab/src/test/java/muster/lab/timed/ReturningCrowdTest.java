@@ -7,16 +7,12 @@ import java.nio.file.Path;
 import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Half of the units come back at once, each with a backlog that fits one batch. Time is virtual.
  */
 class ReturningCrowdTest {
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backlogs-beside-units-that-stayed.md",
-      withExceptions = AssertionError.class)
   void unitsThatStayedDoNotWaitForThoseThatReturn(@TempDir Path out) throws IOException {
     RunReport run = Plays.play(Plays.scenario("crowd-returns"), Hardware.MEASURED, 1, out);
 

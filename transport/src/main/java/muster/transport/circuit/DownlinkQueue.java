@@ -17,8 +17,10 @@ final class DownlinkQueue {
 
   private static final double MUCH_LESS = 0.7;
 
-  /** Fewer cannot tell this link's queue from their own. */
-  private static final int MIN_PATHS = 3;
+  /** One path cannot tell this link's queue from its own. */
+  private static final int MIN_PATHS = 2;
+
+  private static final int ENOUGH_PATHS = 3;
 
   /** A link that was already full when its paths were first timed shows no queue. */
   private static final int OVERFLOW_MILLIS = 400;
@@ -57,10 +59,10 @@ final class DownlinkQueue {
     spellBytes += bytes;
   }
 
-  /** Takes the queue that a packet from a hub has met. */
-  void sample(SharedQueue.Slot slot, int pathQueueMillis, long nowMicros) {
+  /** Takes the queue that a packet has met, on one of so many paths from hubs. */
+  void sample(SharedQueue.Slot slot, int pathQueueMillis, int paths, long nowMicros) {
     queue.sample(slot, pathQueueMillis, nowMicros);
-    if (!queue.isTelling(MIN_PATHS, nowMicros)) {
+    if (!queue.isTelling(Math.clamp(paths, MIN_PATHS, ENOUGH_PATHS), nowMicros)) {
       return;
     }
     millis = queue.endRound();

@@ -46,7 +46,7 @@ public final class Endpoint {
 
   final Tally tally;
   final RandomGenerator random;
-  UplinkRate uplink;
+  final UplinkRate uplink;
   final DownlinkQueue downlink;
   private final Map<Integer, Circuit> circuits = new HashMap<>();
   private final TurnQueue[] turns =
@@ -68,12 +68,13 @@ public final class Endpoint {
   private long urgentBytes;
   private long answerLeadBytes;
 
+  private int hubPaths;
   private long status;
   private boolean socketFull;
 
   private Endpoint(
       boolean isUnit,
-      double firstBytesPerSecond,
+      UplinkRate.Start start,
       Tally tally,
       RandomGenerator random,
       long nowMicros) {
@@ -82,10 +83,10 @@ public final class Endpoint {
     this.random = random;
     this.uplink =
         new UplinkRate(
-            firstBytesPerSecond, this::lengthenOutward, this::downlinkQueueMillis, nowMicros);
+            start, this::lengthenOutward, nowMicros);
     this.downlink = new DownlinkQueue(this::lengthenInward, nowMicros);
     this.nowMicros = nowMicros;
-    this.pacer = new Pacer(firstBytesPerSecond, nowMicros);
+    this.pacer = new Pacer(start.bytesPerSecond(), nowMicros);
     this.idleAtMicros = nowMicros;
   }
 
@@ -97,17 +98,12 @@ public final class Endpoint {
    */
   public static Endpoint forHub(
       double firstBytesPerSecond, Tally tally, RandomGenerator random, long nowMicros) {
-    return new Endpoint(false, firstBytesPerSecond, tally, random, nowMicros);
+    return new Endpoint(false, UplinkRate.Start.ofHub(firstBytesPerSecond), tally, random, nowMicros);
   }
 
-  /**
-   * For one link of a unit. Its first guess at the uplink is 4 Mbit/s, and up to 16 near the hub,
-   * so that a busy unit does not fall behind each time that it moves.
-   */
+  /** For one link of a unit. */
   public static Endpoint forUnit(Tally tally, RandomGenerator random, long nowMicros) {
-    Endpoint endpoint = new Endpoint(true, 500e3, tally, random, nowMicros);
-    endpoint.uplink.mostNearness = 2;
-    return endpoint;
+    return new Endpoint(true, UplinkRate.Start.UNIT, tally, random, nowMicros);
   }
 
   /** Starts a circuit. In the rare case that its id is taken, it is broken at once. */
@@ -116,6 +112,8 @@ public final class Endpoint {
     if (circuits.putIfAbsent(circuit.id, circuit) != null) {
       circuit.close();
       listener.broken("its id is in use");
+    } else if (setup.betweenHubs()) {
+      hubPaths++;
     }
     stir(circuit);
     return circuit;
@@ -235,28 +233,25 @@ public final class Endpoint {
   void remove(Circuit circuit) {
     if (circuits.remove(circuit.id, circuit)) {
       alarms.remove(circuit);
-      if (circuit.sender.setup.betweenHubs()) {
-        forgetUntestedCut();
+      if (circuit.sender.setup.betweenHubs() && --hubPaths == 0) {
+        uplink.restart();
       }
     }
   }
 
-  /** With no path to a hub, nothing could undo a cut, and it would hold back the units' answers. */
-  private void forgetUntestedCut() {
-    if (uplink.isBelowFirstGuess()
-        && circuits.values().stream().noneMatch(each -> each.sender.setup.betweenHubs())) {
-      uplink = uplink.afresh(nowMicros);
-    }
+  /** How many circuits to other hubs are open. */
+  int hubPaths() {
+    return hubPaths;
   }
 
   void sent(int packetBytes, TrafficClass turn, Charge charge) {
     int bytes = packetBytes + Packet.WIRE_HEADER_BYTES;
-    uplink.sent(bytes);
+    uplink.round.sent(bytes);
     switch (charge) {
       case PACED -> pacer.sent(bytes);
       case UNWATCHED -> {
         pacer.sentUnpaced(bytes, nowMicros);
-        uplink.delivered(bytes);
+        uplink.round.delivered(bytes);
       }
       case LATE_ANSWER -> {}
     }

@@ -94,7 +94,7 @@ final class Receiver {
     int queueMillis = inward.sample(delayMillis, roundTrip, nowMicros);
     if (sender.setup.betweenHubs()) {
       endpoint.downlink.overflow.received(afterGap, nowMicros);
-      endpoint.downlink.sample(slot, queueMillis, nowMicros);
+      endpoint.downlink.sample(slot, queueMillis, endpoint.hubPaths(), nowMicros);
     }
     if ((flags & Packet.STATUS) != 0) {
       long told = in.getLong();

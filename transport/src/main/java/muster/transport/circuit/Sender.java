@@ -63,7 +63,7 @@ final class Sender {
   private final Flight flight;
   private final CongestionWindow window;
   private final ParityPlan parity;
-  private final UplinkRate.Path uplinkPath = new UplinkRate.Path();
+  private final UplinkRound.Path uplinkPath = new UplinkRound.Path();
   long deliveredBytes;
 
   /** When the other hub was last known to be filling its own downlink. */
@@ -318,6 +318,9 @@ final class Sender {
               : outward.jitterMillis() / 2;
       endpoint.uplink.sample(
           uplinkPath, Math.max(0, queueMillis - jitterMillis), sentAtMicros, nowMicros);
+    } else if (endpoint.hubPaths() == 0) {
+      // Nothing else could raise the rate, and a unit's queue is mostly in its own downlink.
+      endpoint.uplink.sample(uplinkPath, 0, sentAtMicros, nowMicros);
     }
     return roundTrip;
   }
@@ -414,7 +417,7 @@ final class Sender {
         endpoint.uplink.answered(bytes + Packet.WIRE_HEADER_BYTES, endpoint.nowMicros());
       }
       endpoint.uplink.loss.arrived(bytes + Packet.WIRE_HEADER_BYTES);
-      endpoint.uplink.delivered(bytes + Packet.WIRE_HEADER_BYTES);
+      endpoint.uplink.round.delivered(bytes + Packet.WIRE_HEADER_BYTES);
     }
     for (Piece piece = pieces; piece != null; piece = piece.next) {
       if (piece.message.trafficClass == TrafficClass.BULK) {
@@ -430,7 +433,7 @@ final class Sender {
     if (fate == Flight.Fate.LOST) {
       window.lost(bytes);
       endpoint.uplink.loss.lost(outward.usualMillis(), endpoint.nowMicros());
-      endpoint.uplink.lost(bytes + Packet.WIRE_HEADER_BYTES);
+      endpoint.uplink.round.lost(bytes + Packet.WIRE_HEADER_BYTES);
       endpoint.tally.add(Tally.LOST, 1);
     }
     if (fate != Flight.Fate.UNKNOWN) {

@@ -13,7 +13,10 @@ final class SharedQueue {
   /** A queue that lasts less than this is a burst. */
   private static final long ROUND_MICROS = 60_000;
 
-  /** The least of fewer samples than this may be jitter alone. */
+  /** A delay this short may be jitter, or the clocks' rounding. */
+  static final int NOISE_MILLIS = 5;
+
+  /** The least of fewer samples than this may be jitter alone. One can show that there is no queue. */
   private static final int MIN_SAMPLES = 5;
 
   /** One path's part. */
@@ -48,19 +51,24 @@ final class SharedQueue {
 
   /** Whether the round has lasted long enough, and has samples from at least so many paths. */
   boolean isTelling(int paths, long nowMicros) {
-    return samples >= MIN_SAMPLES
-        && slots.size() >= paths
-        && nowMicros - sinceMicros >= ROUND_MICROS;
+    return slots.size() >= paths
+        && nowMicros - sinceMicros >= ROUND_MICROS
+        && (samples >= MIN_SAMPLES || millis() <= NOISE_MILLIS);
   }
 
   /** Gives the queue, and begins another round. */
   int endRound() {
-    int[] least = new int[slots.size()];
-    Arrays.setAll(least, index -> slots.get(index).leastMillis);
-    Arrays.sort(least);
+    int millis = millis();
     slots.clear();
     samples = 0;
     round++;
+    return millis;
+  }
+
+  private int millis() {
+    int[] least = new int[slots.size()];
+    Arrays.setAll(least, index -> slots.get(index).leastMillis);
+    Arrays.sort(least);
     return least[least.length / 4];
   }
 }

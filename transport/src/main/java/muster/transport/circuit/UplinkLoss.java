@@ -95,6 +95,11 @@ final class UplinkLoss {
     }
   }
 
+  /** The share of packets that the link loses when it is not full. */
+  double usual() {
+    return usual;
+  }
+
   /** Whether the link may be full, so that the rate is not to grow. */
   boolean isHigh(long nowMicros) {
     return (highSpells > 0 || lossBeforeCut > 0) && nowMicros - lostAtMicros < HOLD_MICROS;

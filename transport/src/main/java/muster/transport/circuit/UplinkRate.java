@@ -1,166 +1,144 @@
 package muster.transport.circuit;
 
 import java.util.Objects;
-import java.util.function.IntSupplier;
+import muster.transport.circuit.UplinkRound.Sample;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rate at which a node sends, found from the queue on its own uplink. Light loss has no part in
- * it. It works in rounds, each of which ends once the packets sent at its rate have been timed.
+ * The rate at which a node sends, set anew after each {@link UplinkRound}.
  *
- * <p>While the link shows no queue and the rate is in use, the rate grows. A queue means that the
- * link is full, so what it delivers then is its size. The node sends less than that until the queue
- * is gone. A delay that sending less does not shorten is no queue, but a longer path. Nor is one
- * that the node's own pauses explain.
+ * <ul>
+ *   <li><b>Probe.</b> While the rate is in use and meets no queue, it grows by a step that doubles
+ *       each round, as Copa's velocity does. The largest step is slow start, where a node begins.
+ *   <li><b>Drain.</b> A queue shows a full link, whose size is the delivery rate. The node sends
+ *       less than that until the queue is gone.
+ *   <li><b>Undo.</b> A cut is taken back if draining leaves the delay level, which shows a longer
+ *       path, or if an app-limited node met a delay that passed at once.
+ * </ul>
+ *
+ * <p>No measure can tell a node's full uplink from the full downlinks of all its peers. Sending
+ * less is right for both, and probing makes up for either within a few round trips of its end.
  */
 final class UplinkRate {
   /** Above what jitter leaves in the lower quartile of paths. */
   private static final int QUEUE_MILLIS = 25;
 
-  /**
-   * Until the link has been full, the rate keeps well ahead of its use, so bursts leave at once.
-   */
+  /** An app-limited node takes a shorter delay for a pause, or for other hubs' traffic. */
+  private static final int LONG_QUEUE_MILLIS = 190;
+
+  /** In slow start the rate keeps well ahead of its use, so that bursts leave at once. */
   private static final double WELL_USED = 0.35;
 
   private static final double FULLY_USED = 0.8;
-  private static final double BURST_SECONDS = 2;
   private static final double KEEPING_UP = 0.95;
-  private static final double FIRST_GROWTH = 0.015;
-  private static final double MAX_GROWTH = 0.6;
-  private static final double GATHERING = 1.35;
-  private static final double WARY_GATHERING = 1.1;
+  private static final double BURST_SECONDS = 2;
+  private static final double HEAVY_LOSS = 0.2;
+  private static final double MIN_GROWTH = 0.01;
+  private static final double SLOW_START = 1;
 
-  /** A node that is not filling its rate may take a shorter delay for a pause of its machine. */
-  private static final int PAUSE_MILLIS = 100;
 
-  /**
-   * A pause is over this soon. A delay that is back before the second time has passed is a queue.
-   */
-  private static final long PAUSE_OVER_MICROS = 600_000;
-
-  private static final long PAUSES_APART_MICROS = 4_000_000;
-
-  private static final int CHANCE_LOSS_BYTES = 2 * Packet.USUAL_BYTES;
-
-  /** Below this share of what its link has carried, a node blames no short delay on the link. */
-  private static final double IDLE_SHARE = 0.4;
-
-  /** Such a delay is mostly in the downlinks of all its peers, which another hub has filled. */
-  private static final int IDLE_QUEUE_MILLIS = 190;
-
-  /** A cut in a stall, or to what was merely being sent, shows only a least size. */
-  private static final double GROWTH_AFTER_A_DOUBTFUL_CUT = 0.25;
-
-  /** A link that then delivers this many times its new size had only stalled. */
-  private static final double DISPROOF = 1.5;
-
-  /**
-   * A queue this short may be jitter, so it cuts nothing. Growth gathers slowly, or steps back if
-   * it rises.
-   */
-  private static final int HINT_MILLIS = 5;
+  /** What the step is multiplied by after a delay that may be jitter, or the start of a queue. */
+  private static final double WARY_ACCELERATION = 1.1;
 
   /** A size that is not being tested is slowly forgotten, since links change. */
   private static final double DRIFT_PER_SECOND = 0.01;
 
-  /** Paths that have not answered by this many times the first one's wait are not waited for. */
-  private static final int STRAGGLERS_WAITS = 4;
-
-  private static final long ANSWERS_MEMORY_MILLIS = 1_000;
-
   private static final double MIN_DRAIN = 0.1;
+  private static final double TESTING_DRAIN = 0.3;
   private static final double MAX_DRAIN = 0.5;
-  private static final int LEVEL_ROUNDS_FOR_A_LONGER_PATH = 2;
   private static final double MIN_BYTES_PER_SECOND = 1_000;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
+
+  /** No node starts with less than this in a round trip (RFC 6928). */
+  private static final int INITIAL_WINDOW_BYTES = 10 * Packet.USUAL_BYTES;
 
   /** Long links tend to be thin, so past this round trip the first guess falls with its square. */
   private static final double NEAR_MICROS = 150_000;
 
-  /** One path's part in the rounds. */
-  static final class Path {
-    private final SharedQueue.Slot slot = new SharedQueue.Slot();
-    private long heardInRound = -1;
-  }
-
-  /** The state before a queue was seen, which is restored if it proves to be none. */
-  private record Before(double bytesPerSecond, double growth) {}
-
-  final UplinkLoss loss;
-  final Lateness lateness = new Lateness();
-  private final double firstBytesPerSecond;
+  private static final long ANSWERS_MEMORY_MILLIS = 1_000;
 
   /**
-   * Above 1, the first guess also rises on paths that are nearer than {@link #NEAR_MICROS}, up to
-   * its square.
+   * How a node starts.
+   *
+   * @param bytesPerSecond the first guess, for a round trip of {@link #NEAR_MICROS}
+   * @param nearBytesPerSecond the most that it rises to on shorter ones
+   * @param mostGrowth the step of slow start, as a share of the rate
    */
-  double mostNearness = 1;
+  record Start(double bytesPerSecond, double nearBytesPerSecond, double mostGrowth) {
+    /** So that a busy unit does not fall behind each time that it moves. */
+    static final Start UNIT = new Start(500e3, 2e6, 1);
 
+    /** A hub's overshoot delays the receipts of every other, so it does not quite double. */
+    static Start ofHub(double bytesPerSecond) {
+      return new Start(bytesPerSecond, bytesPerSecond, 0.6);
+    }
+  }
+
+  /** A cut, with what undoing it restores. */
+  private static final class Cut {
+    final double fromBytesPerSecond;
+    final double fromGrowth;
+
+    /** Whether the link has shown that it is full. */
+    boolean confirmed;
+
+    /** Whether the last round of draining left the delay as it was. */
+    boolean level;
+
+    Cut(double fromBytesPerSecond, double fromGrowth) {
+      this.fromBytesPerSecond = fromBytesPerSecond;
+      this.fromGrowth = fromGrowth;
+    }
+  }
+
+  final UplinkRound round;
+  final UplinkLoss loss;
+  final Lateness lateness = new Lateness();
+  private final Start start;
   private final Runnable lengthened;
-  private final IntSupplier inwardMillis;
-  private final SharedQueue queue = new SharedQueue();
   private final RateMeter answers;
+
+  /** Whether the rate has never been cut. */
+  private boolean guessing = true;
+
+  private Sample last = Sample.NONE;
+  private long leastRoundTripMicros = Long.MAX_VALUE;
   private double linkBytesPerSecond;
 
-  /** The share of the link's rate that is held back, to drain a queue. */
+  /** About the most that has been delivered with no sign of a queue, since the last cut. */
+  private double provenBytesPerSecond;
+
+  /** The next step as a share of the rate, and what the last round added. */
+  private double growth = SLOW_START;
+
+  private double stepBytesPerSecond;
+
+  /** The share of the link's rate that is held back. */
   private double drain;
 
-  private double growth = MAX_GROWTH;
-  private @Nullable Before before;
-
-  /** Whether the link has delivered well under what was sent, since the queue was seen. */
-  private boolean overflowed;
-
-  private int levelRounds;
-  private int queueMillis;
-  private long round;
-  private int heardPaths;
-  private long roundSinceMicros;
-  private long sentBytes;
-  private double lastSentPerSecond;
-  private long deliveredBytes;
-  private long lostBytes;
-  private long deliveredBeforeSampling;
-  private long leastRoundTripMicros = Long.MAX_VALUE;
-  private long pausedAtMicros = Long.MIN_VALUE / 2;
-
-  private @Nullable Before beforeLoss;
-
-  /** About the most that has been sent with no sign of a queue, since the last cut. */
-  private double provenBytesPerSecond;
+  private @Nullable Cut forQueue;
+  private @Nullable Cut forLoss;
 
   /**
    * @param lengthened is told that the paths have grown longer
-   * @param inwardMillis the queue that the paths towards this node share
    */
-  UplinkRate(
-      double firstBytesPerSecond, Runnable lengthened, IntSupplier inwardMillis, long nowMicros) {
-    this.linkBytesPerSecond = firstBytesPerSecond;
+  UplinkRate(Start start, Runnable lengthened, long nowMicros) {
+    this.start = start;
+    this.linkBytesPerSecond = start.bytesPerSecond();
     this.lengthened = lengthened;
-    this.inwardMillis = inwardMillis;
-    this.roundSinceMicros = nowMicros;
-    this.firstBytesPerSecond = firstBytesPerSecond;
-    this.answers = new RateMeter(ANSWERS_MEMORY_MILLIS, nowMicros / 1000);
+    this.round = new UplinkRound(nowMicros);
     this.loss = new UplinkLoss(nowMicros);
+    this.answers = new RateMeter(ANSWERS_MEMORY_MILLIS, nowMicros / 1000);
   }
 
   boolean isDraining() {
     return drain > 0;
   }
 
-  boolean isBelowFirstGuess() {
-    return bytesPerSecond() < firstBytesPerSecond;
-  }
-
   /** Whether the link has shown, since the last cut, that it is at least that wide. */
   boolean hasCarriedFirstGuess() {
-    return provenBytesPerSecond >= firstBytesPerSecond;
-  }
-
-  /** One that has yet to learn anything. */
-  UplinkRate afresh(long nowMicros) {
-    return new UplinkRate(firstBytesPerSecond, lengthened, inwardMillis, nowMicros);
+    return provenBytesPerSecond >= start.bytesPerSecond();
   }
 
   double bytesPerSecond() {
@@ -172,16 +150,11 @@ final class UplinkRate {
     return linkBytesPerSecond;
   }
 
-  void sent(int bytes) {
-    sentBytes += bytes;
-  }
-
-  void delivered(int bytes) {
-    deliveredBytes += bytes;
-  }
-
-  void lost(int bytes) {
-    lostBytes += bytes;
+  /** Every path has ended, and the link may have changed. Slow start goes on from the rate. */
+  void restart() {
+    endDrain();
+    growth = SLOW_START;
+    linkBytesPerSecond = Math.max(linkBytesPerSecond, initialBytesPerSecond());
   }
 
   /**
@@ -193,166 +166,178 @@ final class UplinkRate {
     linkBytesPerSecond = Math.max(linkBytesPerSecond, answers.perSecond(nowMicros / 1000));
   }
 
-  void sample(Path path, int pathQueueMillis, long sentAtMicros, long nowMicros) {
-    guess(nowMicros - sentAtMicros);
+  /** Takes the queue that a packet has met on its way out. */
+  void sample(UplinkRound.Path path, int queueMillis, long sentAtMicros, long nowMicros) {
+    guess(Math.max(1, nowMicros - sentAtMicros));
     follow(loss.review(nowMicros));
-    if (path.heardInRound != round) {
-      path.heardInRound = round;
-      heardPaths++;
-    }
-    if (sentAtMicros < roundSinceMicros) {
-      return;
-    }
-    if (queue.isEmpty()) {
-      deliveredBeforeSampling = deliveredBytes;
-    }
-    queue.sample(path.slot, pathQueueMillis, nowMicros);
-    boolean overdue =
-        nowMicros - roundSinceMicros
-            > STRAGGLERS_WAITS * (queue.sinceMicros() - roundSinceMicros) + 1000L * PAUSE_MILLIS;
-    if (queue.isTelling(overdue ? 1 : heardPaths / 2 + 1, nowMicros)) {
-      endRound(nowMicros);
+    Sample sample = round.time(path, queueMillis, sentAtMicros, nowMicros);
+    if (sample != null) {
+      follow(explained(sample), nowMicros);
     }
   }
 
   /** The nearest peer sets the first guess, so one that is slow to answer does no harm. */
   private void guess(long roundTripMicros) {
-    if (roundTripMicros < leastRoundTripMicros && growth == MAX_GROWTH) {
-      double nearness = Math.min(mostNearness, NEAR_MICROS / Math.max(1, roundTripMicros));
-      double least =
-          leastRoundTripMicros == Long.MAX_VALUE ? MIN_BYTES_PER_SECOND : linkBytesPerSecond;
-      linkBytesPerSecond = Math.max(least, firstBytesPerSecond * nearness * nearness);
-      leastRoundTripMicros = roundTripMicros;
+    if (roundTripMicros >= leastRoundTripMicros || !guessing) {
+      return;
     }
+    double known = leastRoundTripMicros == Long.MAX_VALUE ? 0 : linkBytesPerSecond;
+    leastRoundTripMicros = roundTripMicros;
+    double nearness = NEAR_MICROS / roundTripMicros;
+    double guessed = Math.min(start.nearBytesPerSecond(), start.bytesPerSecond() * nearness * nearness);
+    linkBytesPerSecond = Math.max(known, Math.max(guessed, initialBytesPerSecond()));
+  }
+
+  private double initialBytesPerSecond() {
+    return Math.min(
+        start.bytesPerSecond(),
+        Math.max(MIN_BYTES_PER_SECOND, INITIAL_WINDOW_BYTES * 1e6 / leastRoundTripMicros));
   }
 
   private void follow(UplinkLoss.@Nullable Finding finding) {
     switch (finding) {
       case null -> {}
       case UplinkLoss.Finding.Full(double size) -> {
-        beforeLoss = new Before(linkBytesPerSecond, growth);
-        linkBytesPerSecond =
-            Math.max(MIN_BYTES_PER_SECOND, Math.min(linkBytesPerSecond, size) * (1 - MIN_DRAIN));
-        growth = FIRST_GROWTH;
+        forLoss = new Cut(linkBytesPerSecond, growth);
+        cutTo(Math.min(linkBytesPerSecond, size) * (1 - MIN_DRAIN));
       }
-      case UplinkLoss.Finding.Random() -> restore(Objects.requireNonNull(beforeLoss));
+      case UplinkLoss.Finding.Random() -> undo(Objects.requireNonNull(forLoss));
     }
-  }
-
-  private void restore(Before state) {
-    linkBytesPerSecond = state.bytesPerSecond();
-    growth = state.growth();
-  }
-
-  private void endRound(long nowMicros) {
-    double seconds = (nowMicros - roundSinceMicros) / 1e6;
-    double lately =
-        (deliveredBytes - deliveredBeforeSampling) * 1e6 / (nowMicros - queue.sinceMicros());
-    int lastMillis = queueMillis;
-    queueMillis = unlessPaused(queue.endRound());
-    double use = sentBytes / seconds / linkBytesPerSecond;
-    if (queueMillis <= 2 * HINT_MILLIS) {
-      provenBytesPerSecond = Math.max(provenBytesPerSecond, lastSentPerSecond / KEEPING_UP);
-    }
-    if (queueMillis > QUEUE_MILLIS) {
-      boolean growing = lastMillis > QUEUE_MILLIS && queueMillis > lastMillis + HINT_MILLIS;
-      boolean idle =
-          Math.max(sentBytes / seconds, lastSentPerSecond) < IDLE_SHARE * provenBytesPerSecond
-              && queueMillis <= IDLE_QUEUE_MILLIS;
-      if (before != null
-          || use > FULLY_USED
-          || (!idle && (growing || !mayBePause(sentBytes / seconds, nowMicros)))) {
-        drain(Math.max(lately, deliveredBytes / seconds), lastMillis - queueMillis, seconds);
-      }
-    } else if (before != null) {
-      boolean stalled = deliveredBytes / seconds > DISPROOF * linkBytesPerSecond;
-      if (stalled || (!overflowed && linkBytesPerSecond < before.bytesPerSecond() / 2)) {
-        growth = GROWTH_AFTER_A_DOUBTFUL_CUT;
-      }
-      before = null;
-      drain = 0;
-    } else if (growth < MAX_GROWTH
-        && queueMillis > lastMillis + 2 * HINT_MILLIS
-        && deliveredBytes < KEEPING_UP * sentBytes) {
-      linkBytesPerSecond /= use > FULLY_USED ? 1 + growth : 1;
-    } else if (!loss.isHigh(nowMicros)) {
-      // One burst says little, and a thin link that seems wide is soon flooded with relaying.
-      boolean lasting = use > FULLY_USED || seconds > BURST_SECONDS;
-      grow(lasting ? use : Math.min(use, lastSentPerSecond / linkBytesPerSecond), seconds);
-    }
-    linkBytesPerSecond = Math.clamp(linkBytesPerSecond, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
-    round++;
-    heardPaths = 0;
-    roundSinceMicros = nowMicros;
-    lastSentPerSecond = sentBytes / seconds;
-    sentBytes = 0;
-    deliveredBytes = 0;
-    lostBytes = 0;
-  }
-
-  /** A link's buffer may be shorter than the pauses, and then shows that it is full by its loss. */
-  private int unlessPaused(int delayMillis) {
-    long pauseMillis = lateness.endRound();
-    boolean losing = lostBytes > (1 - FULLY_USED) * sentBytes + CHANCE_LOSS_BYTES;
-    return pauseMillis > 0 && delayMillis <= pauseMillis + QUEUE_MILLIS && !losing
-        ? 0
-        : delayMillis;
   }
 
   /**
-   * Not if the node sends more than the link is known to carry. Nor far from its peers, where it
-   * cannot afford the round that it would lose by a mistake.
+   * Leaves out a delay that one packet's time on the link explains, or the node's own pauses. A
+   * link's buffer may be shorter than those, and then shows that it is full by its loss.
    */
-  private boolean mayBePause(double sentPerSecond, long nowMicros) {
-    pausedAtMicros = nowMicros - pausedAtMicros > PAUSES_APART_MICROS ? nowMicros : pausedAtMicros;
-    return Math.max(sentPerSecond, lastSentPerSecond) <= provenBytesPerSecond
-        && leastRoundTripMicros <= NEAR_MICROS
-        && queueMillis <= PAUSE_MILLIS
-        && nowMicros - pausedAtMicros < PAUSE_OVER_MICROS;
+  private Sample explained(Sample sample) {
+    long pauseMillis = lateness.endRound();
+    double packetMillis = 1000 * Packet.USUAL_BYTES / linkBytesPerSecond;
+    double explainedMillis =
+        packetMillis + (pauseMillis > 0 ? pauseMillis + QUEUE_MILLIS : SharedQueue.NOISE_MILLIS);
+    return sample.queueMillis() > QUEUE_MILLIS && sample.queueMillis() <= explainedMillis && !sample.lostOver(HEAVY_LOSS)
+        ? sample.withoutQueue()
+        : sample;
   }
 
-  /** Growth is gentle near a known size, and gathers pace for as long as it meets no queue. */
-  private void grow(double use, double seconds) {
-    if (use > (growth < MAX_GROWTH ? FULLY_USED : WELL_USED)) {
-      // At a very low rate a round takes many seconds.
-      growth = Math.clamp(FIRST_GROWTH * seconds * seconds, growth, MAX_GROWTH);
-      linkBytesPerSecond *= 1 + growth;
-      growth =
-          Math.min(MAX_GROWTH, growth * (queueMillis > HINT_MILLIS ? WARY_GATHERING : GATHERING));
+  private void follow(Sample sample, long nowMicros) {
+    double beforeStep = linkBytesPerSecond - stepBytesPerSecond;
+    boolean stepped = stepBytesPerSecond > 0;
+    stepBytesPerSecond = 0;
+    if (sample.queueMillis() <= 2 * SharedQueue.NOISE_MILLIS) {
+      provenBytesPerSecond = Math.max(provenBytesPerSecond, Math.min(last.sentPerSecond(), sample.deliveredPerSecond()) / KEEPING_UP);
+    }
+    if (sample.queueMillis() > QUEUE_MILLIS) {
+      if (!meetQueue(sample)) {
+        sample = sample.withoutQueue();
+      }
+    } else if (forQueue != null) {
+      if (!forQueue.confirmed) {
+        undo(forQueue);
+      }
+      endDrain();
+    } else if (sample.lostOver(loss.usual())) {
+      if (stepped) {
+        double size = sample.deliveredPerSecond() / (1 - loss.usual());
+        cutTo(Math.min(beforeStep, Math.max(linkBytesPerSecond / 2, size)));
+      }
+    } else if (growth < SLOW_START && isFilling(sample)) {
+      cutTo(beforeStep);
+    } else if (!loss.isHigh(nowMicros)) {
+      probe(sample);
+    }
+    last = sample;
+  }
+
+  /** Whether a queue has begun, though it is still short. */
+  private boolean isFilling(Sample sample) {
+    return sample.queueMillis() > last.queueMillis() + 2 * SharedQueue.NOISE_MILLIS
+        && sample.deliveredPerSecond() < KEEPING_UP * sample.sentPerSecond();
+  }
+
+  private void probe(Sample sample) {
+    double use = sample.sentPerSecond() / linkBytesPerSecond;
+    if (use <= FULLY_USED && sample.seconds() <= BURST_SECONDS) {
+      // One burst says little, and a thin link that seems wide is soon flooded with relaying.
+      use = Math.min(use, last.sentPerSecond() / linkBytesPerSecond);
+    }
+    boolean starting = growth == SLOW_START;
+    if (use > (starting ? WELL_USED : FULLY_USED)) {
+      boolean wary = !starting && sample.queueMillis() > SharedQueue.NOISE_MILLIS;
+      double onePacket = Packet.USUAL_BYTES / sample.seconds() / linkBytesPerSecond;
+      growth = wary ? growth : Math.clamp(onePacket, growth, SLOW_START);
+      stepBytesPerSecond =
+ linkBytesPerSecond * Math.min(start.mostGrowth(), wary ? growth / 2 : growth);
+      growth = Math.min(SLOW_START, growth * (wary ? WARY_ACCELERATION : 2));
+      linkBytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, linkBytesPerSecond + stepBytesPerSecond);
     } else if (use > WELL_USED) {
-      linkBytesPerSecond *= 1 + DRIFT_PER_SECOND * seconds;
+      linkBytesPerSecond *= 1 + DRIFT_PER_SECOND * sample.seconds();
     }
   }
 
-  /** Two queues would hardly stand still at one length. */
-  private boolean isLevelBothWays(int fallMillis) {
-    return Math.max(Math.abs(fallMillis), Math.abs(queueMillis - inwardMillis.getAsInt()))
-        <= HINT_MILLIS;
-  }
-
-  /** A round's samples are from its start, so they show what the round before it did. */
-  private void drain(double deliveredPerSecond, int fallMillis, double seconds) {
-    double leastFallMillis = 1000 * seconds * drain / 4;
-    boolean overflowing = deliveredPerSecond < FULLY_USED * lastSentPerSecond;
+  /** Cuts the rate and drains. False if the delay proves to be a longer path. */
+  private boolean meetQueue(Sample sample) {
+    double delivered = Math.max(sample.deliveredPerSecond(), sample.lastlyDeliveredPerSecond());
+    int riseMillis = sample.queueMillis() - last.queueMillis();
+    // A quarter of what the last round's drain should have taken off the queue.
+    double tellingMillis = 1000 * sample.seconds() * drain / 4;
+    boolean rising = riseMillis > Math.max(SharedQueue.NOISE_MILLIS, tellingMillis);
+    Cut cut = forQueue;
+    if (cut == null) {
+      boolean appLimited = isAppLimited(sample);
+      if (appLimited && sample.queueMillis() <= LONG_QUEUE_MILLIS && !sample.lostOver(HEAVY_LOSS)) {
+        return true;
+      }
+      cut = new Cut(linkBytesPerSecond, growth);
+      cut.confirmed = !appLimited || sample.lostOver(HEAVY_LOSS);
+      rising = true;
+    } else {
+      cut.confirmed |= rising || sample.lostOver(HEAVY_LOSS);
+    }
+    forQueue = cut;
     provenBytesPerSecond = 0;
-    overflowed = overflowing || (overflowed && before != null);
-    drain = Math.clamp(queueMillis / 2000.0 / seconds, MIN_DRAIN, MAX_DRAIN);
-    if (before == null || overflowing || fallMillis < -leastFallMillis) {
-      before = before == null ? new Before(linkBytesPerSecond, growth) : before;
-      linkBytesPerSecond = Math.min(linkBytesPerSecond, deliveredPerSecond);
-      growth = FIRST_GROWTH;
-      levelRounds = 0;
-    } else if (fallMillis > leastFallMillis) {
-      levelRounds = 0;
-    } else if (++levelRounds < LEVEL_ROUNDS_FOR_A_LONGER_PATH && !isLevelBothWays(fallMillis)) {
-      linkBytesPerSecond = Math.min(linkBytesPerSecond, deliveredPerSecond / (1 - drain));
-      drain = Math.max(drain, 3 * MIN_DRAIN);
+    drain = Math.clamp(sample.queueMillis() / 2000.0 / sample.seconds(), MIN_DRAIN, MAX_DRAIN);
+    boolean wasLevel = cut.level;
+    cut.level = false;
+    if (rising || delivered < FULLY_USED * last.sentPerSecond()) {
+      cutTo(delivered);
+    } else if (-riseMillis > tellingMillis) {
+      linkBytesPerSecond =
+          Math.max(
+              linkBytesPerSecond, Math.min(cut.fromBytesPerSecond, sample.deliveredPerSecond()));
+    } else if (!wasLevel) {
+      cut.level = true;
+      cutTo(delivered / (1 - drain));
+      drain = Math.max(drain, TESTING_DRAIN);
     } else {
       lengthened.run();
-      restore(before);
-      before = null;
-      queueMillis = 0;
-      drain = 0;
+      undo(cut);
+      endDrain();
+      return false;
     }
+    return true;
+  }
+
+  /** Whether the node is sending less than it might, and hardly more than the link has carried. */
+  private boolean isAppLimited(Sample sample) {
+    return sample.sentPerSecond() <= FULLY_USED * linkBytesPerSecond
+        && FULLY_USED * Math.max(sample.sentPerSecond(), last.sentPerSecond()) <= provenBytesPerSecond;
+  }
+
+  private void cutTo(double bytesPerSecond) {
+    linkBytesPerSecond =
+        Math.max(MIN_BYTES_PER_SECOND, Math.min(linkBytesPerSecond, bytesPerSecond));
+    growth = MIN_GROWTH;
+    stepBytesPerSecond = 0;
+    guessing = false;
+  }
+
+  private void undo(Cut cut) {
+    linkBytesPerSecond = cut.fromBytesPerSecond;
+    growth = cut.fromGrowth;
+  }
+
+  private void endDrain() {
+    forQueue = null;
+    drain = 0;
   }
 }

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 class IdleUplinkTest {
   private static final long ROUND_TRIP_MICROS = 80_000;
 
-  private final UplinkRate rate = new UplinkRate(4e6, () -> {}, () -> 0, 0);
-  private final UplinkRate.Path path = new UplinkRate.Path();
+  private final UplinkRate rate = new UplinkRate(UplinkRate.Start.ofHub(4e6), () -> {}, 0);
+  private final UplinkRound.Path path = new UplinkRound.Path();
   private long nowMicros;
 
   @Test
@@ -37,8 +37,8 @@ class IdleUplinkTest {
   @Test
   void singleBurstsDoNotWidenItsLink() {
     for (int burst = 0; burst < 20; burst++) {
-      rate.sent(300_000);
-      rate.delivered(300_000);
+      rate.round.sent(300_000);
+      rate.round.delivered(300_000);
       leastRateWhileSending(2e4, 0);
     }
 
@@ -49,8 +49,8 @@ class IdleUplinkTest {
     double least = Double.MAX_VALUE;
     for (int step = 0; step < 300; step++) {
       nowMicros += 10_000;
-      rate.sent((int) (bytesPerSecond / 100));
-      rate.delivered((int) (bytesPerSecond / 100));
+      rate.round.sent((int) (bytesPerSecond / 100));
+      rate.round.delivered((int) (bytesPerSecond / 100));
       rate.sample(path, queueMillis, nowMicros - ROUND_TRIP_MICROS, nowMicros);
       least = Math.min(least, rate.linkBytesPerSecond());
     }

@@ -14,9 +14,18 @@ class UnitStartTest {
   void aUnitsFirstRateGoesByItsRoundTrip(long roundTripMillis, double mbit) {
     Endpoint unit = Endpoint.forUnit(new Tally(), new SplittableRandom(1), 0);
 
-    unit.uplink.sample(new UplinkRate.Path(), 0, 0, 1000 * roundTripMillis);
+    unit.uplink.sample(new UplinkRound.Path(), 0, 0, 1000 * roundTripMillis);
 
     assertThat(unit.uplinkBytesPerSecond()).isEqualTo(mbit * 1e6 / 8);
+  }
+
+  @Test
+  void itIsTenPacketsInARoundTripHoweverLongThatIs() {
+    Endpoint unit = Endpoint.forUnit(new Tally(), new SplittableRandom(1), 0);
+
+    unit.uplink.sample(new UplinkRound.Path(), 0, 0, 3_000_000);
+
+    assertThat(3 * unit.uplinkBytesPerSecond()).isEqualTo(10.0 * Packet.USUAL_BYTES);
   }
 
   @Test
