@@ -179,7 +179,7 @@ public final class Circuit {
     return receiver.status();
   }
 
-  /** Whether packets go inside the TLS connection, since datagrams do not get through. */
+  /** Whether packets go inside the TLS connection, since datagrams are blocked or throttled. */
   public boolean isTunnelled() {
     return sender.path.isTunnelled();
   }

@@ -73,17 +73,11 @@ public final class Endpoint {
   private boolean socketFull;
 
   private Endpoint(
-      boolean isUnit,
-      UplinkRate.Start start,
-      Tally tally,
-      RandomGenerator random,
-      long nowMicros) {
+      boolean isUnit, UplinkRate.Start start, Tally tally, RandomGenerator random, long nowMicros) {
     this.isUnit = isUnit;
     this.tally = tally;
     this.random = random;
-    this.uplink =
-        new UplinkRate(
-            start, this::lengthenOutward, nowMicros);
+    this.uplink = new UplinkRate(start, this::lengthenOutward, nowMicros);
     this.downlink = new DownlinkQueue(this::lengthenInward, nowMicros);
     this.nowMicros = nowMicros;
     this.pacer = new Pacer(start.bytesPerSecond(), nowMicros);
@@ -98,7 +92,8 @@ public final class Endpoint {
    */
   public static Endpoint forHub(
       double firstBytesPerSecond, Tally tally, RandomGenerator random, long nowMicros) {
-    return new Endpoint(false, UplinkRate.Start.ofHub(firstBytesPerSecond), tally, random, nowMicros);
+    return new Endpoint(
+        false, UplinkRate.Start.ofHub(firstBytesPerSecond), tally, random, nowMicros);
   }
 
   /** For one link of a unit. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses a circuit's carrier and packet size. Packets go inside the TLS connection until an
  * address has echoed a random token that was sent there in a padded datagram. That proves the
- * address (RFC 9000, 8.2) and the size (RFC 8899) at once.
+ * address (RFC 9000, 8.2) and the size (RFC 8899) at once. After that the {@link CarrierChoice}
+ * decides.
  */
 final class PathFinder {
   /** The least for IPv6; most tunnels; Ethernet; jumbo frames; loopback. */
@@ -44,6 +45,7 @@ final class PathFinder {
   /** A round holds the losses among the packets that were sent before its first was noticed. */
   private record Loss(int bytes, int round, long roundSinceMicros) {}
 
+  final CarrierChoice choice;
   private final Carrier stream;
   private final RandomGenerator random;
   private Carrier inUse;
@@ -64,6 +66,7 @@ final class PathFinder {
    * @param datagrams where the other end should be, or null if only its own packets can show that
    */
   PathFinder(Carrier stream, @Nullable Carrier datagrams, RandomGenerator random, long nowMicros) {
+    this.choice = new CarrierChoice(nowMicros);
     this.stream = stream;
     this.inUse = stream;
     this.candidate = datagrams;
@@ -72,11 +75,11 @@ final class PathFinder {
   }
 
   Carrier carrier() {
-    return inUse;
+    return choice.prefersStream() ? stream : inUse;
   }
 
   boolean isTunnelled() {
-    return inUse.equals(stream);
+    return carrier().equals(stream);
   }
 
   int packetBytes() {
@@ -163,7 +166,12 @@ final class PathFinder {
       firstTimeoutAtMicros = nowMicros;
     } else if (timeouts >= TIMEOUTS_FOR_A_BLACK_HOLE
         && nowMicros - firstTimeoutAtMicros >= SILENCE_FOR_A_BLACK_HOLE_MICROS) {
-      fallBack(true, nowMicros);
+      if (choice.prefersStream()) {
+        choice.streamIsStuck(nowMicros);
+        firstTimeoutAtMicros = nowMicros;
+      } else {
+        fallBack(true, nowMicros);
+      }
     }
   }
 

@@ -207,6 +207,7 @@ final class Sender {
     }
     int bytes = finish(out, turn, late ? Charge.LATE_ANSWER : Charge.PACED);
     flight.add(lastNumber, bytes, first, nowMicros);
+    path.choice.follow(isBacklogged(), nowMicros);
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
       sendParity(nowMicros);
@@ -230,6 +231,8 @@ final class Sender {
 
   /** Does what is due, whatever the pacer says. */
   void poll(long nowMicros) {
+    path.choice.follow(isBacklogged(), nowMicros);
+    path.choice.review(deliveredBytes, rtt.smoothedMicros(), nowMicros);
     if (flight.expire(nowMicros)) {
       path.timedOut(flight.timeouts(), nowMicros);
       sendPacket(TrafficClass.CONTROL, Packet.URGENT, nowMicros);
@@ -248,6 +251,15 @@ final class Sender {
     return Math.min(
         Math.min(sendAtMicros, flight.dueAtMicros()),
         Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+  }
+
+  /** Whether more than a packet waits to be sent, or much has to be sent again. */
+  private boolean isBacklogged() {
+    long bytes = 0;
+    for (SendQueue queue : queues) {
+      bytes += queue.bytes();
+    }
+    return bytes > path.packetBytes() || window.isLossHeavy();
   }
 
   private long answerDueAtMicros() {

@@ -16,7 +16,9 @@ final class SharedQueue {
   /** A delay this short may be jitter, or the clocks' rounding. */
   static final int NOISE_MILLIS = 5;
 
-  /** The least of fewer samples than this may be jitter alone. One can show that there is no queue. */
+  /**
+   * The least of fewer samples than this may be jitter alone. One can show that there is no queue.
+   */
   private static final int MIN_SAMPLES = 5;
 
   /** One path's part. */

@@ -37,7 +37,6 @@ final class UplinkRate {
   private static final double MIN_GROWTH = 0.01;
   private static final double SLOW_START = 1;
 
-
   /** What the step is multiplied by after a delay that may be jitter, or the start of a queue. */
   private static final double WARY_ACCELERATION = 1.1;
 
@@ -184,7 +183,8 @@ final class UplinkRate {
     double known = leastRoundTripMicros == Long.MAX_VALUE ? 0 : linkBytesPerSecond;
     leastRoundTripMicros = roundTripMicros;
     double nearness = NEAR_MICROS / roundTripMicros;
-    double guessed = Math.min(start.nearBytesPerSecond(), start.bytesPerSecond() * nearness * nearness);
+    double guessed =
+        Math.min(start.nearBytesPerSecond(), start.bytesPerSecond() * nearness * nearness);
     linkBytesPerSecond = Math.max(known, Math.max(guessed, initialBytesPerSecond()));
   }
 
@@ -214,7 +214,9 @@ final class UplinkRate {
     double packetMillis = 1000 * Packet.USUAL_BYTES / linkBytesPerSecond;
     double explainedMillis =
         packetMillis + (pauseMillis > 0 ? pauseMillis + QUEUE_MILLIS : SharedQueue.NOISE_MILLIS);
-    return sample.queueMillis() > QUEUE_MILLIS && sample.queueMillis() <= explainedMillis && !sample.lostOver(HEAVY_LOSS)
+    return sample.queueMillis() > QUEUE_MILLIS
+            && sample.queueMillis() <= explainedMillis
+            && !sample.lostOver(HEAVY_LOSS)
         ? sample.withoutQueue()
         : sample;
   }
@@ -224,7 +226,10 @@ final class UplinkRate {
     boolean stepped = stepBytesPerSecond > 0;
     stepBytesPerSecond = 0;
     if (sample.queueMillis() <= 2 * SharedQueue.NOISE_MILLIS) {
-      provenBytesPerSecond = Math.max(provenBytesPerSecond, Math.min(last.sentPerSecond(), sample.deliveredPerSecond()) / KEEPING_UP);
+      provenBytesPerSecond =
+          Math.max(
+              provenBytesPerSecond,
+              Math.min(last.sentPerSecond(), sample.deliveredPerSecond()) / KEEPING_UP);
     }
     if (sample.queueMillis() > QUEUE_MILLIS) {
       if (!meetQueue(sample)) {
@@ -266,7 +271,7 @@ final class UplinkRate {
       double onePacket = Packet.USUAL_BYTES / sample.seconds() / linkBytesPerSecond;
       growth = wary ? growth : Math.clamp(onePacket, growth, SLOW_START);
       stepBytesPerSecond =
- linkBytesPerSecond * Math.min(start.mostGrowth(), wary ? growth / 2 : growth);
+          linkBytesPerSecond * Math.min(start.mostGrowth(), wary ? growth / 2 : growth);
       growth = Math.min(SLOW_START, growth * (wary ? WARY_ACCELERATION : 2));
       linkBytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, linkBytesPerSecond + stepBytesPerSecond);
     } else if (use > WELL_USED) {
@@ -320,7 +325,8 @@ final class UplinkRate {
   /** Whether the node is sending less than it might, and hardly more than the link has carried. */
   private boolean isAppLimited(Sample sample) {
     return sample.sentPerSecond() <= FULLY_USED * linkBytesPerSecond
-        && FULLY_USED * Math.max(sample.sentPerSecond(), last.sentPerSecond()) <= provenBytesPerSecond;
+        && FULLY_USED * Math.max(sample.sentPerSecond(), last.sentPerSecond())
+            <= provenBytesPerSecond;
   }
 
   private void cutTo(double bytesPerSecond) {

@@ -47,6 +47,12 @@ final class Cluster {
     double loss;
     int mostDatagramBytes = 1_472;
 
+    /** Its network lets out this many datagrams a second, in bursts of up to as many. */
+    double datagramsPerSecond = 1e9;
+
+    /** What its TLS connections carry in all. */
+    double streamBytesPerSecond = 1e12;
+
     /** Its TLS connections deliver nothing. */
     boolean streamsStuck;
 
@@ -62,11 +68,30 @@ final class Cluster {
 
     long bytesToOldAddresses;
     long upQueueMicros;
+    private long datagramsSpentAtMicros;
+    private long streamFreeAtMicros;
     private long upFreeAtMicros;
     private long downFreeAtMicros;
 
     long now() {
       return (long) (nowMicros * clockRate) + clockMicros;
+    }
+
+    private boolean mayDatagramLeave() {
+      long spentAtMicros =
+          Math.max(datagramsSpentAtMicros, nowMicros - 1_000_000)
+              + (long) (1e6 / datagramsPerSecond);
+      datagramsSpentAtMicros = spentAtMicros <= nowMicros ? spentAtMicros : datagramsSpentAtMicros;
+      return spentAtMicros <= nowMicros;
+    }
+
+    private boolean streamTakes(byte[] packet) {
+      boolean hasRoom = streamFreeAtMicros - nowMicros < 1_000_000;
+      if (hasRoom) {
+        streamFreeAtMicros =
+            Math.max(streamFreeAtMicros, nowMicros) + microsFor(packet, streamBytesPerSecond);
+      }
+      return hasRoom;
     }
 
     void send(int hub, TrafficClass trafficClass, byte[] message, boolean guarded) {
@@ -207,13 +232,18 @@ final class Cluster {
         || from.upQueueMicros > from.maxQueueMicros) {
       return;
     }
+    if (datagram ? !from.mayDatagramLeave() : !from.streamTakes(packet)) {
+      return;
+    }
     from.upFreeAtMicros = nowMicros + from.upQueueMicros + microsFor(packet, from.upBytesPerSecond);
     if (datagram && way.address() != to.address) {
       to.bytesToOldAddresses += packet.length;
     } else if (!datagram || random.nextDouble() >= from.loss) {
       Way back = new Way(this, to, from, datagram ? from.address : Way.STREAM);
       long atMicros =
-          from.upFreeAtMicros + from.delayMicros + random.nextLong(from.jitterMicros + 1);
+          Math.max(from.upFreeAtMicros, datagram ? 0 : from.streamFreeAtMicros)
+              + from.delayMicros
+              + random.nextLong(from.jitterMicros + 1);
       tamper.apply(packet).forEach(each -> at(atMicros, () -> cross(back, each)));
     }
   }
