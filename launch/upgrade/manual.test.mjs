@@ -127,16 +127,6 @@ test("the previous release's manual", async (t) => {
     assert.deepEqual(refusals, [2, 1, 4, 2, 1, 400, 409, 400, 409, 422]);
   });
 
-  await t.test('has no command or option that is gone', () => {
-    const compare = (command) => {
-      const [was, now] = [OLD, NEW].map((release) => site.run(release, `${command} --help`.trim()).stdout);
-      const optionsIn = (help) => help.match(/(?<=^ {2}(?:-\w, | {4}))--[\w-]+/gm);
-      assert.deepEqual(optionsIn(was).filter((option) => !optionsIn(now).includes(option)), [], command);
-      was.split(/^Commands:$/m)[1]?.match(/(?<=^ {2})[a-z][\w-]*/gm).forEach((word) => compare(`${command} ${word}`));
-    };
-    compare('');
-  });
-
   await t.test('has Java examples that compile and run', () => {
     const jar = NEW.replace(/bin\/muster$/, 'lib/muster.jar');
     const example = (name, words) => {

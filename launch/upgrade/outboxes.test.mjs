@@ -67,7 +67,9 @@ test('a protected entry keeps the name that 0.4.0 gave it, so one that was withd
   const { site } = await upgraded(t, stories.namedEntries);
   const imports = (last) => {
     site.write('list.csv', `camp,who\nA,Ann\nA,Ann\nA,Bob\nB,${last}\n`);
-    site.run(NEW, `import ${unit(0)} list.csv --kind=casualty --op=log --key=camp --value=who --sheet=list --wait=60s`);
+    const command = `import ${unit(0)} list.csv --kind=casualty --op=log --key=camp --value=who --sheet=list --wait=60s`;
+    const [, code] = site.run(NEW, command, { exits: [2] }).text.match(/--accept (\w+)/);
+    site.run(NEW, `${command} --accept=${code}`);
   };
   const campA = () => site.json(NEW, `query ${hub(0)} --kind=casualty --key=A --fresh=60s ${READER}`);
   const bob = objectsIn(campA()).find((each) => each.value === 'Bob').record_id;
