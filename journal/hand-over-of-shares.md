@@ -68,6 +68,17 @@ The number follows the end of the old note, which 0.4.1 reads without it. The ye
 | 34 of 60 waited | With `f + b` hubs emptied and one more down, an ordinary change waits for that one. Emptied hubs are cleared by `R` whole peers or by all, and neither was to be had | Forces those changes, as the manual says |
 | 6 of 200 lost the file | All had `b = 1` and `k = 2`, and retired the holder that was down. The one running holder said "not yet", and was passed over, as a liar must be | Retires that hub only if more than `b` holders run |
 
+### Runs after both fixes
+
+| Run | Result |
+|---|---|
+| At b7f8342f, `sim --attaching`, seeds 26000000 to 26000199 | None failed |
+| The same with `--erasing --granting`, seeds 26001000 to 26001299, and 9300669 | None failed |
+| At a73cbdd6, with the new flow control and all three options, seeds 26002000 to 26002199 | None failed |
+| Twelve scripts on shares, hand-overs and retired hubs, on real processes | All were right. Their controls were not run |
+
+The two bugs had each shown in one of some thousands of seeds, so these 700 say only that nothing common broke. Neither story was played on real processes, nor with a hub of 0.4.1.
+
 ## What the random tests then found
 
 | Where | What | Fix |
