@@ -93,8 +93,11 @@ final class ImportFlags {
       description = "The mark between thousands in numbers, such as a comma.")
   private @Nullable Character thousands;
 
-  @Option(names = "--skip-blank", description = "Leave out rows whose --value is blank.")
+  @Option(names = "--skip-blank", description = "Leave out rows whose --value is blank or, under add, a dash.")
   private boolean skipBlank;
+
+  @Option(names = "--skip-blank-keys", description = "Leave out rows with a blank cell in their --key.")
+  private boolean skipBlankKeys;
 
   @Option(
       names = "--totals",
@@ -186,6 +189,7 @@ final class ImportFlags {
             .localZone(localZone)
             .thousands(thousands)
             .skipBlank(skipBlank)
+.skipBlankKeys(skipBlankKeys)
             .totals(totals)
             .totalsAt(totalsAt)
             .total(total)

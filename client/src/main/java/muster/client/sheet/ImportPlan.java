@@ -15,13 +15,13 @@ sealed interface ImportPlan {
   /**
    * The rows become the version of a sheet that counts.
    *
-   * @param occasion tells this import from another of the same rows, or is empty
+   
    * @param replaced the import whose place it takes, which may be of another sheet or old
    * @param rivals imports that must not have the same rows, since both would count
    */
   record Write(
       String sheet,
-      String occasion,
+      
       boolean unnamed,
       @Nullable KnownImport replaced,
       List<KnownImport> rivals)

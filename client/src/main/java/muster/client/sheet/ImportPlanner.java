@@ -136,7 +136,7 @@ final class ImportPlanner {
             ChangeList.IF_STALE);
       }
     }
-    return new Write(sheet, "", false, target == null ? current : target, List.of());
+    return new Write(sheet,  false, target == null ? current : target, List.of());
   }
 
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
@@ -190,7 +190,7 @@ final class ImportPlanner {
     }
     List<KnownImport> unnamed =
         rivalsOf(replaced).stream().filter(rival -> !rival.hasGivenName()).toList();
-    return new Write(sheet, "", false, replaced, request.separate ? List.of() : unnamed);
+    return new Write(sheet,  false, replaced, request.separate ? List.of() : unnamed);
   }
 
   /** Reports, and rows with names, may be in two sheets and still count once. */
@@ -211,11 +211,10 @@ final class ImportPlanner {
         return target.undoes() ? new Repeat(twin, null) : new TakeBack(target, twin);
       }
     }
-    String occasion = target.id();
+    
     boolean sameSheet = !target.old() && target.kind().equals(request.kind);
     return new Write(
-        sameSheet ? target.sheet() : madeName(occasion),
-        occasion,
+        sameSheet ? target.sheet() : madeName(target.id()),
         isUnnamed() && (target.undoes() ? !target.hasGivenName() : target.unnamed()),
         target,
         rivalsOf(target));
@@ -238,7 +237,7 @@ final class ImportPlanner {
         about.reportsAsSaved() && (request.separate || !same.isEmpty())
             ? about.savedMillis() + " " + about.file()
             : request.separate ? about.file() : "";
-    return new Write(madeName(occasion), occasion, isUnnamed(), null, rivalsOf(null));
+    return new Write(madeName(occasion), isUnnamed(), null, rivalsOf(null));
   }
 
   private void requireNoMendedStocktake() {
@@ -356,6 +355,8 @@ final class ImportPlanner {
   /**
    * It is the same after a restore, and differs at another unit. It is keyed, since the kind may
    * yet be protected, and a sheet cannot be renamed then.
+   *
+   * @param occasion tells this import from another of the same rows, or is empty
    */
   private String madeName(String occasion) {
     long plain =
@@ -370,11 +371,7 @@ final class ImportPlanner {
   }
 
   private boolean hasContent(KnownImport other) {
-    return contents.contains(other.about().content())
-        || (rows.hidesCells()
-            && isOfThisFileByAnother(other)
-            && other.about().hasSavingOf(about)
-            && rows.areThoseOf(other));
+    return contents.contains(other.about().content());
   }
 
   /** Those that pass the test, or all if none does. */

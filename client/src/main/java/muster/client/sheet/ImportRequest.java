@@ -40,6 +40,7 @@ public final class ImportRequest {
   ZoneId localZone = ZoneOffset.UTC;
   @Nullable Character thousands;
   boolean skipBlank;
+  boolean skipBlankKeys;
   @Nullable Treatment totals;
   Set<Long> totalsAt = Set.of();
   @Nullable BigInteger total;
@@ -109,6 +110,11 @@ public final class ImportRequest {
 
   public ImportRequest skipBlank(boolean skip) {
     skipBlank = skip;
+    return this;
+  }
+
+  public ImportRequest skipBlankKeys(boolean skip) {
+    skipBlankKeys = skip;
     return this;
   }
 

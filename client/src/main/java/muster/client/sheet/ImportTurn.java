@@ -96,7 +96,7 @@ final class ImportTurn {
       return takeBack(target);
     }
     if (request.sheet == null) {
-      return takeBack(Objects.requireNonNull(file).findIn(known, request, own.unit()));
+      return takeBack(Objects.requireNonNull(file).findIn(known, request));
     }
     List<KnownImport> heads = known.headsOf(request.kind, request.sheet);
     KnownImport current = heads.isEmpty() || heads.getLast().undoes() ? null : heads.getLast();
@@ -132,7 +132,7 @@ final class ImportTurn {
       if (remedy != Remedy.NONE) {
         String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
         boolean unnamed = same.unnamed() && request.nameBy.isEmpty();
-        return write(new Write(sheet, "", unnamed, same, List.of()), rows, remedy);
+        return write(new Write(sheet,  unnamed, same, List.of()), rows, remedy);
       }
     }
     if (!request.dryRun) {

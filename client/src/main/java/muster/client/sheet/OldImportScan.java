@@ -126,15 +126,6 @@ final class OldImportScan {
     }
   }
 
-  /** How much of what other copies of the unit wrote an earlier release has read at a hub. */
-  long checkedSize() {
-    try {
-      return Long.parseLong(Files.readString(folder.resolve("checked")).strip());
-    } catch (IOException | NumberFormatException _) {
-      return 0;
-    }
-  }
-
   private KnownImport described(String id, OldNote note, LongSummaryStatistics times, long end)
       throws IOException {
     Path copy = folder.resolve(id + ".records");

@@ -15,6 +15,7 @@ import muster.client.table.SpoiltCells;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the key, value, time and name of a row, as the options say. */
@@ -77,17 +78,27 @@ final class RowMapping {
             : null;
   }
 
-  /** Whether it has no value, and the user has said to leave such rows out. */
+  /** Whether it has no key or no value, and the user has said to leave such rows out. */
   boolean isSkipped(Row row) {
+    if (request.skipBlankKeys && keyParts(row).contains("")) {
+      return true;
+    }
     String column = request.value;
-    if (column == null
-        || !((request.skipBlank && !row.has(column)) || row.text(column).isEmpty())) {
+    if (column == null) {
       return false;
     }
-    MalformedException.require(
-        request.skipBlank,
-        column + " is blank, and blank is not zero; fill it in, or give --skip-blank");
-    return true;
+    String text = request.skipBlank && !row.has(column) ? "" : row.text(column);
+    if (request.hasAmounts() && text.length() <= 2 && text.matches("[-−–—]+")) {
+      // To leave out a count of none would leave the old stock standing.
+      MalformedException.require(
+          request.skipBlank && request.op == Op.ADD,
+          "%s is \"%s\"; if that means none, write 0%s".formatted(column, text, request.op == Op.ADD ? " or give --skip-blank" : ""));
+      return true;
+    }
+    if (text.isEmpty() && !request.skipBlank) {
+      throw new MalformedException(column + " is blank, and blank is not zero; fill it in, or give --skip-blank");
+    }
+    return text.isEmpty();
   }
 
   /** The cells of its key, and of its time if it has one. A total often leaves some blank. */
@@ -111,11 +122,11 @@ final class RowMapping {
                 .formatted(column, row.text(column)));
       }
     }
-    return joined(row, request.key, "the key");
+    return joined(row, request.key, "the key", ". To leave out such rows, give --skip-blank-keys");
   }
 
   String name(Row row) {
-    String name = joined(row, request.nameBy, "the name");
+    String name = joined(row, request.nameBy, "the name", "");
     List<String> parts = request.nameBy.stream().map(row::text).toList();
     for (int i = 0; i < parts.size(); i++) {
       if (Table.isPlaceholder(parts, i)) {
@@ -146,7 +157,7 @@ final class RowMapping {
     }
     String text = row.text(column);
     if (text.isEmpty()) {
-      throw blank(column);
+      throw blank(column, "");
     }
     long millis = parse(column, text);
     if (millis < YEAR_1900_MILLIS || millis > latestMillis) {
@@ -168,24 +179,23 @@ final class RowMapping {
   }
 
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */
-  private String joined(Row row, List<String> columns, String what) {
+  private String joined(Row row, List<String> columns, String what, String option) {
     StringJoiner parts = new StringJoiner("/");
     for (String column : columns) {
       if (row.text(column).isEmpty()) {
-        throw blank(what + " (" + column + ")");
+        throw blank(what + " (" + column + ")", option);
       }
       parts.add(row.text(column));
     }
     return parts.toString();
   }
 
-  private MalformedException blank(String cell) {
+  private MalformedException blank(String cell, String option) {
     return new MalformedException(
         cell
             + " is blank"
             + (request.hasAmounts()
-                ? "; fill it in, or name all the totals with --totals-at"
-                : ""));
+                ? "; fill it in, or name all the totals with --totals-at" : "") + option);
   }
 
   private long parse(String column, String text) {
@@ -201,6 +211,10 @@ final class RowMapping {
     } catch (Times.UnclearZoneException e) {
       throw new MalformedException(column + ": " + e.getMessage());
     } catch (MalformedException e) {
+      if (text.matches("[2-6][0-9]{4}(?:[.,][0-9]+)?")) {
+        throw new MalformedException(
+            "%s is \"%s\", a spreadsheet's number for a day; format that column as dates, and save the file again".formatted(column, text));
+      }
       boolean ambiguous = request.dateFormat == null && DAY_AND_MONTH.matcher(text).matches();
       throw new MalformedException(
           "%s%s: %s; say how it is written, such as --date-format %s"

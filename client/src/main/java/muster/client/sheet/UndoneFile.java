@@ -3,9 +3,6 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
-import muster.client.unit.UnitFolder;
-import muster.proof.crypto.Hash;
-import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +23,10 @@ record UndoneFile(
   }
 
   /** The last import of this file, or the only one of its rows. It must stand. */
-  KnownImport findIn(KnownImports known, ImportRequest request, UnitFolder unit) {
+  KnownImport findIn(KnownImports known, ImportRequest request) {
     String path = Description.digestOf(file.path());
     List<String> contents = rows == null ? List.of() : rows.contents();
-    List<KnownImport> alike =
-        known.all().stream().filter(one -> isAlikeUnderEarlierKey(one, request, unit)).toList();
-    List<KnownImport> found =
-        known.all().stream()
-            .filter(one ->
-                contents.contains(one.about().content())
-                    || (one.about().savedMillis() == file.savedMillis()
-                        && one.about().path().equals(path)
-                        && alike.contains(one)))
-            .toList();
+    List<KnownImport> found = known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
     if (found.isEmpty()) {
       // The file is untouched, but was read under other rules.
       found =
@@ -73,33 +61,13 @@ record UndoneFile(
         return one;
       }
     }
-    List<KnownImport> likely = standing.stream().filter(alike::contains).toList();
-    if (found.isEmpty() && !likely.isEmpty()) {
-      throw new ImportRefusedException(
-          "This file may have been imported under the unit's earlier key, whose hidden cells cannot be compared with these.",
-          "To take that import back, give its id with --replaces:" + KnownImports.listing(likely));
-    }
     throw refusal != null
         ? refusal
         : new ImportRefusedException(
-            "No import of these rows stands at this unit, so there is nothing to undo.",
+            "This unit knows of no import of these rows that stands, and so of nothing to undo.",
             "Give the file and the options that it was imported with, its --sheet, or its id with --replaces."
-                + " If it was made before a restore or a carry, give --hub."
+                + " If it was made before a restore or a carry, give --hub. Under an earlier key, one of a protected kind needs its id."
                 + KnownImports.listing(standing));
-  }
-
-  /** Hashes of hidden cells depend on the key, so only the file's name and the rest can agree. */
-  private boolean isAlikeUnderEarlierKey(
-      KnownImport other, ImportRequest request, UnitFolder unit) {
-    return rows != null
-        && rows.hidesCells()
-        && !other.old()
-        && other.kind().equals(request.kind)
-        && other.about().file().equals(TableFile.nameOf(file.path()))
-        && rows.hasOutlineOf(Hash.fromHex(other.version()))
-        && unit.roster()
-            .predecessors(unit.self().id())
-            .contains(RecordId.parse(other.identity()).unit());
   }
 
   private static ImportRefusedException unclear(List<KnownImport> found) {

@@ -53,7 +53,7 @@ public record Numerals(@Nullable Character thousands) {
     if (DIGITS.matcher(cell).matches()) {
       return cell;
     }
-    String text = withAsciiDigits(cell);
+    String text = withAsciiDigits(cell).replaceFirst("^[−–－]", "-").replace('\u2009', ' ');
     // With digits missing, as in 1.2E+11, a spreadsheet may have rounded it.
     if (SCIENTIFIC.matcher(text).matches() && new BigDecimal(text).scale() >= 0) {
       return whole(column, CanonicalJson.of(text));
@@ -82,8 +82,8 @@ public record Numerals(@Nullable Character thousands) {
     if (thousands == null
         && (GROUPED.matcher(text).matches() || (hasFraction && fraction.group(2).equals(",")))) {
       throw new MalformedException(
-          "%s is \"%s\", which could be more than one number; give the mark between thousands, such as --thousands ',' or --thousands '.'"
-              .formatted(column, text));
+          "%s is \"%s\", which could be more than one number; give the mark between thousands, such as %s"
+              .formatted(column, text, text.matches("[^,.]*") ? optionFor(text) : "--thousands ',' or --thousands '.'"));
     }
     boolean plain = PLAIN.matcher(text).matches() && !(hasFraction && thousands != null);
     return plain || (SCIENTIFIC.matcher(text).matches() && !ROUNDED.matcher(text).matches())
@@ -93,11 +93,15 @@ public record Numerals(@Nullable Character thousands) {
 
   private String wayOut(String text) {
     if (thousands == null && GROUPED.matcher(text).matches()) {
-      return "if it has a mark between thousands, give --thousands";
+      return "if it has a mark between thousands, give " + optionFor(text);
     }
     return MARKED.matcher(text).matches()
         ? "correct it, or count in a smaller unit"
         : "write the amount in digits alone, or empty the cell and give --skip-blank";
+  }
+
+  private static String optionFor(String grouped) {
+    return "--thousands \"%c\"".formatted(grouped.replaceAll("[-+0-9]", "").charAt(0));
   }
 
   /** The number, if the cell is one with marks that {@code --thousands} explains. */

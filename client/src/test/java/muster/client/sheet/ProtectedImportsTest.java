@@ -60,49 +60,24 @@ class ProtectedImportsTest extends OnAnImportSite {
     u0.load(amounts, "add --separate");
     String id = u0.load(notes, "log --separate").id();
     SiteUnit heir = site.carry(u0, 0);
-    assertThat(heir.load(amounts, "add --separate --hub").changed()).isFalse();
+    assertThat(heir.refusal(amounts, "add --separate --hub")).contains("this very file");
     assertThat(heir.refusal(notes, "log --separate --hub")).contains("--replaces " + id);
     assertThat(site.sureValues()).isEqualTo("C-1=100 C-2=1");
   }
 
   @ParameterizedTest
   @CsvSource({"add, 0", "add, 2", "log, 0", "log, 2", "set, 0", "set, 2"})
-  void aSuccessorTakesAnImportBackByItsFile(String op, int keep) throws IOException {
+  void aSuccessorTakesAnImportBackOnlyByItsId(String op, int keep) throws IOException {
     protect();
     TableFile file = site.table(ONE_PERSON);
     String id = u0.load(file, op).id();
     SiteUnit heir = site.carry(u0, keep);
 
-    assertThat(heir.load(file, op + " --undo --hub").replaced()).isEqualTo(id);
+    assertThat(heir.refusal(file, op + " --undo --hub")).contains("needs its id", id);
+    assertThat(heir.undo("--hub --replaces " + id).replaced()).isEqualTo(id);
 
     assertThat(site.sureValues()).doesNotContain("=1");
     assertThat(heir.refusal(file, op + " --undo --hub")).contains("nothing to undo");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"add", "log"})
-  void aSuccessorAsksForTheIdIfTheHiddenCellsMayBeOthers(String op) throws IOException {
-    protect();
-    String id = u0.load(site.table("list.csv", ONE_PERSON), op).id();
-    SiteUnit heir = site.carry(u0, 0);
-    TableFile edited = site.table("list.csv", "k,v,name~C-1,100,Bina");
-
-    assertThat(heir.refusal(edited, op + " --undo --hub"))
-        .contains("--replaces", id)
-        .doesNotContain("nothing to undo");
-  }
-
-  @Test
-  void aSuccessorAsksForTheIdIfTheFileIsInAnotherFolder() throws IOException {
-    protect();
-    TableFile file = site.table("list.csv", ONE_PERSON);
-    String id = u0.load(file, "log").id();
-    SiteUnit heir = site.carry(u0, 0);
-    TableFile other =
-        new TableFile(
-            site.table("k,v,name~C-1,100,Bina").content(), "/other/list.csv", file.savedMillis());
-
-    assertThat(heir.refusal(other, "log --undo --hub")).contains("--replaces", id);
   }
 
   @Test

@@ -121,4 +121,41 @@ class ResavedSheetsTest extends OnAnImportSite {
     assertThat(u0.refusal(site.table("k,v,t~a,1,2027-01-05 14:30~a,2,2027-01-31 23:00"), options))
         .contains("are read as Asia/Kathmandu");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          k,v~a,-~b,5     | add | give --skip-blank      | --skip-blank      | b=5
+          k,v~a,—~b,5     | add | means none             | --skip-blank      | b=5
+          k,v~,7~b,5      | add | give --skip-blank-keys | --skip-blank-keys | b=5
+          k,v~,x~b,y      | set | give --skip-blank-keys | --skip-blank-keys | b=y
+          k,v~a,80 418    | add | --thousands " "        | --thousands ~     | a=80418
+          k,v~a,80 418    | set | --thousands " "        | --thousands ~     | a=80418
+          k,v~a,−80\u2009418 | add | --thousands " "     | --thousands ~     | a=-80418
+          """)
+  void aRefusalNamesTheOptionThatReadsTheFile(String text, String op, String hint, String option, String values) throws IOException {
+    assertThat(u0.refusal(site.table(text), op)).contains(hint);
+    u0.load(site.table(text), op + " " + option);
+    assertThat(site.sureValues()).isEqualTo(values);
+  }
+
+  @Test
+  void aTypesettersMinusIsOne() throws IOException {
+    u0.load("a,−25~b,–3", "add");
+    assertThat(site.sureValues()).isEqualTo("a=-25 b=-3");
+  }
+
+  @Test
+  void noOptionReadsADashAsACountOrANumberAsADay() throws IOException {
+    site.prove();
+    assertThat(u0.refusal("a,-", "count --seen --skip-blank")).contains("write 0");
+    assertThat(u0.refusal(site.table("k,v,t~a,1,46085"), "add --time t")).contains("format that column as dates");
+  }
+
+  @Test
+  void aWorkbookIsCalledOne() throws IOException {
+    assertThat(u0.refusal(site.table("Stock.XLSX", "PK"), "add")).contains("is a workbook", "as CSV");
+  }
 }

@@ -323,8 +323,9 @@ final class SiteUnit implements ImportingUnit {
         case "--name-by" -> request.nameBy(rest.next().split(",", -1));
         case "--date-format" -> request.dateFormat(rest.next().replace('_', ' '));
         case "--zone" -> request.zone(ZoneId.of(rest.next()));
-        case "--thousands" -> request.thousands(rest.next().charAt(0));
+        case "--thousands" -> request.thousands(rest.next().replace('~', ' ').charAt(0));
         case "--skip-blank" -> request.skipBlank(true);
+        case "--skip-blank-keys" -> request.skipBlankKeys(true);
         case "--totals" -> request.totals(Treatment.valueOf(rest.next().toUpperCase(Locale.ROOT)));
         case "--totals-at" -> request.totalsAt(Set.of(Long.valueOf(rest.next())));
         case "--total" -> request.total(new BigInteger(rest.next()));
