@@ -93,10 +93,14 @@ final class ImportFlags {
       description = "The mark between thousands in numbers, such as a comma.")
   private @Nullable Character thousands;
 
-  @Option(names = "--skip-blank", description = "Leave out rows whose --value is blank or, under add, a dash.")
+  @Option(
+      names = "--skip-blank",
+      description = "Leave out rows whose --value is blank or, under add, a dash.")
   private boolean skipBlank;
 
-  @Option(names = "--skip-blank-keys", description = "Leave out rows with a blank cell in their --key.")
+  @Option(
+      names = "--skip-blank-keys",
+      description = "Leave out rows with a blank cell in their --key.")
   private boolean skipBlankKeys;
 
   @Option(
@@ -189,7 +193,7 @@ final class ImportFlags {
             .localZone(localZone)
             .thousands(thousands)
             .skipBlank(skipBlank)
-.skipBlankKeys(skipBlankKeys)
+            .skipBlankKeys(skipBlankKeys)
             .totals(totals)
             .totalsAt(totalsAt)
             .total(total)

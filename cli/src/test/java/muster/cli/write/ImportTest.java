@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The command and the route, with real hubs. Each test has a kind of its own. The rules of
@@ -127,6 +129,34 @@ class ImportTest {
         .contains("Line 2 has not changed", "(by u1, ");
     run(0, "ford", edited, options + " --older skip").exitedWith(0);
     assertThat(values("ford")).isEqualTo("A=2 B=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --name-by ref"})
+  void aTruckThatWasTakenAndIsAlsoInTheLedgerIsInDoubt(String options) throws IOException {
+    String kind = "issued" + options.length();
+    String rows = "ref,depot,n\nWB-101,A,500\n";
+    run(0, kind, csv(rows), ADD + " --sheet s" + options).exitedWith(0);
+    String ref = "TRUCK-2" + options.length();
+    Path hub = cluster.folder.hub(0);
+    muster(
+            "decide",
+            cluster.folder.unit(1),
+            "--hub",
+            hub,
+            "--ref",
+            ref,
+            "--take",
+            kind + ":A=100",
+            "--wait=60s")
+        .exitedWith(0);
+    run(0, kind, csv(rows + ref + ",A,-100\n"), ADD + " --sheet s" + options).exitedWith(0);
+    assertThat(
+            muster("query", hub, "--kind", kind, "--fresh=60s", "--json")
+                .json()
+                .path("doubts")
+                .findValuesAsText("cause"))
+        .containsExactly("entered_twice");
   }
 
   @Test

@@ -45,7 +45,7 @@ final class AbsentRows {
 
   private record Absent(Absences.Row row, Source source, String name) {}
 
-  private final Comparison with;
+  private final SheetComparison with;
   private final ChangeList changes;
   private final SortedRows news;
 
@@ -68,7 +68,7 @@ final class AbsentRows {
   private final Set<Integer> labelsAsked = new HashSet<>();
   private final Set<String> amountsAsked = new HashSet<>();
 
-  AbsentRows(Comparison with) {
+  AbsentRows(SheetComparison with) {
     this.with = with;
     changes = with.changes();
     news = with.sorts().by(TableRow.BY_LINE);
@@ -106,18 +106,20 @@ final class AbsentRows {
     anyMillis = Math.min(anyMillis, millis);
   }
 
-  /** Takes a row of the file that the last version has. */
-  void addKept(TableRow row) {
+  /**
+   * Takes a row of the file that the last version has, and returns the time at which a rival has
+   * it, or {@code Long.MAX_VALUE}.
+   */
+  long addKept(TableRow row) {
     Deque<Absent> equals = elsewhere.isEmpty() ? null : elsewhere.get(contentOf(row));
-    if (equals != null) {
-      equals.pollLast();
-    }
+    Absent same = equals == null ? null : equals.pollLast();
+    return same != null && same.source == Source.GONE ? same.row.millis() : NEVER;
   }
 
   /** Takes a row of the file whose name shows which earlier one it is. */
   void addNamed(TableRow row) {
     absent.remove(contentOf(row));
-    addKept(row);
+    long _ = addKept(row);
   }
 
   void addNew(TableRow row) {

@@ -77,10 +77,12 @@ final class CheckedRows implements Closeable {
 
   private @Nullable Encrypter hiding;
   private int noOtherCells = RowPlace.NO_OTHER_CELLS;
+  private boolean cites;
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
   private Hash rowHashes = Hash.ZERO;
   private Hash outlineHashes = Hash.ZERO;
+  private long citedHashes;
 
   CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
     this(request, file, scratch, nowMillis, 0);
@@ -241,12 +243,15 @@ final class CheckedRows implements Closeable {
   }
 
   /**
-   * The same for the same records, whatever their order and the file's other columns. With hidden
+   * The same for the same records, whatever their order and the file's uncited cells. With hidden
    * values its first word differs at each unit, and the others cover only what is not hidden.
    */
   Hash version() {
     if (!hidesValues()) {
-      return versionOf(rowHashes);
+      // Two units that each add an equal load, under other waybills, must not pass for agreeing.
+      Hash plain = versionOf(rowHashes);
+      return new Hash(
+          plain.w0() + (hidesCells() ? 0 : citedHashes), plain.w1(), plain.w2(), plain.w3());
     }
     Hash outline = versionOf(outlineHashes);
     return new Hash(toStore(versionOf(rowHashes).w0()), outline.w1(), outline.w2(), outline.w3());
@@ -318,6 +323,11 @@ final class CheckedRows implements Closeable {
   /** See {@link SheetVersion#sample}. */
   List<Integer> sample() {
     return sample.hashes().stream().map(Long::intValue).toList();
+  }
+
+  /** Has {@link #read} give added rows their {@link Citations}. */
+  void cite() {
+    cites = true;
   }
 
   /** For a protected kind: keys every hash of cells, since a plain one would confirm a guess. */
@@ -493,7 +503,8 @@ final class CheckedRows implements Closeable {
                 row,
                 Objects.requireNonNull(request.value),
                 mapping.keyAndTime(row),
-                request.time == null)
+                request.time == null,
+                cites ? mapping.citations(row) : List.of())
             : null;
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
@@ -543,6 +554,10 @@ final class CheckedRows implements Closeable {
       sample.add(fingerprintOf(row));
     }
     rowHashes = Fingerprint.sum(rowHashes, hashOf(row, row.value()));
+    if (row.place() != null && !row.place().cited().isEmpty()) {
+      citedHashes +=
+          Hash.of(new Encoder().text(row.key()).text(row.place().cited().toString())).w0();
+    }
     if (!request.hasAmounts()) {
       outlineHashes = Fingerprint.sum(outlineHashes, hashOf(row, ""));
     }

@@ -172,7 +172,7 @@ final class ImportNotes {
   void catchUp(Entry end, boolean mayHaveImported) throws IOException {
     OldImportScan old = new OldImportScan(unit.path());
     boolean first = covered.size() == 0;
-    
+
     SortedMap<Long, FieldRecord> versions = new TreeMap<>();
     LongSummaryStatistics positions = new LongSummaryStatistics();
     KeptRecords.visit(

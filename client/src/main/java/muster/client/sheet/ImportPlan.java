@@ -15,16 +15,11 @@ sealed interface ImportPlan {
   /**
    * The rows become the version of a sheet that counts.
    *
-   
    * @param replaced the import whose place it takes, which may be of another sheet or old
    * @param rivals imports that must not have the same rows, since both would count
    */
   record Write(
-      String sheet,
-      
-      boolean unnamed,
-      @Nullable KnownImport replaced,
-      List<KnownImport> rivals)
+      String sheet, boolean unnamed, @Nullable KnownImport replaced, List<KnownImport> rivals)
       implements ImportPlan {}
 
   /**

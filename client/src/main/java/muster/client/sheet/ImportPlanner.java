@@ -136,7 +136,7 @@ final class ImportPlanner {
             ChangeList.IF_STALE);
       }
     }
-    return new Write(sheet,  false, target == null ? current : target, List.of());
+    return new Write(sheet, false, target == null ? current : target, List.of());
   }
 
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
@@ -163,7 +163,7 @@ final class ImportPlanner {
             KnownImport other = KnownImport.of(report.toRecord(), report.id(), 0);
             if (other.hasGivenName()
                 && !other.undoes()
-                && known.versionsOf(request.kind, other.sheet()).isEmpty()) {
+                && known.all().stream().noneMatch(one -> one.identity().equals(other.identity()))) {
               others.add(other);
             }
           });
@@ -190,7 +190,7 @@ final class ImportPlanner {
     }
     List<KnownImport> unnamed =
         rivalsOf(replaced).stream().filter(rival -> !rival.hasGivenName()).toList();
-    return new Write(sheet,  false, replaced, request.separate ? List.of() : unnamed);
+    return new Write(sheet, false, replaced, request.separate ? List.of() : unnamed);
   }
 
   /** Reports, and rows with names, may be in two sheets and still count once. */
@@ -211,7 +211,7 @@ final class ImportPlanner {
         return target.undoes() ? new Repeat(twin, null) : new TakeBack(target, twin);
       }
     }
-    
+
     boolean sameSheet = !target.old() && target.kind().equals(request.kind);
     return new Write(
         sameSheet ? target.sheet() : madeName(target.id()),

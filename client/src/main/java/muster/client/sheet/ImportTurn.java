@@ -132,7 +132,7 @@ final class ImportTurn {
       if (remedy != Remedy.NONE) {
         String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
         boolean unnamed = same.unnamed() && request.nameBy.isEmpty();
-        return write(new Write(sheet,  unnamed, same, List.of()), rows, remedy);
+        return write(new Write(sheet, unnamed, same, List.of()), rows, remedy);
       }
     }
     if (!request.dryRun) {

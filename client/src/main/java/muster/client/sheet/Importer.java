@@ -16,6 +16,7 @@ import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,9 @@ public final class Importer {
     try (CheckedRows rows =
         new CheckedRows(
             request, file, unit.folder().path(), nowMillis, Math.max(0, hubsMillis - nowMillis))) {
+      if (unit.folder().roster().allows(ReleaseLevel.V0_5)) {
+        rows.cite();
+      }
       rows.read(listener::counted);
       if (rows.hasLocalTimes()) {
         listener.assumedZone(request.localZone);

@@ -38,7 +38,10 @@ final class KeptParts {
 
   /** With no {@code last} version, none is kept. */
   KeptParts(RowSorts sorts, @Nullable KnownImport last) {
-    order = last != null && last.about().timed() ? TableRow.BY_KEY : WITHOUT_TIMES;
+    order =
+        last != null && (last.about().timed() || last.about().op() == Op.ADD)
+            ? TableRow.BY_KEY
+            : WITHOUT_TIMES;
     earlier = sorts.by(order);
     fresh = sorts.by(order);
     parts = last == null ? List.of() : last.content().parts();

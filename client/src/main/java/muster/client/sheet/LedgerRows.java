@@ -40,13 +40,13 @@ final class LedgerRows {
       Comparator.comparingInt(TableRow::otherCells).thenComparing(TableRow::value);
   private static final Comparator<TableRow> BY_CONTENT = BY_AMOUNT.thenComparing(TableRow::key);
 
-  private final Comparison with;
+  private final SheetComparison with;
   private final AbsentRows absent;
   private final RowSorts sorts;
   private final String seed;
   private final SortedRows result;
 
-  LedgerRows(Comparison with, AbsentRows absent, String seed) {
+  LedgerRows(SheetComparison with, AbsentRows absent, String seed) {
     this.with = with;
     this.absent = absent;
     this.sorts = with.sorts();
@@ -231,8 +231,7 @@ final class LedgerRows {
 
   private void keep(TableRow old, TableRow row) {
     with.noteKept(row, old);
-    absent.addKept(row);
-    result.add(row.named(old.name()).dated(old.timeMillis()));
+    result.add(row.named(old.name()).dated(Math.min(old.timeMillis(), absent.addKept(row))));
   }
 
   /** Those of the last version in their order. The rest of the earlier rows may be absent. */

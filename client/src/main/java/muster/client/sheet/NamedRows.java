@@ -21,7 +21,7 @@ final class NamedRows {
           .thenComparingLong(TableRow::timeMillis)
           .thenComparing(TableRow::value);
 
-  private final Comparison with;
+  private final SheetComparison with;
   private final ChangeList changes;
   private final @Nullable AbsentRows absent;
   private final Consumer<TableRow> action;
@@ -30,7 +30,7 @@ final class NamedRows {
   private final SortedRows relabelled;
 
   /** Only adds with no times have {@code absent} rows, from which they take them. */
-  NamedRows(Comparison with, @Nullable AbsentRows absent, Consumer<TableRow> action) {
+  NamedRows(SheetComparison with, @Nullable AbsentRows absent, Consumer<TableRow> action) {
     this.with = with;
     this.changes = with.changes();
     this.absent = absent;

@@ -29,7 +29,7 @@ final class OlderRows {
   /** The tag of a report by this unit, or by an earlier holder of its name. */
   private static final int OWN = 1;
 
-  private final Comparison with;
+  private final SheetComparison with;
   private final CheckedRows rows;
   private final @Nullable Treatment treatment;
   private final Consumer<TableRow> taken;
@@ -50,7 +50,7 @@ final class OlderRows {
   private long skipped;
 
   /** It passes on the rows that are to be written. */
-  OlderRows(Comparison with, Consumer<TableRow> taken) {
+  OlderRows(SheetComparison with, Consumer<TableRow> taken) {
     this.with = with;
     this.rows = with.rows();
     this.treatment = with.request().older;

@@ -64,7 +64,7 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
     EarlierRows earlier =
         EarlierRows.read(
             request, versions, adds == null ? List.of() : adds.ended(), own, hub, sorts);
-    Comparison with = new Comparison(request, rows, earlier, changes, sorts);
+    SheetComparison with = new SheetComparison(request, rows, earlier, changes, sorts);
     long unseenMillis = listUnseen(with, notes, adds);
 
     List<KnownImport> heads = known.headsOf(request.kind, plan.sheet());
@@ -145,7 +145,7 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
     sorts.close();
   }
 
-  private void compareByName(Comparison with, String seed, Consumer<TableRow> action)
+  private void compareByName(SheetComparison with, String seed, Consumer<TableRow> action)
       throws IOException {
     NamesBeforeProtection plain =
         rows.hidesNames() ? new NamesBeforeProtection(with.earlier(), unit, own, hub) : null;
@@ -162,7 +162,7 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
    * Lists what the unit would have to see to compare the file, and does not. Returns the time that
    * a new row may then have had before, or {@code Long.MAX_VALUE}.
    */
-  private long listUnseen(Comparison with, ImportNotes notes, @Nullable UndatedAdds adds)
+  private long listUnseen(SheetComparison with, ImportNotes notes, @Nullable UndatedAdds adds)
       throws IOException {
     EarlierVersions versions = with.earlier().versions();
     KnownImport last = versions.last();

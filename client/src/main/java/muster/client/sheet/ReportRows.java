@@ -26,7 +26,7 @@ final class ReportRows {
   /** Added to either, if the earlier row was withdrawn, overruled or left out. */
   static final int ENDED = 4;
 
-  private final Comparison with;
+  private final SheetComparison with;
   private final ChangeList changes;
   private final CheckedRows rows;
   private final boolean asSaved;
@@ -68,7 +68,7 @@ final class ReportRows {
     }
   }
 
-  ReportRows(Comparison with, List<Long> holders) {
+  ReportRows(SheetComparison with, List<Long> holders) {
     this.with = with;
     this.holders = holders;
     changes = with.changes();

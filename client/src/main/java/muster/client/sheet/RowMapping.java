@@ -5,7 +5,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -16,6 +19,8 @@ import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Op;
+import muster.proof.merge.Citations;
+import muster.proof.merge.SerialNumbers;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the key, value, time and name of a row, as the options say. */
@@ -30,6 +35,14 @@ final class RowMapping {
 
   private static final Pattern DAY_AND_MONTH =
       Pattern.compile("[0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9].*");
+
+  /** Cited cells are stored as they are, so no column that may be about a person is among them. */
+  private static final Pattern OF_LOADS =
+      Pattern.compile(
+          "(?iu)(?<!\\p{L})(?:way ?bill|wb|ref|reference|truck|grn|consignment|shipment|convoy|bordereau|guía|lieferschein|накладная)(?!\\p{L})");
+
+  private static final Pattern SERIAL =
+      Pattern.compile("[\\p{L}\\p{N}#][\\p{L}\\p{N} #/._-]{0,39}");
 
   /** Offered in a refusal, if one of them reads the cell. */
   private static final List<String> PATTERNS =
@@ -53,6 +66,7 @@ final class RowMapping {
   private final @Nullable Times elsewhere;
 
   private final Numerals numerals;
+  private final Map<String, Boolean> isOfLoads = new HashMap<>();
   private long latestLocalMillis = Long.MIN_VALUE;
 
   RowMapping(ImportRequest request, long nowMillis) {
@@ -92,11 +106,13 @@ final class RowMapping {
       // To leave out a count of none would leave the old stock standing.
       MalformedException.require(
           request.skipBlank && request.op == Op.ADD,
-          "%s is \"%s\"; if that means none, write 0%s".formatted(column, text, request.op == Op.ADD ? " or give --skip-blank" : ""));
+          "%s is \"%s\"; if that means none, write 0%s"
+              .formatted(column, text, request.op == Op.ADD ? " or give --skip-blank" : ""));
       return true;
     }
     if (text.isEmpty() && !request.skipBlank) {
-      throw new MalformedException(column + " is blank, and blank is not zero; fill it in, or give --skip-blank");
+      throw new MalformedException(
+          column + " is blank, and blank is not zero; fill it in, or give --skip-blank");
     }
     return text.isEmpty();
   }
@@ -129,7 +145,9 @@ final class RowMapping {
     String name = joined(row, request.nameBy, "the name", "");
     List<String> parts = request.nameBy.stream().map(row::text).toList();
     for (int i = 0; i < parts.size(); i++) {
-      if (Table.isPlaceholder(parts, i)) {
+      boolean isLine =
+          parts.get(i).matches("00+") && parts.stream().anyMatch(SerialNumbers::isPlain);
+      if (!isLine && Table.isPlaceholder(parts, i)) {
         throw new MalformedException(
             "the name is \""
                 + name
@@ -138,6 +156,29 @@ final class RowMapping {
       }
     }
     return name;
+  }
+
+  /**
+   * The row's other cells that may be a waybill or a truck's ref, by their column or their start.
+   */
+  List<String> citations(Row row) {
+    List<String> cited = new ArrayList<>();
+    Iterator<String> cells = row.texts().iterator();
+    for (Iterator<String> columns = row.columns().iterator();
+        columns.hasNext() && cells.hasNext(); ) {
+      String cell = cells.next();
+      if ((isOfLoads.computeIfAbsent(columns.next(), column -> OF_LOADS.matcher(column).find())
+              || OF_LOADS.matcher(cell).lookingAt())
+          && SERIAL.matcher(cell).matches()
+          && SerialNumbers.isPlain(cell)) {
+        cited.add(cell);
+      }
+    }
+    if (!cited.isEmpty()) {
+      cited.removeAll(keyAndTime(row));
+      cited.remove(row.text(Objects.requireNonNull(request.value)));
+    }
+    return cited.stream().distinct().sorted().limit(Citations.MAX_IN_A_ROW).toList();
   }
 
   String value(Row row) {
@@ -194,8 +235,8 @@ final class RowMapping {
     return new MalformedException(
         cell
             + " is blank"
-            + (request.hasAmounts()
-                ? "; fill it in, or name all the totals with --totals-at" : "") + option);
+            + (request.hasAmounts() ? "; fill it in, or name all the totals with --totals-at" : "")
+            + option);
   }
 
   private long parse(String column, String text) {
@@ -213,7 +254,8 @@ final class RowMapping {
     } catch (MalformedException e) {
       if (text.matches("[2-6][0-9]{4}(?:[.,][0-9]+)?")) {
         throw new MalformedException(
-            "%s is \"%s\", a spreadsheet's number for a day; format that column as dates, and save the file again".formatted(column, text));
+            "%s is \"%s\", a spreadsheet's number for a day; format that column as dates, and save the file again"
+                .formatted(column, text));
       }
       boolean ambiguous = request.dateFormat == null && DAY_AND_MONTH.matcher(text).matches();
       throw new MalformedException(

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import muster.client.table.Table.Row;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.merge.Citations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,22 +23,25 @@ import org.jspecify.annotations.Nullable;
  * @param others a hash of its cells but the amount, the key and the time. In a protected kind it is
  *     stored keyed.
  * @param othersWithKey the same with the key, which release 0.4.0 stored in its place
+ * @param cited its {@link Citations}, which are not read back from a blob
  */
-record RowPlace(BigDecimal order, int others, int othersWithKey) {
+record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> cited) {
   private static final Pattern BLOB =
       Pattern.compile(
-          "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) -?[0-9]{1,18}(?: mended)?");
+          "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) -?[0-9]{1,18}(?: mended)?(?s:\\n.*)?");
 
   static final int NO_OTHER_CELLS = hashOf(List.of());
 
-  static RowPlace of(Row row, String amountColumn, List<String> keyCells, boolean ordered) {
+  static RowPlace of(
+      Row row, String amountColumn, List<String> keyCells, boolean ordered, List<String> cited) {
     List<String> cells = new ArrayList<>(row.texts());
     cells.remove(row.text(amountColumn));
     cells.removeIf(String::isEmpty);
     cells.sort(null);
     int withKey = cells.hashCode();
     keyCells.forEach(cells::remove);
-    return new RowPlace(BigDecimal.valueOf(ordered ? row.number() : 0), hashOf(cells), withKey);
+    return new RowPlace(
+        BigDecimal.valueOf(ordered ? row.number() : 0), hashOf(cells), withKey, cited);
   }
 
   /** Null for any other blob. */
@@ -47,25 +51,28 @@ record RowPlace(BigDecimal order, int others, int othersWithKey) {
       return null;
     }
     int hash = HexFormat.fromHexDigits(form.group(2));
-    return new RowPlace(new BigDecimal(form.group(1)), hash, hash);
+    return new RowPlace(new BigDecimal(form.group(1)), hash, hash, List.of());
   }
 
   /** Units of release 0.4.0 expect the row's time in it. */
   byte[] encode(long rowMillis) {
-    return (order.toPlainString() + " " + HexFormat.of().toHexDigits(others) + " " + rowMillis)
-        .getBytes(UTF_8);
+    String start =
+        order.toPlainString() + " " + HexFormat.of().toHexDigits(others) + " " + rowMillis;
+    return Citations.blob(start.getBytes(UTF_8), cited);
   }
 
   boolean isStoredAs(@Nullable RowPlace other) {
     return other != null && order.compareTo(other.order) == 0 && others == other.others;
   }
 
-  RowPlace withHashes(IntUnaryOperator change) {
-    return new RowPlace(order, change.applyAsInt(others), change.applyAsInt(othersWithKey));
+  /** As a protected kind stores it. */
+  RowPlace hidden(IntUnaryOperator change) {
+    return new RowPlace(
+        order, change.applyAsInt(others), change.applyAsInt(othersWithKey), List.of());
   }
 
   RowPlace at(BigDecimal other) {
-    return new RowPlace(other, others, othersWithKey);
+    return new RowPlace(other, others, othersWithKey, cited);
   }
 
   private static int hashOf(List<String> cells) {

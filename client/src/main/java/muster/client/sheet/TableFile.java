@@ -49,7 +49,8 @@ public record TableFile(
   Table open(ImportRequest request) throws IOException {
     InputTooLargeException.check(Files.size(content), 0);
     if (path.toLowerCase(Locale.ROOT).matches("(?s).*\\.(xls[xmb]?|ods)")) {
-      throw new ImportRefusedException(path + " is a workbook.", "Save the sheet to import as CSV, in UTF-8.");
+      throw new ImportRefusedException(
+          path + " is a workbook.", "Save the sheet to import as CSV, in UTF-8.");
     }
     boolean geoJson = path.toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
     ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson);

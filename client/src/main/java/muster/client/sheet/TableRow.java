@@ -10,6 +10,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Citations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,11 @@ record TableRow(
         in.i64(),
         (int) in.i64(),
         in.bool()
-            ? new RowPlace(new BigDecimal(in.text(limit)), (int) in.i64(), (int) in.i64())
+            ? new RowPlace(
+                new BigDecimal(in.text(limit)),
+                (int) in.i64(),
+                (int) in.i64(),
+                in.list(Citations.MAX_IN_A_ROW, cell -> cell.text(limit)))
             : null);
   }
 
@@ -82,6 +87,7 @@ record TableRow(
     out.bool(place != null);
     if (place != null) {
       out.text(place.order().toPlainString()).i64(place.others()).i64(place.othersWithKey());
+      out.list(place.cited(), (cell, to) -> to.text(cell));
     }
   }
 
@@ -103,7 +109,7 @@ record TableRow(
   }
 
   TableRow withOtherCells(IntUnaryOperator change) {
-    return place == null ? this : placed(place.withHashes(change));
+    return place == null ? this : placed(place.hidden(change));
   }
 
   TableRow dated(long millis) {

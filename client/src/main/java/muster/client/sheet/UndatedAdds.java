@@ -79,7 +79,7 @@ final class UndatedAdds {
    * @param unseenMillis the time that any new row may have had, or {@code Long.MAX_VALUE}
    */
   Absences forEach(
-      Comparison with,
+      SheetComparison with,
       String seed,
       boolean keepsPlaces,
       long unseenMillis,

@@ -26,7 +26,8 @@ record UndoneFile(
   KnownImport findIn(KnownImports known, ImportRequest request) {
     String path = Description.digestOf(file.path());
     List<String> contents = rows == null ? List.of() : rows.contents();
-    List<KnownImport> found = known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
+    List<KnownImport> found =
+        known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
     if (found.isEmpty()) {
       // The file is untouched, but was read under other rules.
       found =

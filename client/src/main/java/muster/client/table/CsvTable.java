@@ -306,6 +306,11 @@ public final class CsvTable implements Table {
     }
 
     @Override
+    public Collection<String> columns() {
+      return header.columns.names();
+    }
+
+    @Override
     public String json(String column, Numerals numerals) {
       return numerals.json(column, text(column));
     }

@@ -154,6 +154,11 @@ public final class GeoJsonTable implements Table {
       return textByName.values();
     }
 
+    @Override
+    public Collection<String> columns() {
+      return textByName.keySet();
+    }
+
     /** A property has its own type, so only {@code --thousands} makes a string a number. */
     @Override
     public String json(String column, Numerals numerals) {

@@ -83,7 +83,10 @@ public record Numerals(@Nullable Character thousands) {
         && (GROUPED.matcher(text).matches() || (hasFraction && fraction.group(2).equals(",")))) {
       throw new MalformedException(
           "%s is \"%s\", which could be more than one number; give the mark between thousands, such as %s"
-              .formatted(column, text, text.matches("[^,.]*") ? optionFor(text) : "--thousands ',' or --thousands '.'"));
+              .formatted(
+                  column,
+                  text,
+                  text.matches("[^,.]*") ? optionFor(text) : "--thousands ',' or --thousands '.'"));
     }
     boolean plain = PLAIN.matcher(text).matches() && !(hasFraction && thousands != null);
     return plain || (SCIENTIFIC.matcher(text).matches() && !ROUNDED.matcher(text).matches())

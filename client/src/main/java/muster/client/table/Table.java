@@ -70,6 +70,9 @@ public interface Table extends Closeable {
     /** The text of every cell. */
     Collection<String> texts();
 
+    /** The names of their columns, in the same order. */
+    Collection<String> columns();
+
     /** A cell as canonical JSON. One that the file gives no type is left to the numerals. */
     String json(String column, Numerals numerals);
 

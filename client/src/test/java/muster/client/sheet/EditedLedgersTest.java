@@ -110,6 +110,16 @@ class EditedLedgersTest extends OnAnImportSite {
   }
 
   @Test
+  void aRivalsCountedRowKeepsItsTimeWhenTheRivalryEnds() throws IOException {
+    load(u1, "w,10,W2", "");
+    load(u0, "w,100,W1", "");
+    u0.count("w", 110);
+    load(u0, "w,100,W1~w,10,W2", "");
+    load(u0, "w,100,W1~w,10,W2", " --hub");
+    assertThat(site.doubts()).containsExactly("w");
+  }
+
+  @Test
   void andDoesNotEndTheDoubtOnAMendedOne() throws IOException {
     play(Route.SAME_UNIT, "w,100~w,70 > w,50~w,70~w,100");
     load(u1, "w,50~w,70~w,100", "");

@@ -135,7 +135,8 @@ class ResavedSheetsTest extends OnAnImportSite {
           k,v~a,80 418    | set | --thousands " "        | --thousands ~     | a=80418
           k,v~a,−80\u2009418 | add | --thousands " "     | --thousands ~     | a=-80418
           """)
-  void aRefusalNamesTheOptionThatReadsTheFile(String text, String op, String hint, String option, String values) throws IOException {
+  void aRefusalNamesTheOptionThatReadsTheFile(
+      String text, String op, String hint, String option, String values) throws IOException {
     assertThat(u0.refusal(site.table(text), op)).contains(hint);
     u0.load(site.table(text), op + " " + option);
     assertThat(site.sureValues()).isEqualTo(values);
@@ -151,11 +152,13 @@ class ResavedSheetsTest extends OnAnImportSite {
   void noOptionReadsADashAsACountOrANumberAsADay() throws IOException {
     site.prove();
     assertThat(u0.refusal("a,-", "count --seen --skip-blank")).contains("write 0");
-    assertThat(u0.refusal(site.table("k,v,t~a,1,46085"), "add --time t")).contains("format that column as dates");
+    assertThat(u0.refusal(site.table("k,v,t~a,1,46085"), "add --time t"))
+        .contains("format that column as dates");
   }
 
   @Test
   void aWorkbookIsCalledOne() throws IOException {
-    assertThat(u0.refusal(site.table("Stock.XLSX", "PK"), "add")).contains("is a workbook", "as CSV");
+    assertThat(u0.refusal(site.table("Stock.XLSX", "PK"), "add"))
+        .contains("is a workbook", "as CSV");
   }
 }

@@ -10,7 +10,7 @@ import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** A file beside the earlier versions of its sheet, and the list of what it would change. */
-record Comparison(
+record SheetComparison(
     ImportRequest request,
     CheckedRows rows,
     EarlierRows earlier,

@@ -1,0 +1,80 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.roster.RosterChange.ProtectKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads that are in a ledger with no {@code --name-by}, and on record in some other way too. */
+class CitedLoadsTest extends OnAnImportSite {
+  private static final String LEDGER = "add --sheet s";
+
+  @ParameterizedTest
+  @CsvSource({
+    "Waybill No,100234,true,''",
+    "note,WB-101,false,''",
+    "waybill,wb-101,true,' --time t'"
+  })
+  void aWaybillThatAFormHasTooIsInDoubt(
+      String column, String waybill, boolean formIsFirst, String options) throws IOException {
+    TableFile file =
+        site.table(
+            "k,v,t,%s~water,100,2027-01-05,%s~rice,7,2027-01-05,%2$s".formatted(column, waybill));
+    if (!formIsFirst) {
+      u0.load(file, LEDGER + options);
+    }
+    u1.write(
+        FieldRecord.of(
+            ImportSite.KIND,
+            "water",
+            Op.ADD,
+            site.tick(),
+            "",
+            List.of(),
+            "100".getBytes(UTF_8),
+            new byte[0],
+            Details.NONE.withName(waybill.toUpperCase(Locale.ROOT))));
+    u0.load(file, LEDGER + options);
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --name-by waybill", " --time t"})
+  void twoClerksEqualLoadsAreNotTakenForOne(String options) throws IOException {
+    String rows = "k,v,t,waybill~rice,7,2027-01-05,WB-100~water,100,2027-01-05,";
+    u0.load(site.table(rows + "WB-107"), LEDGER + options);
+    TableFile other = site.table(rows + "WB-108");
+    assertThat(u1.refusal(other, LEDGER + options + " --hub")).contains("\"water\" 100", "(by u0");
+    u1.load(other, LEDGER + options);
+    assertThat(site.doubts()).containsExactly("water");
+    u1.agree(site.table(rows + "WB-108~water,100,2027-01-05,WB-107"), LEDGER + options + " --hub");
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOtherCellIsStoredAndNoneOfAProtectedKind(boolean isProtected) throws IOException {
+    if (isProtected) {
+      site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
+    }
+    u0.load(site.table("k,v,refugee,phone,waybill~water,100,AB-7731,9841234567,55012"), LEDGER);
+    String blob = new String(u0.log.getFirst().blob(), UTF_8);
+    assertThat(blob.lines().skip(1)).isEqualTo(isProtected ? List.of() : List.of("#55012"));
+  }
+
+  @Test
+  void aWaybillWithLettersMayHaveALineOfZeros() throws IOException {
+    u0.load(site.table("k,v,w,line~water,100,WB-3,00"), "add --name-by w,line");
+    assertThat(u0.log.getFirst().details().name()).isEqualTo("WB-3/00");
+  }
+}
