@@ -6,6 +6,7 @@ import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import muster.hub.HubFolder;
@@ -40,13 +41,14 @@ class GivenUpLogTest extends OnAFreshCluster {
 
     muster("carry", unit, "--wait=60s").exitedWith(0);
 
-    String listed =
+    JsonNode report =
         muster("query", site.dir("h0"), "--kind=casualty", "--fresh=60s", "--json")
             .exitedWith(0)
             .json()
-            .at("/results/0/attachments/0/sha256")
-            .asText();
-    muster("fetch", site.dir("h0"), listed, "-o", root.resolve("fetched")).exitedWith(0);
+            .at("/results/0");
+    String listed = report.at("/attachments/0/sha256").asText();
+    String record = "--record=" + report.findPath("record_id").asText();
+    muster("fetch", site.dir("h0"), listed, record, "-o", root.resolve("fetched")).exitedWith(0);
     assertThat(root.resolve("fetched")).hasSameBinaryContentAs(photo);
   }
 
