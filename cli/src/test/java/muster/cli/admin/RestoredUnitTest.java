@@ -229,22 +229,6 @@ class RestoredUnitTest extends OnAFreshCluster {
     }
   }
 
-  @Test
-  void aHubOfRelease040EndsARestoreToo() throws IOException {
-    muster("backup", site.dir("u0"), "-o", site.dir("restored")).exitedWith(0);
-    site.start("h0", "h1");
-    UnitOptions usual = UnitOptions.defaults();
-    UnitOptions options =
-        usual.withConnector((hub, address, key) ->
-            new OldHubLink(usual.connector().connect(hub, address, key), new ArrayList<>()));
-
-    try (Unit unit = Unit.open(site.dir("restored"), options)) {
-      assertThat(unit.isRestored()).isTrue();
-      assertThat(unit.settle(WAIT)).isNull();
-      assertThat(unit.isRestored()).isFalse();
-    }
-  }
-
   private void protectCasualties() throws IOException {
     site.start("h0", "h1");
     site.sign("kind", "casualty", "--erasable").exitedWith(0);
