@@ -31,7 +31,7 @@ Pings are never queued or lost, so a link that is full is never taken for dead. 
 `HubLinks`, `HubSite.Program`, `VirtualPort`, `UnitLinks` and `UnitSite` copy what `hub.net`, `NodeLoop`, `Driver` and `CircuitLink` do, and `lab.lean` is a third copy of the unit's side. Each change of a loop is made two or three times.
 This is a plan from reading them, and none of it is tried.
 
-1. **Three seams.** A clock, which `HubParts` has, though `Port`, `IdleTimer` and others read `System.nanoTime` themselves. A serial executor with timers, for which `Processor.Worker` and `Alarm` are the simulated side. And a network that gives
+1. **Three seams.** A clock, which `HubParts` has, though `Port` reads `System.nanoTime` itself. A serial executor with timers, for which `Processor.Worker` and `Alarm` are the simulated side. And a network that gives
    datagrams, and connections that are already authenticated.
 2. **`Port` first.** Part its round (read, poll, rest) from its thread and socket, as `ProofBuilder` was. `VirtualPort` then shrinks to the socket. This is where the two copies of the 32 MiB hold and the rest between rounds are.
 3. **Then `NodeLoop`, `PeerLink`, `PullQueue` and `Dialler`.** They run on Netty's event loop, and use its channels for time and for back pressure. TLS should stay outside the seam: it is not deterministic, and would be most of a run's time.
