@@ -38,7 +38,7 @@ final class Backlogs {
   /** In the order of their starts. The first is the start of the run. */
   static List<Backlog> of(SteadyPeriods periods, FluidSchedule ideal) {
     NavigableSet<Integer> starts = new TreeSet<>();
-    periods.all().forEach(period -> starts.add((int) (period.fromMillis / TICK_MILLIS)));
+    periods.changeMillis.forEach(millis -> starts.add((int) (millis / TICK_MILLIS)));
     for (int tick = 1; tick < ideal.ticks(); tick++) {
       if (ideal.isBehind(tick) && !ideal.isBehind(tick - 1)) {
         starts.add(tick);

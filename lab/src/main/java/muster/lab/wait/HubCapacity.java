@@ -20,8 +20,24 @@ record HubCapacity(double uplink, double intake, double syncMillis) {
 
   private static final double CPU_SECONDS_FOR_EACH_WIRE_BYTE = 8e-9;
 
-  static HubCapacity of(NodeState hub, Observation.Started hardware, double meanWireBytes) {
-    double cores = Math.min(hardware.cores(), hub.slowdown().cores()) * hardware.speed();
+  /** A new JVM gets a quarter as much done, until it has run this much code and compiled it. */
+  private static final double COLD_SPEED = 0.25;
+
+  private static final double COLD_CODE_MILLIS = 8_000;
+  private static final double COMPILING_MILLIS = 8_000;
+
+  /** How long a hub that uses all its cores stays cold. */
+  static long coldMillis(NodeState hub, Observation.Started hardware) {
+    return (long) ((COMPILING_MILLIS + COLD_CODE_MILLIS / hardware.speed()) / cores(hub, hardware));
+  }
+
+  private static double cores(NodeState hub, Observation.Started hardware) {
+    return Math.min(hardware.cores(), hub.slowdown().cores());
+  }
+
+  static HubCapacity of(
+      NodeState hub, Observation.Started hardware, boolean cold, double meanWireBytes) {
+    double cores = cores(hub, hardware) * hardware.speed() * (cold ? COLD_SPEED : 1);
     double cpuSecondsForEachByte =
         CPU_SECONDS_FOR_EACH_RECORD / meanWireBytes + CPU_SECONDS_FOR_EACH_WIRE_BYTE;
     double downlink = hub.link().downMbit() * 1e6 / 8;

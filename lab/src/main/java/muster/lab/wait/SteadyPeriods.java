@@ -1,5 +1,7 @@
 package muster.lab.wait;
 
+import muster.lab.scenario.NodeState;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,14 +33,19 @@ final class SteadyPeriods {
 
   private final NavigableMap<Long, SteadyPeriod> byStart = new TreeMap<>();
 
+  /** When the run began, or the scenario changed something, or a hub came back. */
+  final NavigableSet<Long> changeMillis = new TreeSet<>(List.of(0L));
+
   SteadyPeriods(Scenario scenario, Timeline timeline, ClusterFacts cluster, List<Started> seen) {
     List<Start> starts = starts(scenario, timeline, seen);
-    NavigableSet<Long> times = new TreeSet<>(List.of(0L));
-    timeline.steps().forEach(step -> times.add(step.atMillis()));
-    starts.forEach(start -> times.add(start.countsFromMillis()));
+    timeline.steps().forEach(step -> changeMillis.add(step.atMillis()));
+    starts.forEach(start -> changeMillis.add(start.countsFromMillis()));
     OfferedLoad load = new OfferedLoad(scenario);
     List<Integer> hubs = IntStream.range(0, scenario.hubs()).boxed().toList();
     List<Started> hardware = hubs.stream().map(hub -> hardware(hub, scenario, seen)).toList();
+    List<Spans> cold = hardware.stream().map(hub -> cold(hub, timeline, starts)).toList();
+    NavigableSet<Long> times = new TreeSet<>(changeMillis);
+    cold.forEach(hub -> hub.spans().forEach(span -> times.add(span.toMillis())));
     for (long from : times) {
       World world = timeline.at(from);
       List<Integer> working = new ArrayList<>(hubs);
@@ -53,7 +60,7 @@ final class SteadyPeriods {
       }
       List<HubCapacity> capacities =
           hubs.stream()
-              .map(hub -> HubCapacity.of(world.hub(hub), hardware.get(hub), load.meanWireBytes))
+              .map(hub -> HubCapacity.of(world.hub(hub), hardware.get(hub), cold.get(hub).touches(from, from), load.meanWireBytes))
               .toList();
       var span =
           new Spans.Span(from, Objects.requireNonNullElse(times.higher(from), Spans.FOREVER));
@@ -82,6 +89,18 @@ final class SteadyPeriods {
       }
     }
     return starts;
+  }
+
+  private static Spans cold(Started hub, Timeline timeline, List<Start> starts) {
+    return new Spans(
+        Stream.concat(Stream.of(new Start(hub.hub(), 0, 0)), starts.stream())
+            .filter(start -> start.hub == hub.hub())
+            .map(start -> {
+              NodeState state = timeline.at(start.poweredMillis).hub(start.hub);
+              long warmMillis = start.listeningMillis + HubCapacity.coldMillis(state, hub);
+              return new Spans.Span(start.poweredMillis, warmMillis);
+            })
+            .toList());
   }
 
   private static Started hardware(int hub, Scenario scenario, List<Started> seen) {

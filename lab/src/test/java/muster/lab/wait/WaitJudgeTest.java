@@ -70,7 +70,7 @@ class WaitJudgeTest {
           one thin hub       | 250 | 'on': 'h2', 'do': 'link', 'down_mbit': 0.1
           two thin hubs      | 150 | 'on': 'h1-2', 'do': 'link', 'down_mbit': 1.56
           two copies of each | 150 | 'on': 'h*', 'do': 'link', 'up_mbit': 1.04, 'down_mbit': 99
-          cores              | 247 | 'on': 'h*', 'do': 'slow', 'cores': 0.01
+          cold cores         | 247 | 'on': 'h*', 'do': 'slow', 'cores': 0.04
           """)
   void theIdealHasTheTightestLimitOfAQuorum(String name, double perSecond, String change) {
     String limit = "{'at_s': 0, %s}".formatted(change);
@@ -78,6 +78,17 @@ class WaitJudgeTest {
     Waits waits = run(3, 3, "[[0, 500]]", limit).judge();
 
     assertThat(waits.overload().idealPerS()).isCloseTo(perSecond, withinPercentage(0.5));
+  }
+
+  /** Sixteen seconds of CPU warm a hub, which has them by second 40. */
+  @Test
+  void warmCoresDoFourTimesAsMuch() {
+    String limit = "{'at_s': 0, 'do': 'link', 'on': 'h*', 'down_mbit': 999}, {'at_s': 0, 'do': 'slow', 'on': 'h*', 'cores': 0.4}";
+
+    Waits waits = run(3, 3, "[[0, 3000]]", limit).judge();
+
+    assertThat(waits.overload().toS()).isCloseTo(40, withinPercentage(1));
+    assertThat(waits.overload().idealPerS()).isCloseTo(2_475, withinPercentage(0.5));
   }
 
   @Test
