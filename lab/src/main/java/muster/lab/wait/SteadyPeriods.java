@@ -1,7 +1,5 @@
 package muster.lab.wait;
 
-import muster.lab.scenario.NodeState;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,9 +11,11 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.lab.history.ClusterFacts;
 import muster.lab.history.Observation.Started;
 import muster.lab.history.Spans;
+import muster.lab.scenario.NodeState;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
 import muster.lab.scenario.World;
@@ -60,7 +60,12 @@ final class SteadyPeriods {
       }
       List<HubCapacity> capacities =
           hubs.stream()
-              .map(hub -> HubCapacity.of(world.hub(hub), hardware.get(hub), cold.get(hub).touches(from, from), load.meanWireBytes))
+              .map(hub ->
+                  HubCapacity.of(
+                      world.hub(hub),
+                      hardware.get(hub),
+                      cold.get(hub).touches(from, from),
+                      load.meanWireBytes))
               .toList();
       var span =
           new Spans.Span(from, Objects.requireNonNullElse(times.higher(from), Spans.FOREVER));

@@ -83,7 +83,8 @@ class WaitJudgeTest {
   /** Sixteen seconds of CPU warm a hub, which has them by second 40. */
   @Test
   void warmCoresDoFourTimesAsMuch() {
-    String limit = "{'at_s': 0, 'do': 'link', 'on': 'h*', 'down_mbit': 999}, {'at_s': 0, 'do': 'slow', 'on': 'h*', 'cores': 0.4}";
+    String limit =
+        "{'at_s': 0, 'do': 'link', 'on': 'h*', 'down_mbit': 999}, {'at_s': 0, 'do': 'slow', 'on': 'h*', 'cores': 0.4}";
 
     Waits waits = run(3, 3, "[[0, 3000]]", limit).judge();
 
