@@ -51,7 +51,7 @@ public final class FlushCommand implements Callable<Integer> {
       int code = sent.print(output);
       if (code == Exit.DONE && settled.obstacle() == null && status.awaitsRuling()) {
         output.progress(
-            "NOT DONE: No hub has said whether this unit's grant allows its records. A hub of 0.4.0 cannot. Run `muster flush` again at one that is upgraded.");
+            "NOT DONE: No hub has said whether this unit's grant allows its records. Run `muster flush` again.");
         code = Exit.NOT_YET;
       }
       UnitStatusReport.denials(status).forEach(output::progress);

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -18,7 +17,6 @@ import muster.client.unit.Connector;
 import muster.client.unit.TlsConnector;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
-import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.Message;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -290,7 +288,7 @@ class GrantCommandsTest extends OnAFreshCluster {
   }
 
   @Test
-  void aHubThatCannotTellOfDenialsIsNotAsked() throws IOException {
+  void aHubTooOldToTellOfDenialsIsSentNothing() throws Exception {
     grant("u0", "--writes=supply");
     addWhileAway(site.dir("u0"), 1);
     List<Message> sent = new CopyOnWriteArrayList<>();
@@ -298,10 +296,11 @@ class GrantCommandsTest extends OnAFreshCluster {
         (hub, address, key) -> new OldHubLink(new TlsConnector().connect(hub, address, key), sent);
 
     try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withConnector(old))) {
-      assertThat(unit.flush(Duration.ofMinutes(1)).saved()).isEqualTo(1);
+      RunningCluster.eventually(
+          unit::status, status -> String.valueOf(status.trouble()).endsWith("0.4.1; upgrade it"));
     }
 
-    assertThat(sent).noneMatch(GrantMessage.class::isInstance);
+    assertThat(sent).isEmpty();
   }
 
   private static void addWhileAway(Path folder, int amount) throws IOException {

@@ -9,8 +9,8 @@ import muster.protocol.wire.Wire;
 /** A link to a hub that says it runs 0.4.0. It notes what is sent. */
 record OldHubLink(Connector.Link real, List<Message> sent) implements Connector.Link {
   @Override
-  public String release() {
-    return "0.4.0";
+  public boolean isOutdated() {
+    return true;
   }
 
   @Override

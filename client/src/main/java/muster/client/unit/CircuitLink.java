@@ -22,6 +22,7 @@ import jdk.net.ExtendedSocketOptions;
 import muster.io.tls.Tls;
 import muster.io.tls.TlsLink;
 import muster.proof.codec.MalformedException;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
@@ -156,8 +157,8 @@ final class CircuitLink implements Connector.Link {
   }
 
   @Override
-  public @Nullable String release() throws IOException {
-    return Tls.peerVersion(tls.session());
+  public boolean isOutdated() throws IOException {
+    return PreviousRelease.isAfter(Tls.peerVersion(tls.session()));
   }
 
   @Override

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.transport.circuit.ProgressWatch;
-import org.jspecify.annotations.Nullable;
 
 /** How a unit reaches a hub. Every call may block; the unit makes them on virtual threads. */
 public interface Connector {
@@ -31,9 +30,9 @@ public interface Connector {
     /** The next frame. It throws once the link has ended. */
     byte[] receive() throws IOException;
 
-    /** The release that the hub says it runs, if it names one. */
-    default @Nullable String release() throws IOException {
-      return null;
+    /** Whether the hub says that it runs a release with which this one has no links. */
+    default boolean isOutdated() throws IOException {
+      return false;
     }
 
     /** Has {@link #receive}, while it waits, tell of bytes that move. Call it before the first. */

@@ -170,12 +170,6 @@ final class Driver implements UploadRunner.RecordSide {
     return otherBranches;
   }
 
-  /** Whether that is a link, to a hub that can be asked about denials and records. */
-  boolean takesQuestions(long link) {
-    LinkRunner connection = connections.get(link);
-    return link >= 0 && (connection == null || !connection.refusesQuestions());
-  }
-
   KnownDenials denials() {
     return denials;
   }
@@ -189,7 +183,7 @@ final class Driver implements UploadRunner.RecordSide {
     long rosterSize = roster.size();
     for (boolean hasLeft = false; !denials.covers(saved.size(), rosterSize); ) {
       long link = link();
-      if (!takesQuestions(link) || deadline.isOver()) {
+      if (link < 0 || deadline.isOver()) {
         return;
       }
       Deadline due = denials.dueFrom(link);
@@ -257,7 +251,7 @@ final class Driver implements UploadRunner.RecordSide {
     long unit = folder.self().id();
     if (roster.grants(unit) != null
         && progress.saved() > 0
-        && takesQuestions(node.link())
+        && node.link() >= 0
         && !denials.covers(progress.saved(), roster.size())
         && options.clock().get().millis() >= askDenialsAtMillis) {
       askDenialsAtMillis = options.clock().get().millis() + ASK_DENIALS_EVERY_MILLIS;
@@ -272,7 +266,9 @@ final class Driver implements UploadRunner.RecordSide {
           connections.put(
               dial.link(),
               new LinkRunner(dial, options.connector(), addresses, folder.key(), this::handle));
-      case UnitEffect.Send(long link, UnitMessage.Append append) -> sendUnlessExposed(link, append);
+      case UnitEffect.Send(long link, UnitMessage.Append append) ->
+          sendUnlessExposed(link, append, List.of(append));
+      case UnitEffect.SendParts send -> sendUnlessExposed(send.link(), send.append(), send.parts());
       case UnitEffect.Send send -> send(send.link(), send.message());
       case UnitEffect.HangUp hangUp -> {
         LinkRunner connection = connections.remove(hangUp.link());
@@ -297,10 +293,12 @@ final class Driver implements UploadRunner.RecordSide {
     }
   }
 
-  private void sendUnlessExposed(long link, UnitMessage.Append append) {
-    if (lateProtection.lets(
-        link, append.run(), node.progress().accepted(), node.roster(), node.otherBranches())) {
-      send(link, append);
+  private void sendUnlessExposed(long link, UnitMessage.Append append, List<UnitMessage> messages) {
+    long accepted = node.progress().accepted();
+    // A trial on a spare link has only what a hub has accepted, and is no news to the protection.
+    if ((link != node.link() && append.run().end() <= accepted)
+        || lateProtection.lets(link, append.run(), accepted, node.roster(), node.otherBranches())) {
+      messages.forEach(message -> send(link, message));
     } else if (!isProtecting) {
       isProtecting = true;
       Thread.ofPlatform().daemon().name("unit-protect").start(() -> runUntilStopped(this::protect));

@@ -3,7 +3,6 @@ package muster.client.unit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +31,6 @@ final class LinkRunner {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Thread writer;
   private volatile @Nullable Link link;
-  private volatile @Nullable String release;
 
   LinkRunner(
       Dial dial,
@@ -45,11 +43,6 @@ final class LinkRunner {
     this.writer =
         Thread.ofVirtual().name("unit-link").unstarted(() -> write(connector, addresses, key));
     writer.start();
-  }
-
-  /** Whether the hub is of 0.4.0, which ends a link on a question about denials or records. */
-  boolean refusesQuestions() {
-    return Objects.equals(release, "0.4.0");
   }
 
   void send(Message message) {
@@ -81,7 +74,10 @@ final class LinkRunner {
   private void write(Connector connector, AddressBook addresses, SigningKey key) {
     Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key, this::reached);
     try (Link open = AddressRace.run(addresses, dial.hub().host(), attempt, LinkRunner::close)) {
-      release = open.release();
+      if (open.isOutdated()) {
+        closed("runs a release before 0.4.1; upgrade it");
+        return;
+      }
       link = open;
       Thread reader = Thread.ofVirtual().name("unit-link").start(() -> read(open));
       try {
@@ -106,9 +102,7 @@ final class LinkRunner {
   }
 
   private void read(Link open) {
-    open.onProgress(totals ->
-        events.accept(
-            new UnitEvent.Moved(dial.link(), totals.sentBytes(), totals.receivedBytes())));
+    open.onProgress(totals -> events.accept(new UnitEvent.Moved(dial.link(), totals)));
     try {
       while (true) {
         events.accept(new UnitEvent.Received(dial.link(), Wire.decode(open.receive())));

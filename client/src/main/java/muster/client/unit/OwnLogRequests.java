@@ -139,7 +139,7 @@ final class OwnLogRequests implements LogReader.Hubs {
   private <T> @Nullable T askOnce(
       long link, OwnLogMessage question, Deadline deadline, Supplier<@Nullable T> answer)
       throws IOException {
-    if (!driver.takesQuestions(link)) {
+    if (link < 0) {
       return null;
     }
     asking.lock();

@@ -138,6 +138,78 @@ class FailoverTest {
   }
 
   @Test
+  void aBacklogMayBeOfAnyAgeWhileItsSavesGoOn() {
+    rig.scripts.get(0).savedBytesPerMilli = 250;
+    rig.deliver(new Credit(Credit.MAX_BYTES, 0, 0, 60));
+    rig.append(Records.of("old", 10_000, 1_000));
+
+    assertThat(rig.runUntilSaved()).isGreaterThan(30_000);
+    assertThat(rig.sent)
+        .filteredOn(sent -> sent.message() instanceof Append)
+        .allMatch(sent -> sent.hub() == 0);
+  }
+
+  @Test
+  void aHubThatIsSlowToAnswerDoesNotPassForSilentHoweverMuchItHasBeenSent() {
+    rig.append(Records.of("old", 20_000, 100));
+    rig.runUntilSaved();
+    rig.sent.clear();
+    rig.scripts.get(0).lateMillis = 420;
+    rig.gatherMillis = 0;
+
+    rig.saveOne();
+
+    assertThat(rig.sent)
+        .filteredOn(sent -> sent.message() instanceof Append)
+        .allMatch(sent -> sent.hub() == 0);
+  }
+
+  @Test
+  void aHubThatSavesATrickleOfABacklogIsLeft() {
+    rig.scripts.get(0).savedBytesPerMilli = 30;
+    rig.append(Records.of("old", 10_000, 1_000));
+
+    assertThat(rig.runUntil(() -> rig.node.hub().id() != 0)).isLessThan(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 60_000, 61_300})
+  void hubsThatStartAgainSaveWithinASecond(int downMillis) {
+    rig.scripts.forEach(script -> script.down = true);
+    rig.cutLinks();
+    writeFor(downMillis);
+
+    rig.scripts.forEach(script -> script.down = false);
+
+    assertThat(rig.runUntilSaved()).isLessThan(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 60_000, 61_300})
+  void soDoThoseWhoseMachinesAnsweredNothingMeanwhile(int downMillis) {
+    rig.scripts.forEach(script -> script.unreachable = script.paused = true);
+    writeFor(downMillis);
+    assertThat(rig.openLinks()).isOne();
+
+    rig.scripts.forEach(script -> script.unreachable = script.paused = false);
+
+    assertThat(rig.runUntilSaved()).isLessThan(1_000);
+  }
+
+  @Test
+  void aUnitThatReturnsGivesABusyHubTimeForItsHandshake() {
+    rig.handle(new UnitEvent.UseHubs(List.of()));
+    writeFor(20_000);
+    rig.dials.clear();
+    rig.scripts.forEach(script -> script.lateMillis = 400);
+
+    rig.handle(new UnitEvent.UseHubs(List.of(0, 1, 2)));
+    rig.runUntil(() -> rig.node.hub() != null);
+
+    assertThat(rig.dials).containsExactly(0);
+  }
+
+  @Test
   void withItsHomesGoneOrRefusingItUsesAnyOtherHub() {
     rig.scripts.get(0).refuses = true;
     rig.scripts.get(1).down = true;
@@ -250,7 +322,7 @@ class FailoverTest {
   }
 
   @Test
-  void hubsThatAreTooFarBehindToAnswerADialPromptlyAreSeldomDialledOrAskedAgain() {
+  void hubsThatAreTooFarBehindToAnswerADialPromptlyAreSeldomDialled() {
     rig.scripts.forEach(script -> script.signers = List.of());
     rig.scripts.subList(1, 5).forEach(script -> script.lateMillis = 3_000);
     rig.append(Records.of("a", 1, 0));
@@ -258,10 +330,9 @@ class FailoverTest {
     rig.dials.clear();
     rig.sent.clear();
 
-    rig.runFor(60_000);
+    rig.runFor(600_000);
 
-    assertThat(rig.dials).isEmpty();
-    assertThat(rig.sent).hasSizeLessThanOrEqualTo(3);
+    assertThat(rig.dials).hasSizeLessThan(40);
   }
 
   @Test

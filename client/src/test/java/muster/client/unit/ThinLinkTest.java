@@ -28,6 +28,8 @@ import muster.protocol.wire.UnitMessage;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transfer that is moving is never begun again. Times are simulated. */
 class ThinLinkTest {
@@ -105,6 +107,23 @@ class ThinLinkTest {
     rig.scripts.get(0).paused = true;
 
     assertThat(rig.runUntilSaved()).isLessThan(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000, 2_500, 7_300})
+  void aPhotoCrossesALinkThatKeepsBreakingOnce(int downMillis) {
+    rig.uplinkBytesPerMilli = 8;
+    rig.append(Records.of("photo", 1, 1_000_000));
+
+    for (int calls = 0; calls < 8; calls++) {
+      rig.runFor(20_000);
+      rig.scripts.forEach(script -> script.unreachable = true);
+      rig.cutLinks();
+      rig.runFor(downMillis);
+      rig.scripts.forEach(script -> script.unreachable = false);
+    }
+
+    assertThat(rig.node.progress().unsaved()).isZero();
   }
 
   @Test

@@ -47,6 +47,9 @@ final class UnitRig {
     /** Whether a dial of any port but its first meets silence. */
     boolean firewalled;
 
+    /** Whether every dial meets silence. */
+    boolean unreachable;
+
     boolean refuses;
     boolean crowded;
 
@@ -61,6 +64,9 @@ final class UnitRig {
     /** The least time between two sets of receipts. */
     long dripMillis;
 
+    /** How fast it gets a backlog saved. */
+    long savedBytesPerMilli = Long.MAX_VALUE;
+
     /** Whether it welcomes a unit and then ignores its batches. */
     boolean discards;
 
@@ -72,6 +78,8 @@ final class UnitRig {
 
     /** What it sends before its welcome, unless the unit's roster is as long. */
     List<Run> roster = List.of();
+
+    HubMessage.PartsHeld parts = HubMessage.PartsHeld.NONE;
   }
 
   record Sent(long atMillis, int hub, Message message) {}
@@ -81,6 +89,8 @@ final class UnitRig {
   private static final class Link {
     int hub;
     long readyAtMillis;
+    long sendsFromMillis;
+    long sendsUntilMillis;
     long receiptsAtMillis;
     long sentBytes;
     long receivedBytes;
@@ -218,8 +228,11 @@ final class UnitRig {
     for (UnitEffect effect : node.handle(event, new Moment(nowMillis * 1_000_000, nowMillis))) {
       switch (effect) {
         case UnitEffect.Dial dial -> dial(dial.link(), dial.hub());
-        case UnitEffect.Send send -> send(send.link(), Wire.encode(send.message()));
-        case UnitEffect.HangUp hangUp -> links.remove(hangUp.link());
+        case UnitEffect.Send send -> send(send.link(), Wire.encode(send.message()), null);
+        case UnitEffect.SendParts send -> {
+          send.parts().forEach(part -> send(send.link(), Wire.encode(part), send.append()));
+        }
+        case UnitEffect.HangUp hangUp -> hangUp(hangUp.link());
         case UnitEffect.StoreRoster store -> storedRosters.add(store.run());
         case UnitEffect.WakeAt wake -> wakeAtMillis = wake.monotonicMillis();
         case UnitEffect.Report _ -> {}
@@ -227,10 +240,19 @@ final class UnitRig {
     }
   }
 
+  /** What a link has yet to send goes with it. */
+  private void hangUp(long id) {
+    Link link = links.remove(id);
+    if (link != null && link.sendsUntilMillis == uplinkFreeAtMillis) {
+      uplinkFreeAtMillis = Math.max(nowMillis, link.sendsFromMillis);
+    }
+  }
+
   private void dial(long id, HubInfo at) {
     int hub = at.id();
     dials.add(hub);
-    if (scripts.get(hub).firewalled && at.port() != ScriptedHubs.ROSTER.hub(hub).port()) {
+    if (scripts.get(hub).unreachable
+        || (scripts.get(hub).firewalled && at.port() != ScriptedHubs.ROSTER.hub(hub).port())) {
       return;
     }
     if (scripts.get(hub).down) {
@@ -244,21 +266,37 @@ final class UnitRig {
     at(nowMillis + 2 * oneWayMillis, () -> handle(new UnitEvent.Reached(id)));
   }
 
-  private void send(long id, byte[] frame) {
+  /** The last of a record's parts stands for the whole append. */
+  private void send(long id, byte[] frame, Append whole) {
     Link link = links.get(id);
     if (link == null) {
       return;
     }
-    Message message = Wire.decode(frame);
+    Message decoded = Wire.decode(frame);
+    Message message = decoded instanceof UnitMessage.AppendParts ? whole : decoded;
     sent.add(new Sent(nowMillis, link.hub, message));
+    if (message instanceof Hello) {
+      // Each link has its own queue, so a hello waits only for what is already on the wire.
+      long waitMillis =
+          Math.clamp(uplinkFreeAtMillis - nowMillis, 0, PACKET_BYTES / uplinkBytesPerMilli);
+      arrive(id, link, message, nowMillis + waitMillis);
+      return;
+    }
     long startMillis = Math.max(nowMillis, uplinkFreeAtMillis);
     uplinkFreeAtMillis = startMillis + frame.length / uplinkBytesPerMilli;
+    link.sendsFromMillis =
+        startMillis == link.sendsUntilMillis ? link.sendsFromMillis : startMillis;
+    link.sendsUntilMillis = uplinkFreeAtMillis;
     for (int bytes = PACKET_BYTES; bytes < frame.length; bytes += PACKET_BYTES) {
       move(id, startMillis + bytes / uplinkBytesPerMilli + 2 * oneWayMillis, PACKET_BYTES, 0);
     }
     move(id, uplinkFreeAtMillis + 2 * oneWayMillis, (frame.length - 1) % PACKET_BYTES + 1, 0);
+    arrive(id, link, message, uplinkFreeAtMillis);
+  }
+
+  private void arrive(long id, Link link, Message message, long leftAtMillis) {
     at(
-        Math.max(uplinkFreeAtMillis, link.readyAtMillis)
+        Math.max(leftAtMillis, link.readyAtMillis)
             + oneWayMillis
             + scripts.get(link.hub).lateMillis,
         () -> {
@@ -276,7 +314,8 @@ final class UnitRig {
           if (link != null && !scripts.get(link.hub).paused) {
             link.sentBytes += sentBytes;
             link.receivedBytes += receivedBytes;
-            handle(new UnitEvent.Moved(id, link.sentBytes, link.receivedBytes));
+            long roundTripMillis = 2 * oneWayMillis + PACKET_BYTES / uplinkBytesPerMilli;
+            handle(new UnitEvent.Moved(id, link.sentBytes, link.receivedBytes, roundTripMillis));
           }
         });
   }
@@ -303,6 +342,7 @@ final class UnitRig {
           sendRoster(
               id, script.roster.stream().filter(run -> run.end() > hello.roster().size()).toList());
       long patienceMillis = script.candid ? script.patienceMillis : 0;
+      reply(id, freeAtMillis, script.parts);
       reply(id, freeAtMillis, script.crowded ? CROWDED : new Credit(0, 0, patienceMillis, 60));
       reply(
           id,
@@ -311,6 +351,10 @@ final class UnitRig {
               ? new HubMessage.Welcome(List.of(), List.of(), List.of())
               : hubs.welcome(hello.log()));
       reply(id, freeAtMillis, new Message.StandingBody(ScriptedHubs.SOUND));
+    } else if (message instanceof UnitMessage.Part part) {
+      assertThat(part.offset())
+          .isLessThanOrEqualTo(script.parts.id() == part.id() ? script.parts.bytes() : 0);
+      script.parts = new HubMessage.PartsHeld(part.id(), part.offset() + part.bytes().length());
     } else if (message instanceof UnitMessage.Reserve reserve) {
       reply(id, nowMillis, new HubMessage.Reserved(reserve.wantedBytes()));
     } else if (message instanceof UnitMessage.Inquiry(long number, Entry log)) {
@@ -324,13 +368,18 @@ final class UnitRig {
       if (script.discards) {
         return;
       }
+      script.parts = HubMessage.PartsHeld.NONE;
       Peaks before = run.before() == null ? link.peaks : run.before();
       hubs.store(run, before);
       link.peaks = run.sealedAfter(before);
       reply(id, nowMillis, new HubMessage.Accepted(run.head().entry()));
       if (wantsReceipts && !script.signers.isEmpty()) {
         link.receiptsAtMillis =
-            Math.max(nowMillis + gatherMillis, link.receiptsAtMillis + script.dripMillis);
+            Math.max(
+                nowMillis + gatherMillis,
+                link.receiptsAtMillis
+                    + script.dripMillis
+                    + run.byteSize() / script.savedBytesPerMilli);
         reply(id, link.receiptsAtMillis, ScriptedHubs.receipts(run.head().entry(), script.signers));
       }
     }

@@ -171,7 +171,7 @@ final class LeanLink {
       deliver(received.remove());
     }
     if (totals != null) {
-      unit.handle(new UnitEvent.Moved(dial.link(), totals.sentBytes(), totals.receivedBytes()));
+      unit.handle(new UnitEvent.Moved(dial.link(), totals));
     }
     if (brokenBy != null) {
       end("sent a malformed message (" + brokenBy + ")");

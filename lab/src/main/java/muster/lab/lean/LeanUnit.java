@@ -184,6 +184,8 @@ final class LeanUnit implements RunningUnit {
           link.send(Wire.encode(send.message()));
         }
       }
+      case UnitEffect.SendParts send ->
+          send.parts().forEach(part -> perform(new UnitEffect.Send(send.link(), part)));
       case UnitEffect.HangUp hangUp -> {
         LeanLink link = links.remove(hangUp.link());
         if (link != null) {

@@ -18,6 +18,7 @@ import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.UnitMessage.Append;
+import muster.protocol.wire.UnitMessage.AppendParts;
 import org.jspecify.annotations.Nullable;
 
 /** The real node, kept from seeing the records that the hub discards, and misquoted. */
@@ -66,6 +67,8 @@ final class LyingNode implements Node {
           lies.discards() && (inner(message) instanceof Bundle || inner(message) instanceof Pulled);
 
       case Event.FromUnit(_, Append append) -> lies.discards() || lies.omits(append.run().unit());
+      case Event.FromUnit(_, AppendParts last) ->
+          lies.discards() || lies.omits(last.seal().head().unit());
       default -> false;
     };
   }

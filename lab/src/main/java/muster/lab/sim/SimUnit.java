@@ -241,6 +241,8 @@ final class SimUnit extends Machine {
         later(world.random.nextLong(5_000, 150_000), () -> connect(link, hub));
       }
       case UnitEffect.Send(long link, Message message) -> send(link, message);
+      case UnitEffect.SendParts send ->
+          send.parts().forEach(part -> carryOut(new UnitEffect.Send(send.link(), part)));
       case UnitEffect.HangUp(long link) -> {
         dialling.remove(link);
         SimConnection connection = links.remove(link);

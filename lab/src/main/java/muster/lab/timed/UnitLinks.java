@@ -62,6 +62,8 @@ final class UnitLinks implements VirtualPort.Owner {
           requireNonNull(open.get(conduit)).early.add(message);
         }
       }
+      case UnitEffect.SendParts send ->
+          send.parts().forEach(part -> carryOut(new UnitEffect.Send(send.link(), part)));
       case UnitEffect.HangUp(long link) -> {
         VirtualConnection conduit = byLink.remove(link);
         if (conduit != null) {
@@ -109,7 +111,7 @@ final class UnitLinks implements VirtualPort.Owner {
       ProgressWatch watch = watches.get(link.link);
       ProgressWatch.Totals totals = watch == null ? null : watch.poll(nowMicros);
       if (totals != null) {
-        node.accept(new UnitEvent.Moved(link.link, totals.sentBytes(), totals.receivedBytes()));
+        node.accept(new UnitEvent.Moved(link.link, totals));
       }
     }
     return dueAtMicros;

@@ -36,6 +36,7 @@ class GapTest {
       if (message instanceof UnitMessage.Append append) {
         sentRecords += append.run().records().size();
       }
+      sentRecords += message instanceof UnitMessage.AppendParts ? 1 : 0;
       return message instanceof HubMessage.Fill ? List.of() : List.of(frame);
     });
   }

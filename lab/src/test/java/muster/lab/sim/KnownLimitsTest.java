@@ -65,9 +65,7 @@ class KnownLimitsTest {
   void aLiarThatSpendsEachRenewedQuotaKeepsReadsProvisionalUntilItsUnitIsRevoked() {
     LiarsBranches attack = new LiarsBranches(16);
 
-    attack.goOnFor(90_000);
-
-    assertThat(attack.stage.isComplete(0)).isFalse();
+    assertThat(attack.goOnFor(90_000)).isLessThan(9_000);
 
     SimAuthority authority = attack.stage.world.authority;
     authority.change(new RosterChange.Revoke(Entry.empty(attack.stage.unit(1).id)));

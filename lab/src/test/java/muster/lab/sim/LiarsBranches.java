@@ -16,16 +16,22 @@ final class LiarsBranches {
     stage.world.hubs.subList(2, 4).forEach(stage.world::destroy);
   }
 
-  /** Gives each hub another quota of branches whenever its quotas have been renewed. */
-  void goOnFor(long millis) {
+  /**
+   * Gives each hub another quota of branches whenever its quotas have been renewed. Returns for how
+   * long the first hub was complete meanwhile.
+   */
+  long goOnFor(long millis) {
+    long completeMillis = 0;
     int renewals = 0;
     for (long passed = 0; passed < millis; passed += 50) {
       stage.run(50);
+      completeMillis += stage.isComplete(0) ? 50 : 0;
       if (held(0) - givenToEach > Holdings.MAX_BRANCHES * (renewals + 1)) {
         renewals++;
         give(Holdings.MAX_BRANCHES);
       }
     }
+    return completeMillis;
   }
 
   int held(int hub) {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs accept records promptly, however their peers are doing. Time is virtual. */
 class AcceptingTest {
@@ -53,7 +52,7 @@ class AcceptingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"h0, h1-2", "h1, 'h0,h2'"})
+  @CsvSource({"h0, h1-2", "h1, 'h0,h2'", "h2, h0-1"})
   void aUnitWithNoRoomToSendEverythingTwiceGetsFreeOfAHubThatOnlyAccepts(
       String mended, String others) throws IOException {
     RunReport run =
@@ -68,14 +67,6 @@ class AcceptingTest {
 
     assertThat(run.series().subList(30, 110))
         .anyMatch(second -> second.ackP99Ms() != null && second.ackP99Ms() < 1_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unit-leaves-the-hub-that-it-refills.md",
-      withExceptions = AssertionError.class)
-  void soItDoesWhenTheLastOfItsHubsIsTheSoundOne() throws IOException {
-    aUnitWithNoRoomToSendEverythingTwiceGetsFreeOfAHubThatOnlyAccepts("h2", "h0-1");
   }
 
   @Test
@@ -128,9 +119,6 @@ class AcceptingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/refused-in-partition.md",
-      withExceptions = AssertionError.class)
   void soItDoesWhenEachAnswerTakesThreeSeconds() throws IOException {
     assertThat(playBusyUnitInPartition(3_000).violations()).isEmpty();
   }

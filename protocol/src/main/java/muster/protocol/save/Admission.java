@@ -23,6 +23,9 @@ public final class Admission {
   /** Units gather for the sake of the uplink only once their receipts take this much of it. */
   private static final double FREE_RECEIPT_SHARE = 0.2;
 
+  /** With such a queue for its cores or its downlink, a wide credit would only lengthen that. */
+  private static final int FULL_MILLIS = 100;
+
   private static final long HOLDING_MEMORY_MILLIS = 1_000;
   private static final long NEWCOMER_WAIT_MILLIS = 5_000;
 
@@ -116,12 +119,16 @@ public final class Admission {
   }
 
   /** A unit that says hello may be comparing hubs, so it is told if it would be held here too. */
-  void welcome(UnitSession session) {
+  void welcome(UnitSession session, long waitMillis) {
     double bytesPerSecond = session.share.bytesPerSecond(turn.millis());
     boolean wouldWait =
         (bytesPerSecond == 0 || bytesPerSecond >= Hello.BUSY_BYTES_PER_SECOND)
             && (turn.millis() - heldAtMillis < HOLDING_MEMORY_MILLIS || logs.isFull());
-    Credit shared = sharedCredit(bytesPerSecond, wouldWait ? NEWCOMER_WAIT_MILLIS : 0);
+    Credit shared =
+        sharedCredit(
+            bytesPerSecond,
+            Math.max(
+                wouldWait ? NEWCOMER_WAIT_MILLIS : 0, logs.listings.canSave() ? waitMillis : 0));
     long excessMillis = placement.excessMillis(monitor.links(), bytesPerSecond, turn.millis());
     session.share.renew(shared, excessMillis, false, turn.millis(), session::send);
     placement.quotedNewcomer(bytesPerSecond, turn.millis());
@@ -137,7 +144,9 @@ public final class Admission {
             / monitor.links().uplinkBytesPerSecond();
     double pressure = Math.clamp(share / FREE_RECEIPT_SHARE - 1, 0, 1);
     return new Credit(
-        0,
+        monitor.links().own().intakeMillis() > FULL_MILLIS
+            ? 0
+            : UnitMemory.MAX_RESERVED_BYTES / (1 + busyUnits),
         monitor.batching().unitMillis((long) (pressure * receiptBytes)),
         waitMillis + 4 * monitor.queueMillis(),
         placement.saveMillis(

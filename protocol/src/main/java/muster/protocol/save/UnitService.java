@@ -23,6 +23,7 @@ import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
@@ -73,6 +74,8 @@ public final class UnitService {
   private final Set<UnitSession> engaged = new LinkedHashSet<>();
 
   private final UnitMemory memory;
+  private final PartialRecords partials = new PartialRecords();
+  private final UnitWaits waits = new UnitWaits();
   private final RosterUpdates rosterUpdates = new RosterUpdates();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
 
@@ -146,9 +149,13 @@ public final class UnitService {
     return new Unsaved(logs.windowBytes(), waiting);
   }
 
-  public void receive(long id, Message message) {
+  public void receive(long id, Message received) {
     UnitSession session = sessions.get(id);
-    if (session == null || session.closed || message instanceof Message.Ping) {
+    if (session == null || session.closed || received instanceof Message.Ping) {
+      return;
+    }
+    Message message = partials.join(session, received);
+    if (message == null) {
       return;
     }
     engaged.add(session);
@@ -187,6 +194,7 @@ public final class UnitService {
     if (message instanceof UnitMessage.Hello hello) {
       session.rosters = List.of(hello.roster());
       session.roaming = hello.roaming();
+      session.share.pacesItself = hello.level().includes(ReleaseLevel.V0_5);
     }
     // Before any refusal, so that a unit learns of its revocation from the authority's signature.
     session.updateRoster(ledger.holdings());
@@ -320,7 +328,7 @@ public final class UnitService {
     }
     List<Entry> tips = held.branches(session.unit).stream().map(Branch::entry).toList();
     List<Seal> ahead = ahead(session, hello.log());
-    admission.welcome(session);
+    admission.welcome(session, waits.millis(session.unit, engaged, turn.millis()));
     session.send(new HubMessage.Welcome(tips, ahead, intake.kept(session.unit)));
   }
 

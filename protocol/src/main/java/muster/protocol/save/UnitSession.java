@@ -14,6 +14,7 @@ import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
+import muster.protocol.unit.ProgressClock;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
@@ -34,6 +35,9 @@ final class UnitSession {
   /** And a held record beyond its bytes. */
   private static final int RECORD_BYTES = 16;
 
+  /** Memory is short only while slow uploads hold it, so a unit in line waits at least so long. */
+  private static final long MEMORY_WAIT_MILLIS = 5_000;
+
   final long id;
   final long unit;
   private final Turn turn;
@@ -43,6 +47,7 @@ final class UnitSession {
   private long heldBytes;
   private long firstSize = Long.MAX_VALUE;
   private long writtenSize;
+  private final ProgressClock progress = new ProgressClock();
   private final Set<Hash> standingsSent = new HashSet<>();
 
   /**
@@ -63,6 +68,7 @@ final class UnitSession {
   long reservedBytes;
 
   boolean awaitsMemory;
+  PartialRecords.@Nullable Partial partial;
   long savedAtMillis = Long.MIN_VALUE / 2;
   long savedSize;
 
@@ -80,7 +86,14 @@ final class UnitSession {
     this.share = new UnitShare(turn.millis());
   }
 
+  /** How long its unit has had to wait for progress, this time or the last. */
+  long waitMillis() {
+    long millis = Math.max(progress.lastWaitMillis(), turn.millis() - progress.sinceMillis());
+    return awaitsMemory ? Math.max(millis, MEMORY_WAIT_MILLIS) : millis;
+  }
+
   void saved(long size) {
+    progress.reach(size, turn.millis());
     savedSize = size;
     savedAtMillis = turn.millis();
     shownAtMillis = turn.millis();
@@ -98,6 +111,10 @@ final class UnitSession {
     if (append.wantsReceipts()) {
       firstSize = Math.min(firstSize, Math.min(append.run().start(), append.run().end() - 1));
       writtenSize = append.run().end() + append.behind();
+    }
+    Run run = append.run();
+    if (append.wantsReceipts() && !run.records().isEmpty()) {
+      progress.owe(run.start(), run.end(), run.byteSize() / run.records().size(), turn.millis());
     }
   }
 

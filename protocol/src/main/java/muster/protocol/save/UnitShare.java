@@ -40,6 +40,10 @@ final class UnitShare {
   private final RateMeter made;
   private long madeRecords = Long.MAX_VALUE;
 
+  /** Whether the unit keeps to what its own link carries, so that its credit is only memory. */
+  boolean pacesItself;
+
+  private long heldAtMillis = Long.MIN_VALUE / 2;
   private long oldRecords;
   private long tookAtMillis;
   private double resumableBytes;
@@ -111,9 +115,12 @@ final class UnitShare {
     }
     long patienceMillis = Math.max(shared.patienceMillis(), held ? HELD_PATIENCE_MILLIS : 0);
     boolean busy = made.perSecond(nowMillis) >= Hello.BUSY_BYTES_PER_SECOND;
+    heldAtMillis = held ? nowMillis : heldAtMillis;
+    boolean rationed = !pacesItself || nowMillis - heldAtMillis < HELD_PATIENCE_MILLIS;
+    long byRate = (long) (bytesPerSecond(nowMillis) * CREDIT_MILLIS / 1000) + Credit.MIN_BYTES;
     Credit next =
         new Credit(
-            (long) (bytesPerSecond(nowMillis) * CREDIT_MILLIS / 1000) + Credit.MIN_BYTES,
+            rationed ? byRate : Math.max(byRate, shared.bytes()),
             shared.batchMillis(),
             patienceMillis < NEGLIGIBLE_MILLIS ? 0 : patienceMillis,
             shared.saveMillis() + (busy ? excessMillis : 0));

@@ -2,105 +2,62 @@ package muster.protocol.unit;
 
 import static muster.protocol.unit.SendWindow.NEVER;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import muster.proof.roster.HubInfo;
 import muster.protocol.Moment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which hub a unit uses. It keeps sending to an overdue hub while it dials the next, and changes
- * over only when that one answers, so a false alarm costs a handshake and nothing else.
+ * Which hub a unit uses. It keeps sending to a late hub while it asks others, and changes over only
+ * when one has answered, so a false alarm costs a handshake and nothing else. It goes to a hub
+ *
+ * <ul>
+ *   <li>that offers a shorter wait than its own hub has cost it, by the {@link Deadlines};
+ *   <li>that has shown that it can save, if a stuck backlog would have to be sent again;
+ *   <li>that has more of a large record; or
+ *   <li>that {@link HubChoice} prefers to one that works.
+ * </ul>
+ *
+ * <p>journal/when-a-unit-leaves.md has the reasons.
  */
 final class Failover {
-  private static final long DIAL_NEXT_MILLIS = 1_000;
+  /** When so many hubs have said that they are no quicker, the unit believes them. */
+  private static final int ENOUGH_OFFERS = 2;
 
-  private static final long MAX_DIAL_NEXT_MILLIS = 5_000;
+  /** When so many have been tried in vain, the rest are taken to be no better. */
+  private static final int ENOUGH_TRIES = 5;
 
-  /** A dial that meets silence costs one packet, so after a few of them all hubs are tried soon. */
-  private static final int SILENT_DIALS = 3;
+  /** If the hub that was left brings receipts this soon, the move was needless. */
+  private static final long SOON_MILLIS = 8_000;
 
-  private static final long SILENT_ROUND_MILLIS = 5_000;
-  private static final long DIAL_TIMEOUT_MILLIS = 15_000;
-  private static final long MIN_PAUSE_MILLIS = 100;
-  private static final long MAX_PAUSE_MILLIS = 2_000;
+  private static final long MAX_RECALL_MILLIS = 2_000;
 
-  /** How long past due a link may stay mute before it is dialled afresh, with no other hub near. */
-  private static final long MUTE_MILLIS = 10_000;
+  /** A hub that has saved records on a spare link, or has the start of a large one. */
+  private record Recall(HubInfo hub, long atMillis) {}
 
-  /** A unit goes home again unless saves would take this much longer there. */
-  private static final long HOME_MARGIN_MILLIS = 20;
-
-  /** The longer it has been away, the less often it looks, since each look is a handshake. */
-  private static final long MAX_HOME_PAUSE_MILLIS = 300_000;
-
-  /**
-   * After a hub was slow to answer a dial, a unit makes none by choice for this many times as long.
-   */
-  private static final int REST_FOR_A_SLOW_DIAL = 30;
-
-  /** A save passes through a hub's queues about this often, and a dial once. */
-  private static final int WAITS_IN_A_SAVE = 10;
-
-  private static final long MAX_PATIENCE_TO_MOVE_MILLIS = 1_000;
-
-  /** Beside what a busy unit sends a move costs little, so a small gain is worth it. */
-  private static final long BUSY_MARGIN_MILLIS = 10;
-
-  private final Function<HubInfo, HubSession> dialler;
-  private final BiConsumer<HubSession, Moment> greeter;
-  private final Consumer<UnitEffect> effects;
-  private final SplittableRandom jitter;
-  private final QuoteRound quotes;
-  private final WriteRate writing;
-  private final List<HubSession> dialling = new ArrayList<>();
+  private final OtherLinks others;
+  private final HubChoice choice;
+  private final Deadlines deadlines = new Deadlines();
   private final HubBackoff backoff = new HubBackoff();
-  private final Standby standby = new Standby();
-  private final FailoverTimeouts patience = new FailoverTimeouts();
-
-  /** The hubs that were left for being overdue since anything was last saved. */
-  private final Set<HubInfo> fruitless = new HashSet<>();
-
-  private List<HubInfo> hubs = List.of();
-
-  /** The same hubs where they were before they moved, in turn. A move may be taken back. */
-  private Deque<HubInfo> former = new ArrayDeque<>();
-
-  private long formerAtMillis = -NEVER;
+  private final WriteRate writing;
   private @Nullable HubSession active;
-  private @Nullable Parting parting;
-
   private long activeSinceMillis;
-  private int cursor;
-  private int fruitlessDials;
-  private int failedLinks;
-  private long dialAtMillis = -NEVER;
-  private long homeAtMillis = NEVER;
-  private long restUntilMillis = -NEVER;
+  private long activeSavedAtMillis;
+  private @Nullable Recall recall;
+  private int offers;
+  private long leastOfferMillis = NEVER;
 
-  /** On a thin link, dials that followed each other faster than they finish would fill it. */
-  private long dialEveryMillis = DIAL_NEXT_MILLIS;
+  /** When the wait began for which a hub was last left, unless something has been saved since. */
+  private long leftWaitSinceMillis = NEVER;
 
-  Failover(
-      Function<HubInfo, HubSession> dialler,
-      BiConsumer<HubSession, Moment> greeter,
-      Consumer<UnitEffect> effects,
-      WriteRate writing,
-      long seed) {
+  Failover(OtherLinks.Dialler dialler, WriteRate writing, long seed) {
+    SplittableRandom jitter = new SplittableRandom(seed);
     this.writing = writing;
-    this.dialler = dialler;
-    this.greeter = greeter;
-    this.effects = effects;
-    this.jitter = new SplittableRandom(seed);
-    this.quotes = new QuoteRound(jitter);
+    this.others = new OtherLinks(dialler, jitter);
+    this.choice = new HubChoice(others, backoff, writing, jitter);
   }
 
   @Nullable HubSession active() {
@@ -111,154 +68,128 @@ final class Failover {
     if (active != null && active.link == link) {
       return active;
     }
-    return open().stream().filter(session -> session.link == link).findAny().orElse(null);
+    return others.all().stream().filter(session -> session.link == link).findAny().orElse(null);
   }
 
   /** Whether as many links have failed as there are hubs, with none working since. */
   boolean exhausted() {
-    return failedLinks >= hubs.size();
+    return others.exhausted();
   }
 
   boolean isGettingRoster(long nowMillis) {
-    return open().stream().anyMatch(session -> session.download.isUnderWay(nowMillis));
+    return open().anyMatch(session -> session.download.isUnderWay(nowMillis));
   }
 
-  boolean isStandby(HubSession session) {
-    return session == standby.session();
+  /** Whether a link's failure says anything of why records are not saved. */
+  boolean matters(HubSession session) {
+    return others.hubs().contains(session.hub)
+        && (session == active || (session.askedWhileLate && session.awaitsWelcome()));
   }
 
-  boolean isAtFormerAddress(HubSession session) {
-    return !hubs.contains(session.hub);
+  /** Whether there is a hub in use, and it is not silent. */
+  boolean isHeard(long nowMillis) {
+    return active != null && !deadlines.isLate(active, Awaited.DELIVERY, nowMillis);
   }
 
   /** Uses these hubs, home first, and their former addresses only while all of them fail. */
-  void use(List<HubInfo> chosen, List<HubInfo> beforeMoves, Moment now) {
-    former = new ArrayDeque<>(beforeMoves);
-    if (chosen.equals(hubs)) {
-      return;
+  void use(List<HubInfo> chosen, List<HubInfo> beforeMoves, long nowMillis) {
+    if (others.use(chosen, beforeMoves)) {
+      if (active != null && !chosen.contains(active.hub)) {
+        others.hangUp(active);
+        active = null;
+      }
+      recall = null;
+      choice.lookForHomeAt(nowMillis);
     }
-    hubs = chosen;
-    open().stream().filter(session -> !chosen.contains(session.hub)).forEach(this::hangUp);
-    cursor = 0;
-    fruitlessDials = 0;
-    failedLinks = 0;
-    dialAtMillis = now.millis();
-    homeAtMillis = active == null || isHome(active) ? NEVER : now.millis();
   }
 
-  /** Sends what is due on the links that take records, and returns when to call again. */
-  long pump(Moment now) {
-    if (parting != null
-        && parting.takesNewRecords()
-        && active != null
-        && parting.isRelievedBy(active, now.millis())) {
-      parting = Parting.forReceipts(parting.session, now.millis());
-    }
-    long nextMillis = NEVER;
-    boolean onTrial = false;
-    if (parting != null && parting.takesNewRecords()) {
-      nextMillis = parting.session.pumpNewRecords(now);
-      onTrial = now.millis() < parting.trialUntilMillis();
-      nextMillis = Math.min(nextMillis, onTrial ? parting.trialUntilMillis() : NEVER);
-    }
-    return active == null ? nextMillis : Math.min(nextMillis, active.pump(onTrial, now));
-  }
-
-  /** Dials and hangs up as needed, and returns when to call again. */
-  long advance(Moment now) {
-    long nextMillis = Math.min(expire(now.millis()), tendStandby(now));
-    long dueMillis = dueMillis();
-    if (hubs.isEmpty()) {
+  /** Asks hubs and hangs up as needed, and returns when to call again. */
+  long advance(long savedSize, Moment now) {
+    long nextMillis = others.expire(savedSize, now.millis());
+    if (others.hubs().isEmpty()) {
       return NEVER;
     }
-    if (now.millis() >= dueMillis) {
-      if (now.millis() >= dialAtMillis) {
-        dialNext(now);
-      }
-      return Math.min(nextMillis, dialAtMillis);
+    if (active == null) {
+      // A unit that starts or returns may be one of thousands.
+      boolean crowded = writing.isAllSaved() || writing.hasBacklog(now.millis());
+      return Math.min(nextMillis, others.search(null, true, crowded, now));
     }
-    if (!mayDialByChoice(now.millis())) {
-      return Math.min(
-          Math.min(nextMillis, dueMillis),
-          now.millis() < restUntilMillis ? restUntilMillis : NEVER);
+    if (recall != null && now.millis() < recall.atMillis) {
+      nextMillis = Math.min(nextMillis, recall.atMillis);
+    } else if (recall != null) {
+      others.ask(recall.hub, now);
     }
-    if (active != null
-        && quotes.isDue(
-            active.window.saveMillisInUse(now.millis()),
-            writing.isBusy(now.millis()),
-            now.millis())) {
-      askForQuotes(now);
+    return Math.min(nextMillis, askOthers(active, now));
+  }
+
+  private long askOthers(HubSession inUse, Moment now) {
+    long askAtMillis = deadlines.askAtMillis(inUse);
+    if (now.millis() < askAtMillis) {
+      boolean works = !deadlines.isLate(inUse, Awaited.SAVE, now.millis());
+      return Math.min(askAtMillis, works ? choice.look(inUse, now) : NEVER);
     }
-    // An idle unit gains nothing at home, and a whole crowd may have been turned away at once.
-    if (active != null && active.window.isUnused()) {
-      return Math.min(nextMillis, dueMillis);
-    }
-    if (now.millis() >= homeAtMillis) {
-      homeAtMillis = backoff.untilMillis(hubs.getFirst(), now.millis());
-      if (now.millis() >= homeAtMillis) {
-        dial(hubs.getFirst(), now);
-        long awayMillis = now.millis() - activeSinceMillis;
-        homeAtMillis =
-            now.millis() + Math.clamp(awayMillis / 8, HubBackoff.MIN_MILLIS, MAX_HOME_PAUSE_MILLIS);
-      }
-    }
-    return Math.min(nextMillis, Math.min(dueMillis, homeAtMillis));
+    // The hub may have been restarted, or a router may have forgotten the link.
+    HubInfo skipped = now.millis() < Deadlines.deadAtMillis(inUse) ? inUse.hub : null;
+    boolean heard = isHeard(now.millis());
+    return others.search(skipped, !heard, heard && deadlines.areAllSlow(now.millis()), now);
+  }
+
+  void reached(HubSession session) {
+    others.reached(session);
   }
 
   /**
-   * A dialled hub has answered. Returns whether it is now the active one.
+   * A hub has answered. Returns whether it is now the active one.
    *
-   * @param behind whether it lacks records that were already saved when it was dialled
+   * @param behind whether it lacks records that were already saved when it was asked
+   * @param trial asks it to save the oldest records, and says whether it could be asked
    */
-  boolean welcomed(HubSession session, boolean behind, Moment now) {
-    if (!session.welcomed(now.millis()) || !dialling.contains(session)) {
+  boolean welcomed(HubSession other, boolean behind, BooleanSupplier trial, long nowMillis) {
+    if (!other.welcomed(nowMillis)) {
       return false;
     }
-    dialEveryMillis =
-        Math.clamp(now.millis() - session.greetedAtMillis, DIAL_NEXT_MILLIS, MAX_DIAL_NEXT_MILLIS);
-    restIfSlow(session, now.millis());
-    weighOffer(session, behind, now.millis());
-    boolean overdue = now.millis() >= dueMillis(session.hub);
-    if (!overdue && (behind || !isBetter(session, now.millis()))) {
-      if (behind) {
-        quotes.askAgainBy(now.millis() + HubBackoff.MIN_MILLIS);
-      }
-      if (!behind && standby.isVacant(now.millis()) && !isAtFormerAddress(session)) {
-        dialling.remove(session);
-        standby.keep(session);
-      } else {
-        hangUp(session);
-      }
-      return false;
+    others.welcomed(other, nowMillis);
+    choice.welcomed(other, nowMillis);
+    boolean recalled =
+        recall != null && recall.hub.equals(other.hub) && nowMillis >= recall.atMillis;
+    recall = recalled ? null : recall;
+    HubSession inUse = active;
+    Awaited late = inUse == null ? null : lateBeside(other, inUse, behind, nowMillis);
+    boolean moves;
+    if (inUse == null || (recalled && hasShownMore(other, inUse))) {
+      moves = true;
+    } else if (late == null) {
+      moves = choice.prefers(inUse, other, behind, nowMillis);
+    } else {
+      moves = !(late == Awaited.SAVE && isStuck(inUse, nowMillis) && trial.getAsBoolean());
     }
-    if (active != null) {
-      leave(active, overdue, now.millis());
+    if (moves) {
+      moveTo(other, late, nowMillis);
+    } else if (inUse != null) {
+      decline(other, inUse, nowMillis);
     }
-    dialling.remove(session);
-    active = session;
-    patience.using(session.hub);
-    if (!fruitless.contains(session.hub)) {
-      // These were dialled only because this hub was slow to answer.
-      List.copyOf(dialling).stream()
-          .filter(later -> later.greetedAtMillis > session.greetedAtMillis)
-          .forEach(this::hangUp);
-    }
-    quotes.moved(overdue ? 0 : session.window.saveMillis(), now.millis());
-    activeSinceMillis = now.millis();
-    failedLinks = 0;
-    cursor = hubs.indexOf(session.hub) + 1;
-    dialAtMillis = now.millis();
-    homeAtMillis = isHome(session) ? NEVER : now.millis() + spread(HubBackoff.MIN_MILLIS);
+    return moves;
+  }
 
-    return true;
+  /** A hub has given a new credit. */
+  void credited(HubSession session, long nowMillis) {
+    if (session == active) {
+      deadlines.credited(session, nowMillis);
+    }
+  }
+
+  /** A wait has ended on that link. */
+  void waited(long link, Awaited awaited, long tookMillis, long nowMillis) {
+    if (active != null && active.link == link) {
+      deadlines.waited(active, awaited, tookMillis, nowMillis);
+    }
   }
 
   /** A hub is about to send the roster up to that size. One copy at a time is all that helps. */
   void bringsRoster(HubSession session, long size, long nowMillis) {
-    if ((dialling.contains(session) || isStandby(session))
-        && open().stream()
-            .anyMatch(other -> other != session && other.download.isUnderWay(nowMillis))) {
-      hangUp(session);
+    if (session != active
+        && open().anyMatch(other -> other != session && other.download.isUnderWay(nowMillis))) {
+      others.hangUp(session);
     } else {
       session.download.announced(size, nowMillis);
     }
@@ -266,380 +197,138 @@ final class Failover {
 
   /** A link has closed, or its hub has refused or misbehaved. */
   void failed(HubSession session, long nowMillis) {
-    if (isStandby(session)) {
-      standby.failed(nowMillis);
-      hangUp(session);
-      return;
-    }
     if (session == active) {
-      noteFailure(session, nowMillis);
-    } else if (isKeptWaiting(nowMillis) && !isParting(session)) {
-      patience.cannotUse(session.hub, waitingSinceMillis(), nowMillis);
-    }
-    quotes.askAgainBy(nowMillis + HubBackoff.MIN_MILLIS);
-    if (!isParting(session) && !isAtFormerAddress(session)) {
-      failedLinks++;
-      dialAtMillis = nowMillis + pauseMillis();
-    }
-    hangUp(session);
-  }
-
-  /** Something was saved, so the hubs are worth dialling without a pause. */
-  void progressed(long nowMillis) {
-    fruitlessDials = 0;
-    if (active != null && fruitless.contains(active.hub)) {
-      backoff.excuseAll();
-    } else if (active != null && parting == null) {
-      // Until now either hub may have spread the records, whichever brought the receipts.
-      backoff.savedAt(active.hub, nowMillis);
-      if (!isKeptWaiting(nowMillis)) {
-        patience.savedAt(active.hub);
+      blame(session, nowMillis);
+      active = null;
+      if (session.isInMidRecord() && session.window.deliveredBytes() > 0) {
+        recall = new Recall(session.hub, nowMillis);
+        others.askFirst(session.hub);
       }
+    } else if (active != null && recall != null && recall.hub.equals(session.hub)) {
+      recall = null;
     }
-    fruitless.clear();
-    if (parting != null) {
-      parting.saved(nowMillis);
+    choice.askAgainSoon(nowMillis);
+    others.failed(session);
+  }
+
+  /** Something has been saved, by receipts from that link if it is known. */
+  void saved(@Nullable HubSession through, long nowMillis) {
+    others.forgetSearch();
+    HubSession inUse = active;
+    if (inUse != null && through != null && through != inUse) {
+      savedElsewhere(through.hub, inUse, nowMillis);
+    } else if (inUse != null) {
+      activeSavedAtMillis = nowMillis;
+      recall = inUse.isInMidRecord() ? recall : null;
+      backoff.savedAt(inUse.hub, nowMillis);
+    }
+    leftWaitSinceMillis = NEVER;
+  }
+
+  private void savedElsewhere(HubInfo hub, HubSession inUse, long nowMillis) {
+    if (leftWaitSinceMillis != NEVER && nowMillis - activeSinceMillis < SOON_MILLIS) {
+      deadlines.wasTooShort(Awaited.SAVE, nowMillis - leftWaitSinceMillis, nowMillis);
+    }
+    if (recall == null
+        && !hub.equals(inUse.hub)
+        && hasSavedNothing(inUse)
+        && deadlines.isLate(inUse, Awaited.SAVE, nowMillis)) {
+      // The hub in use may have come back too, and the longer it waited the more it holds.
+      long borneMillis = nowMillis - Deadlines.sinceMillis(inUse, Awaited.SAVE);
+      recall = new Recall(hub, nowMillis + Math.min(borneMillis / 4, MAX_RECALL_MILLIS));
     }
   }
 
-  /** How long a hub has taken over a dial, if that shows it to be behind, or else 0. */
-  private long lateMillis(HubSession dialled, long nowMillis) {
-    long millis = nowMillis - dialled.greetedAtMillis - wayMillis(dialled);
-    boolean ownLinkBusy =
-        dialled.download.wasAnnounced()
-            || writing.isBusy(nowMillis)
-            || (active != null && !active.window.hasRoomToDial(nowMillis));
-    return millis > DIAL_NEXT_MILLIS && !ownLinkBusy ? millis : 0;
+  /** What the hub in use is late with, if the other could do better. */
+  private @Nullable Awaited lateBeside(
+      HubSession other, HubSession inUse, boolean behind, long nowMillis) {
+    Awaited late = deadlines.outdoneBy(other, inUse, nowMillis);
+    boolean needsSameFill = behind && inUse.window.hasFilledSince(other.greetedAtMillis);
+    return late == Awaited.DELIVERY || !(needsSameFill || other.hub.equals(inUse.hub))
+        ? late
+        : null;
   }
 
-  private void restIfSlow(HubSession dialled, long nowMillis) {
-    long lateMillis = lateMillis(dialled, nowMillis);
-    if (lateMillis > 0) {
-      long restMillis = Math.min(REST_FOR_A_SLOW_DIAL * lateMillis, MAX_HOME_PAUSE_MILLIS);
-      restUntilMillis = Math.max(restUntilMillis, nowMillis + spread(restMillis));
+  /** Whether a move would send a backlog again, on no more than the other hub's word. */
+  private boolean isStuck(HubSession inUse, long nowMillis) {
+    return hasSavedNothing(inUse) && writing.hasBacklog(nowMillis);
+  }
+
+  private boolean hasSavedNothing(HubSession inUse) {
+    return activeSavedAtMillis <= Deadlines.sinceMillis(inUse, Awaited.SAVE);
+  }
+
+  private static boolean hasShownMore(HubSession other, HubSession inUse) {
+    return inUse.isInMidRecord()
+        ? other.partsHeld.bytes() > inUse.resumedBytes + inUse.window.deliveredBytes()
+        : other.leftSize > 0;
+  }
+
+  private void decline(HubSession other, HubSession inUse, long nowMillis) {
+    if (other.hub.equals(inUse.hub)) {
+      others.hangUp(other);
+      return;
+    }
+    others.spare(other, other.askedWhileLate || writing.isBusy(nowMillis));
+    leastOfferMillis = Math.min(leastOfferMillis, other.window.offerMillis());
+    if (++offers >= Math.min(ENOUGH_OFFERS, others.hubs().size() - 1) && others.handshakes() == 0) {
+      deadlines.offered(leastOfferMillis, inUse, nowMillis);
+      if (leastOfferMillis > Deadlines.SLOW_MILLIS) {
+        choice.restFor(2 * leastOfferMillis, nowMillis);
+      }
+      others.forgetSearch();
+      forgetOffers();
     }
   }
 
-  /**
-   * On a thin link, or at hubs that are behind, handshakes crowd out the records and each other.
-   */
-  private boolean mayDialByChoice(long nowMillis) {
-    return active != null
-        && nowMillis >= restUntilMillis
-        && active.window.hasRoomToDial(nowMillis)
-        && dialling.stream().filter(HubSession::isReached).count() < QuoteRound.HUBS;
+  private void forgetOffers() {
+    offers = 0;
+    leastOfferMillis = NEVER;
   }
 
-  /** Whether a hub is worth leaving a working one for. */
-  private boolean isBetter(HubSession other, long nowMillis) {
-    if (active == null) {
-      return true;
-    }
-    if (active.window.isWorthStaying()
-        || active.download.isUnderWay(nowMillis)
-        || fruitless.contains(other.hub)) {
-      return false;
-    }
+  private void moveTo(HubSession next, @Nullable Awaited late, long nowMillis) {
     // A near hub answers first, and would otherwise hide for ever a far one that can save.
-    if (fruitless.contains(active.hub)) {
-      return true;
-    }
-    if (active.window.isCrowded() || nowMillis < backoff.untilMillis(other.hub, nowMillis)) {
-      return false;
-    }
-    // In an overload quotes swing, and a hub that would hold the unit's records is no gain.
-    if (other.window.patienceMillis()
-        > Math.max(MAX_PATIENCE_TO_MOVE_MILLIS, active.window.saveMillis())) {
-      return false;
-    }
-    long saveMillis = active.window.saveMillis();
-    if (writing.isBusy(nowMillis)) {
-      return other.window.saveMillis() + (isHome(other) ? 0 : BUSY_MARGIN_MILLIS + saveMillis / 20)
-          <= saveMillis;
-    }
-    return QuoteRound.isWorthMoving(saveMillis, other.window.saveMillis())
-        || (isHome(other) && other.window.saveMillis() <= saveMillis + HOME_MARGIN_MILLIS);
-  }
-
-  /** A hub that would be no quicker is not gone to, and the next is asked at once. */
-  private void weighOffer(HubSession other, boolean behind, long nowMillis) {
-    if (active == null || !isKeptWaiting(nowMillis)) {
-      return;
-    }
-    long sinceMillis = waitingSinceMillis();
-    long offerMillis =
-        Math.max(other.window.offerMillis(), WAITS_IN_A_SAVE * lateMillis(other, nowMillis));
-    if (behind && active.window.hasFilledSince(other.greetedAtMillis)) {
-      patience.cannotUse(other.hub, sinceMillis, nowMillis);
-    } else if (sinceMillis + offerMillis > nowMillis) {
-      patience.offered(other.hub, offerMillis, sinceMillis, nowMillis);
-    }
-    dialAtMillis = nowMillis;
-  }
-
-  private boolean isKeptWaiting(long nowMillis) {
-    return active != null && nowMillis >= waitingSinceMillis() + active.window.leastWaitMillis();
-  }
-
-  private long waitingSinceMillis() {
-    return active == null ? NEVER : active.window.waitingSinceMillis();
-  }
-
-  /** When to dial some other hub. */
-  private long dueMillis() {
-    if (active == null) {
-      return -NEVER;
-    }
-    long dueMillis = active.window.answerDueMillis();
-    long sinceMillis = waitingSinceMillis();
-    long leastMillis = active.window.leastWaitMillis();
-    for (int i = 0; i < hubs.size() && dueMillis > sinceMillis + leastMillis; i++) {
-      if (hubs.get(i).id() != active.hub.id()) {
-        dueMillis = Math.min(dueMillis, patience.dueMillis(hubs.get(i), sinceMillis, leastMillis));
-      }
-    }
-    return excused(active, dueMillis);
-  }
-
-  /** When to give up the hub in use for that one. */
-  private long dueMillis(HubInfo other) {
-    if (active == null) {
-      return -NEVER;
-    }
-    long borneMillis =
-        patience.dueMillis(other, waitingSinceMillis(), active.window.leastWaitMillis());
-    return excused(active, Math.min(active.window.answerDueMillis(), borneMillis));
-  }
-
-  private static long excused(HubSession session, long dueMillis) {
-    return Math.max(dueMillis, session.download.excusedUntilMillis());
-  }
-
-  private long expire(long nowMillis) {
-    if (parting != null && nowMillis >= endMillis(parting)) {
-      hangUp(parting.session);
-    }
-    long nextMillis = parting == null ? NEVER : endMillis(parting);
-    for (HubSession session : List.copyOf(dialling)) {
-      long timeoutMillis = excused(session, dialTimeoutMillis(session));
-      if (nowMillis >= timeoutMillis) {
-        failed(session, nowMillis);
-      } else {
-        nextMillis = Math.min(nextMillis, timeoutMillis);
-      }
-    }
-    if (active != null
-        && nowMillis >= excused(active, active.window.answerDueMillis() + MUTE_MILLIS)) {
-      active.window.abandon(nowMillis);
-      failed(active, nowMillis);
-    }
-    if (active != null && nowMillis >= muteAtMillis(active)) {
-      failed(active, nowMillis);
-    }
-    return active == null ? nextMillis : Math.min(nextMillis, muteAtMillis(active));
-  }
-
-  private static long endMillis(Parting left) {
-    long unansweredMillis = left.session.window.answerDueMillis() + MUTE_MILLIS;
-    return Math.min(left.untilMillis(), Math.min(unansweredMillis, muteAtMillis(left.session)));
-  }
-
-  /** Once the hub's machine has answered, the rest may take as many round trips as it needs. */
-  static long dialTimeoutMillis(HubSession session) {
-    return session.greetedAtMillis + DIAL_TIMEOUT_MILLIS + wayMillis(session);
-  }
-
-  /** The most of a dial's time that the distance explains. */
-  private static long wayMillis(HubSession session) {
-    long firstTripMillis =
-        session.isReached() ? Math.max(0, session.reachedAtMillis - session.greetedAtMillis) : 0;
-    return 2 * HubSession.ROUND_TRIPS_TO_DIAL * firstTripMillis;
-  }
-
-  private static long muteAtMillis(HubSession session) {
-    return excused(session, session.unheardSinceMillis() + MUTE_MILLIS);
-  }
-
-  private void dialNext(Moment now) {
-    boolean silence =
-        dialling.size() >= SILENT_DIALS && dialling.stream().noneMatch(HubSession::isReached);
-    dialAtMillis =
-        now.millis()
-            + (silence
-                ? Math.min(DIAL_NEXT_MILLIS, SILENT_ROUND_MILLIS / hubs.size())
-                : dialEveryMillis);
-    if (dialling.stream().anyMatch(session -> session.download.isUnderWay(now.millis()))) {
-      return;
-    }
-    if (exhausted() && !former.isEmpty() && now.millis() >= formerAtMillis) {
-      formerAtMillis = now.millis() + dialEveryMillis;
-      former.addLast(former.removeFirst());
-      dial(former.getLast(), now);
-    }
-    HubSession ready = standby.session();
-    if (ready != null && now.millis() >= dueMillis(ready.hub)) {
-      cursor = hubs.indexOf(ready.hub);
-    }
-    for (int tried = 0; tried < hubs.size(); tried++) {
-      HubInfo hub = nextHub();
-      if (now.millis() >= dueMillis(hub) && dial(hub, now)) {
-        fruitlessDials++;
-        return;
-      }
-    }
-  }
-
-  private void askForQuotes(Moment now) {
-    int asked = 0;
-    for (int tried = 0; tried < hubs.size() && asked < QuoteRound.HUBS; tried++) {
-      HubInfo hub = nextHub();
-      long untilMillis = backoff.untilMillis(hub, now.millis());
-      if (now.millis() < untilMillis) {
-        quotes.askAgainBy(untilMillis);
-      } else if (dial(hub, now)) {
-        asked++;
-      }
-    }
-  }
-
-  private HubInfo nextHub() {
-    cursor = cursor % hubs.size() + 1;
-    return hubs.get(cursor - 1);
-  }
-
-  private boolean dial(HubInfo hub, Moment now) {
-    // The unit may go back to a hub that still takes its new records.
-    HubSession accepting = parting != null && parting.takesNewRecords() ? parting.session : null;
-    HubSession session =
-        open().stream()
-            .filter(each -> each != accepting && each.hub.equals(hub))
-            .findAny()
-            .orElse(null);
-    if (session != null && !isStandby(session)) {
-      return false;
-    }
-    session = session == null ? dialler.apply(hub) : session;
-    standby.release(session);
-    dialling.add(session);
-    greeter.accept(session, now);
-    return true;
-  }
-
-  /** Opens, keeps up or ends the standby link, and returns when to call again. */
-  private long tendStandby(Moment now) {
-    boolean calm =
-        mayDialByChoice(now.millis())
-            && dialling.isEmpty()
-            && now.millis() - activeSinceMillis > Parting.RECEIPTS_MILLIS
-            && !isKeptWaiting(now.millis());
-    standby.follow(writing.isBusy(now.millis()), now.millis());
-    HubSession idle = standby.session();
-    if (idle == null && calm && standby.isVacant(now.millis())) {
-      openStandby(now);
-    } else if (idle != null && now.millis() >= standby.helloAtMillis()) {
-      if (idle.awaitsWelcome()) {
-        failed(idle, now.millis());
-      } else if (standby.isWanted(now.millis())) {
-        greeter.accept(idle, now);
-      } else {
-        hangUp(idle);
-      }
-    }
-    return standby.helloAtMillis();
-  }
-
-  private void openStandby(Moment now) {
-    List<HubInfo> others = new ArrayList<>(hubs);
-    open().forEach(session -> others.remove(session.hub));
-    others.removeIf(hub -> now.millis() < backoff.untilMillis(hub, now.millis()));
-    if (others.isEmpty()) {
-      standby.failed(now.millis());
-    } else {
-      HubSession idle = dialler.apply(others.get(standby.failures() % others.size()));
-      standby.keep(idle);
-      greeter.accept(idle, now);
-    }
-  }
-
-  /** Nothing within a round of the hubs, and then a pause that doubles with each round. */
-  private long pauseMillis() {
-    int round = Math.max(1, hubs.size());
-    if (fruitlessDials == 0 || fruitlessDials % round != 0) {
-      return 0;
-    }
-    int doublings = Math.min(fruitlessDials / round - 1, 10);
-    return spread(Math.min(MIN_PAUSE_MILLIS << doublings, MAX_PAUSE_MILLIS));
-  }
-
-  private void leave(HubSession left, boolean overdue, long nowMillis) {
-    boolean mute = nowMillis >= left.window.answerDueMillis();
-    if (overdue) {
-      left.window.abandon(nowMillis);
-      patience.gaveUp(left.hub, Math.min(waitingSinceMillis(), nowMillis), nowMillis);
-      fruitless.add(left.hub);
-      noteFailure(left, nowMillis);
-    }
-    if (parting != null
-        && parting.takesNewRecords()
-        && parting.session.accepted() >= left.accepted()) {
-      parting.movedOn();
-      hangUp(left);
-      return;
-    }
-    if (parting != null) {
-      hangUp(parting.session);
-    }
-    if (left.holdsUnsaved() && writing.hasBacklog(nowMillis)) {
-      parting = Parting.forNewRecords(left);
-    } else if (mute) {
-      hangUp(left);
-    } else {
-      parting = Parting.forReceipts(left, nowMillis);
-    }
-  }
-
-  private boolean isParting(HubSession session) {
-    return parting != null && session == parting.session;
-  }
-
-  private void noteFailure(HubSession left, long nowMillis) {
-    long stayedMillis = nowMillis - activeSinceMillis;
-    if (stayedMillis >= HubBackoff.MIN_MILLIS) {
-      fruitlessDials = 0;
-    }
-    backoff.failed(
-        left.hub, stayedMillis, left.window.isBarren(stayedMillis < HubBackoff.MIN_MILLIS));
-  }
-
-  /** Keeps the units of a failed hub from all dialling in the same instant. */
-  private long spread(long millis) {
-    return millis + jitter.nextLong(millis / 2);
-  }
-
-  private boolean isHome(HubSession session) {
-    return !hubs.isEmpty() && session.hub.equals(hubs.getFirst());
-  }
-
-  private List<HubSession> open() {
-    List<HubSession> open = new ArrayList<>(dialling);
+    others.take(next, !backoff.isSuspect(next.hub));
+    choice.moved(next, active != null && late == null, nowMillis);
     if (active != null) {
-      open.add(active);
+      leave(active, late, next.hub, nowMillis);
     }
-    if (parting != null) {
-      open.add(parting.session);
-    }
-    HubSession idle = standby.session();
-    if (idle != null) {
-      open.add(idle);
-    }
-    return open;
+    active = next;
+    activeSinceMillis = nowMillis;
+    activeSavedAtMillis = -NEVER;
+    recall = recall != null && recall.hub.equals(next.hub) ? null : recall;
+    forgetOffers();
+    deadlines.credited(next, nowMillis);
   }
 
-  private void hangUp(HubSession session) {
-    dialling.remove(session);
-    standby.release(session);
-    active = session == active ? null : active;
-    parting = isParting(session) ? null : parting;
-    effects.accept(new UnitEffect.HangUp(session.link));
+  private void leave(HubSession left, @Nullable Awaited late, HubInfo next, long nowMillis) {
+    if (late != null) {
+      leftWaitSinceMillis = Deadlines.sinceMillis(left, late);
+      blame(left, nowMillis);
+      if (backoff.isSuspect(next) || backoff.suspects() >= ENOUGH_TRIES) {
+        deadlines.wasTooShort(late, nowMillis - leftWaitSinceMillis, nowMillis);
+      }
+    }
+    if (late == Awaited.DELIVERY || left.isInMidRecord()) {
+      others.hangUp(left);
+    } else {
+      left.leave(nowMillis);
+      others.spare(left, false);
+    }
+  }
+
+  private void blame(HubSession left, long nowMillis) {
+    long stayedMillis = nowMillis - activeSinceMillis;
+    boolean newlyUsed = stayedMillis < HubBackoff.MIN_MILLIS;
+    if (!newlyUsed) {
+      others.forgetSearch();
+    }
+    boolean barren =
+        isHeard(nowMillis) && left.window.holdsUnsaved() && (newlyUsed || !left.window.hasSaved());
+    backoff.failed(left.hub, stayedMillis, barren);
+  }
+
+  private Stream<HubSession> open() {
+    return Stream.concat(Stream.ofNullable(active), others.all().stream());
   }
 }

@@ -31,13 +31,20 @@ final class HubBackoff {
     }
   }
 
-  /** A hub that had failed like the others has saved, so the fault was none of theirs. */
-  void excuseAll() {
-    suspects.clear();
+  /** Whether it has failed since the last save. */
+  boolean isSuspect(HubInfo hub) {
+    return suspects.containsKey(hub);
   }
 
+  int suspects() {
+    return suspects.size();
+  }
+
+  /** If a hub that had failed like the others has saved, the fault was none of theirs. */
   void savedAt(HubInfo hub, long nowMillis) {
-    suspects.remove(hub);
+    if (isSuspect(hub)) {
+      suspects.clear();
+    }
     suspects.forEach((suspect, leastMillis) -> {
       Backoff last = byHub.get(suspect);
       long millis = Math.clamp(last == null ? 0 : GROWTH * last.millis, leastMillis, MAX_MILLIS);

@@ -16,15 +16,20 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
+import muster.protocol.unit.SendWindow.Kind;
 import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.HubMessage.Fill;
+import muster.protocol.wire.HubMessage.PartsHeld;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Doubt;
 import muster.protocol.wire.UnitMessage.Hello;
 import muster.protocol.wire.UnitMessage.Reserve;
+import muster.protocol.wire.Wire;
 import muster.transport.flow.Batching;
 import org.jspecify.annotations.Nullable;
 
@@ -42,21 +47,22 @@ final class HubSession {
 
   private static final long EARLY_MILLIS = 7;
 
-  private static final int TRIAL_BYTES = 4 << 10;
+  private static final int TRIAL_BYTES = 2 << 10;
+  private static final int MAX_TRIAL_RECORD_BYTES = 24 << 10;
 
   /** One each for TCP, TLS and the hello. */
-  static final int ROUND_TRIPS_TO_DIAL = 3;
+  private static final int ROUND_TRIPS_TO_DIAL = 3;
 
   private static final int MAX_STANDINGS = 1024;
 
   /** Loss notices and damaged logs in all of those together: at most about 25 MB. */
   private static final int MAX_LISTED = 1 << 17;
 
-  private record Batch(Stretch stretch, boolean isFill) {}
+  private record Batch(Stretch stretch, Kind kind, boolean inParts) {}
 
   final long link;
   final HubInfo hub;
-  final SendWindow window;
+  SendWindow window;
   final RosterDownload download = new RosterDownload();
 
   /** How many records of the unit's roster the hub is known to have. */
@@ -68,18 +74,40 @@ final class HubSession {
   long savedWhenGreeted;
 
   /** When the hub's machine took the connection. */
-  long reachedAtMillis = NEVER;
+  private long reachedAtMillis = NEVER;
 
+  /** Whether the last hello was sent for want of a hub that works. */
+  boolean askedWhileLate;
+
+  /** Until when the link is kept while it is not in use, whatever its hub holds. */
+  long spareUntilMillis;
+
+  /**
+   * How much its hub was asked to save before it was left, or on trial. Its receipts may yet come.
+   */
+  long leftSize;
+
+  /** What the hub has of a large record from an earlier link. */
+  PartsHeld partsHeld = PartsHeld.NONE;
+
+  /** How much of that it had at its welcome. */
+  long resumedBytes;
+
+  private boolean takesParts;
+
+  /** Where the last record that went in parts ends. */
+  private long partsEnd;
+
+  private SendOrder order = new SendOrder();
+  private final WriteRate writing;
   private final UnitLog log;
   private final Signer signer;
   private final Consumer<UnitEffect> effects;
   private final SequencedMap<Hash, Standing> standings = new LinkedHashMap<>();
   private final Set<Integer> doubted = new HashSet<>();
 
-  /** The hub holds, or has been sent, the log up to here. */
-  private long sent;
-
-  private long accepted;
+  /** The hub has no unsaved record from here on, unless it has been sent that on this link. */
+  private long begunAt;
 
   /** Where the link's last run ended, or -1 if the next must say what comes before it. */
   private long runEnd = -1;
@@ -110,13 +138,14 @@ final class HubSession {
       long link,
       HubInfo hub,
       SendWindow window,
+      WriteRate writing,
       UnitLog log,
       Signer signer,
       Consumer<UnitEffect> effects) {
     this.link = link;
     this.hub = hub;
     this.window = window;
-
+    this.writing = writing;
     this.log = log;
     this.signer = signer;
     this.effects = effects;
@@ -127,6 +156,7 @@ final class HubSession {
     savedWhenGreeted = log.saved();
     roundTripsToGreet = welcomed ? 1 : ROUND_TRIPS_TO_DIAL;
     unansweredHellos++;
+    takesParts = hello.level().includes(ReleaseLevel.V0_5);
     send(hello);
   }
 
@@ -137,8 +167,9 @@ final class HubSession {
       return false;
     }
     // A welcome that came behind a roster tells nothing of the distance.
-    boolean delayed = download.wasAnnounced() && isReached() && reachedAtMillis >= greetedAtMillis;
-    window.roundTrip(
+    boolean delayed =
+        download.wasAnnounced() && reachedAtMillis >= greetedAtMillis && reachedAtMillis != NEVER;
+    window.answeredIn(
         delayed
             ? reachedAtMillis - greetedAtMillis
             : (nowMillis - greetedAtMillis) / roundTripsToGreet,
@@ -150,26 +181,38 @@ final class HubSession {
     return unansweredHellos > 0;
   }
 
+  /** The unit goes to another hub. If it comes back, it starts from a new welcome. */
+  void leave(long nowMillis) {
+    leftSize = Math.max(leftSize, sent());
+    greetedAtMillis = nowMillis;
+    spareUntilMillis = nowMillis;
+    window = window.afresh();
+    order = new SendOrder();
+    runEnd = -1;
+    fillTo = fillFrom;
+    unreserved = null;
+    unheardSinceMillis = NEVER;
+  }
+
+  void reached(long nowMillis) {
+    reachedAtMillis = nowMillis;
+    window.distanceMillis = nowMillis - greetedAtMillis;
+  }
+
   boolean isReached() {
-    return reachedAtMillis != NEVER;
+    return reachedAtMillis != NEVER || welcomed;
   }
 
+  /** How much of a dial's time the distance explains. */
+  long wayMillis() {
+    return reachedAtMillis == NEVER
+        ? 0
+        : ROUND_TRIPS_TO_DIAL * Math.max(0, reachedAtMillis - greetedAtMillis);
+  }
+
+  /** The end of the newest records that the hub holds or has been sent. */
   long sent() {
-    return sent;
-  }
-
-  /** How much of the log this hub has accepted, or is saved. */
-  long accepted() {
-    return Math.max(accepted, log.saved());
-  }
-
-  boolean holdsUnsaved() {
-    return accepted > log.saved();
-  }
-
-  void answered(long size, long nowMillis) {
-    window.answered(size, nowMillis);
-    accepted = Math.max(accepted, size);
+    return order.newest();
   }
 
   /** When a heartbeat left that nothing has followed. An idle unit has no other sign of a cut. */
@@ -182,7 +225,7 @@ final class HubSession {
   }
 
   void moved(UnitEvent.Moved totals, long nowMillis) {
-    window.moved(totals.sentBytes() - movedOutBytes, nowMillis);
+    window.moved(totals.sentBytes() - movedOutBytes, totals.roundTripMillis(), nowMillis);
     download.moved(totals.receivedBytes() - movedInBytes, nowMillis);
     movedOutBytes = totals.sentBytes();
     movedInBytes = totals.receivedBytes();
@@ -226,13 +269,55 @@ final class HubSession {
     return standing.notices().size() + standing.damaged().size();
   }
 
-  /** Starts sending after {@code held}, which the hub says that it has. */
-  void begin(Peaks held, Moment now) {
-    sent = held.size();
+  /**
+   * Starts sending what the hub lacks.
+   *
+   * @param held how much of the log it says that it has
+   * @param kept the same for stretches beyond a gap: the end of each, by its start
+   * @param accepted how much of the log any hub has accepted
+   */
+  void begin(long held, Map<Long, Long> kept, long accepted, Moment now) {
+    order.begin(held, kept, accepted, now.millis());
+    order.skip(log.saved());
+    begunAt = order.next();
+    resumedBytes = partsHeld.bytes();
+    askToSave(now);
+  }
+
+  /**
+   * Asks a hub that is not in use to save the oldest unsaved records, which shows whether it can.
+   * It keeps trying while the link lasts. Says no if that would cost about as much as a move.
+   *
+   * @param held how much of the log the hub says that it has
+   * @param accepted how much of the log any hub has accepted
+   */
+  boolean beginTrial(long held, long accepted, Moment now) {
+    long saved = log.saved();
+    if (leftSize > saved) {
+      return true;
+    }
+    Peaks had = Math.min(held, accepted) > saved ? log.peaksAt(Math.min(held, accepted)) : null;
+    if (had != null) {
+      sendHead(had, true, now);
+      leftSize = had.size();
+      return true;
+    }
+    Stretch oldest = accepted > saved ? log.read(saved, accepted, TRIAL_BYTES) : null;
+    if (oldest == null || oldest.records().getLast().encodedSize() > MAX_TRIAL_RECORD_BYTES) {
+      return false;
+    }
+    send(new Append(signer.run(oldest, false, now), true));
+    leftSize = oldest.after().size();
+    return true;
+  }
+
+  /** Asks for receipts for records that the hub has, and that were not sent in their turn. */
+  private void askToSave(Moment now) {
     askedSinceMillis = now.millis();
-    if (sent > log.saved()) {
-      window.sent(sent, 0, now.millis());
-      sendHead(held, true, now);
+    Peaks held = order.next() > log.saved() ? log.peaksAt(order.next()) : null;
+    if (held != null) {
+      int bytes = frameBytes(sendHead(held, true, now));
+      window.sent(Kind.NEXT, log.saved(), held.size(), bytes, now.millis());
     }
   }
 
@@ -250,65 +335,87 @@ final class HubSession {
   /** A hub asks again while a fill is under way, which must not send it back to its start. */
   void fill(Fill fill, long nowMillis) {
     boolean underWay =
-        fillFrom < fillTo || window.isFilling() || (unreserved != null && unreserved.isFill);
+        fillFrom < fillTo
+            || window.isFilling()
+            || (unreserved != null && unreserved.kind == Kind.FILL);
     if (!underWay) {
       fillAtMillis = nowMillis + fillWaitMillis;
     }
     fillFrom = log.keptFrom(Math.max(fill.from(), underWay ? fillFrom : 0));
-    fillTo = Math.min(fill.to(), log.queued().size());
+    fillTo = Math.min(fill.to(), order.closes(fill.to()) ? begunAt : log.queued().size());
   }
 
   /** Records behind others that wait to be sent are in no hurry at all. */
   long syncSlackMillis(long nowMillis) {
-    return sent < log.queued().size()
+    return order.next() < log.queued().size()
         ? window.batchMillis() - Batching.UNIT_MILLIS
         : Math.max(0, gatherSinceMillis + window.batchMillis() - Batching.UNIT_MILLIS - nowMillis);
   }
 
-  /**
-   * Sends whatever is due, and returns when to call again.
-   *
-   * @param onTrial whether the hub is to get one small batch, and no more
-   */
-  long pump(boolean onTrial, Moment now) {
-    long nextMillis = Math.min(sendBatches(onTrial, now), sendFill(now));
+  /** Sends whatever is due, and returns when to call again. */
+  long pump(Moment now) {
+    long nextMillis = Math.min(sendBatches(now), sendFill(now));
     return Math.min(nextMillis, sendHeartbeat(now));
   }
 
-  /** The same with no fills, for a hub that the unit has left. */
-  long pumpNewRecords(Moment now) {
-    return Math.min(sendBatches(false, now), sendHeartbeat(now));
-  }
-
-  void sendHead(Peaks at, boolean wantsReceipts, Moment now) {
-    send(new Append(signer.head(at, now), wantsReceipts));
+  Append sendHead(Peaks at, boolean wantsReceipts, Moment now) {
+    Append head = new Append(signer.head(at, now), wantsReceipts);
+    send(head);
     headAtMillis = now.millis();
     runEnd = -1;
+    return head;
+  }
+
+  /** It must be exact, since the transport's count of bytes says which batches have arrived. */
+  private static int frameBytes(Message message) {
+    return Wire.encode(message).length;
   }
 
   void send(Message message) {
     effects.accept(new UnitEffect.Send(link, message));
   }
 
-  private long sendBatches(boolean onTrial, Moment now) {
-    sent = Math.max(sent, log.saved());
+  private long sendBatches(Moment now) {
     long queued = log.queued().size();
-    while (sent < queued && maySend() && (!onTrial || window.isUnused())) {
+    while (unreserved == null) {
+      if (order.skip(log.saved())) {
+        askToSave(now);
+      }
+      long unsent = queued - order.next();
+      if (unsent <= 0 || !maySend(now.millis())) {
+        break;
+      }
       long dueMillis =
-          queued - sent >= UnitNode.AMPLE_RECORDS
+          unsent >= UnitNode.AMPLE_RECORDS
               ? readAtMillis
-              : Math.max(readAtMillis, gatherSinceMillis + gatherMillis(queued - sent));
+              : Math.max(readAtMillis, gatherSinceMillis + gatherMillis(unsent));
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
-      Stretch stretch = log.read(sent, queued, onTrial ? TRIAL_BYTES : window.batchBytes());
-      if (stretch == null) {
+      Batch batch =
+          order.isAheadDue(queued, now.millis())
+              ? read(Kind.AHEAD, order.newest(), queued, now.millis())
+              : read(Kind.NEXT, order.next(), order.limit(queued), now.millis());
+      if (batch == null) {
         readAtMillis = now.millis() + UNREADABLE_RETRY_MILLIS;
         return readAtMillis;
       }
-      offer(new Batch(stretch, false), now);
+      offer(batch, now);
     }
     return NEVER;
+  }
+
+  /** A record that is larger than a batch goes alone, and in parts. */
+  private @Nullable Batch read(Kind kind, long from, long to, long nowMillis) {
+    int batchBytes = window.batchBytes(nowMillis);
+    Stretch stretch = log.read(from, to, batchBytes);
+    if (stretch == null) {
+      return null;
+    }
+    boolean inParts = takesParts && stretch.records().getLast().encodedSize() > batchBytes;
+    return inParts && stretch.records().size() > 1
+        ? read(kind, from, stretch.after().size() - 1, nowMillis)
+        : new Batch(stretch, kind, inParts);
   }
 
   private long gatherMillis(long records) {
@@ -318,8 +425,8 @@ final class HubSession {
         : millis;
   }
 
-  private boolean maySend() {
-    return unreserved == null && window.hasRoom();
+  private boolean maySend(long nowMillis) {
+    return unreserved == null && window.hasRoom(nowMillis);
   }
 
   private void offer(Batch batch, Moment now) {
@@ -334,43 +441,64 @@ final class HubSession {
   }
 
   private long behind(Batch batch) {
-    return batch.isFill ? 0 : log.queued().size() - batch.stretch.after().size();
+    return batch.kind == Kind.FILL ? 0 : log.queued().size() - batch.stretch.after().size();
   }
 
   private void sendBatch(Batch batch, Moment now) {
-    Run run =
-        signer.run(batch.stretch, !batch.isFill && runEnd == batch.stretch.before().size(), now);
-    Append append = new Append(run, !batch.isFill, behind(batch));
-    send(append);
+    boolean inTurn = batch.kind == Kind.NEXT;
+    boolean continues = inTurn && !batch.inParts && runEnd == batch.stretch.before().size();
+    Run run = signer.run(batch.stretch, continues, now);
+    Append append = new Append(run, inTurn, behind(batch));
+    int bytes = batch.inParts ? sendParts(append, now.millis()) : sendWhole(append);
+    writing.sent(run);
     window.spend(append);
+    window.sent(batch.kind, run.start(), run.end(), bytes, now.millis());
     // The hub's answer to this batch will be due in place of the heartbeat's.
     unheardSinceMillis = NEVER;
-    if (batch.isFill) {
-      runEnd = -1;
-      window.sentFill(run.end(), run.byteSize(), now.millis());
+    runEnd = inTurn ? run.end() : -1;
+    if (batch.kind == Kind.AHEAD) {
+      order.sentAhead(run.end(), run.byteSize(), append.behind() == 0, now.millis());
+    }
+    if (!inTurn) {
       return;
     }
-    runEnd = run.end();
+    order.sentNext(run.end(), run.byteSize());
     recordBytes =
         run.records().stream().mapToInt(FieldRecord::encodedSize).sum() / run.records().size();
-    sent = Math.max(sent, runEnd);
-    window.sent(runEnd, run.byteSize(), now.millis());
     headAtMillis = now.millis();
     askedSinceMillis = now.millis();
     // A full batch is followed at once. Otherwise records that come soon share a signature.
     gatherSinceMillis = append.behind() > 0 ? -NEVER : now.millis();
   }
 
+  private int sendWhole(Append append) {
+    send(append);
+    return frameBytes(append);
+  }
+
+  private int sendParts(Append append, long nowMillis) {
+    List<UnitMessage> parts = RecordParts.of(append, partsHeld, window.batchBytes(nowMillis) / 2);
+    effects.accept(new UnitEffect.SendParts(link, append, parts));
+    partsHeld = PartsHeld.NONE;
+    partsEnd = append.run().end();
+    return parts.stream().mapToInt(HubSession::frameBytes).sum();
+  }
+
+  /** Whether the hub may hold the start of a large record, and lacks the rest. */
+  boolean isInMidRecord() {
+    return (unreserved != null && unreserved.inParts) || window.awaitsAnswerTo(partsEnd);
+  }
+
   /** Fills take the room that new records leave. */
   private long sendFill(Moment now) {
-    while (fillFrom < fillTo && maySend()) {
+    while (fillFrom < fillTo && maySend(now.millis())) {
       if (now.millis() < fillAtMillis) {
         return fillAtMillis;
       }
-      Stretch stretch = log.read(fillFrom, fillTo, window.batchBytes());
-      fillFrom = stretch == null ? fillTo : log.keptFrom(stretch.after().size());
-      if (stretch != null) {
-        offer(new Batch(stretch, true), now);
+      Batch batch = read(Kind.FILL, fillFrom, fillTo, now.millis());
+      fillFrom = batch == null ? fillTo : log.keptFrom(batch.stretch.after().size());
+      if (batch != null) {
+        offer(batch, now);
       }
     }
     return NEVER;
@@ -382,10 +510,10 @@ final class HubSession {
    */
   private long sendHeartbeat(Moment now) {
     Peaks queued = log.queued();
-    if (sent < queued.size() || window.answerDueMillis() != NEVER) {
+    if (order.next() < queued.size() || window.awaitsAnswer()) {
       return NEVER;
     }
-    boolean unsaved = log.saved() < sent;
+    boolean unsaved = log.saved() < order.next();
     long periodMillis =
         unsaved
             ? Math.clamp(headAtMillis - askedSinceMillis, ASK_AGAIN_MILLIS, HEARTBEAT_MILLIS)

@@ -1,13 +1,14 @@
 package muster.protocol.unit;
 
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.Objects;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.transport.flow.RateMeter;
 
-/** The batches under way on one link: how much more may be sent, and when the hub is overdue. */
+/**
+ * The batches under way on one link: how much more may be sent, and since when the hub has kept
+ * them waiting.
+ */
 final class SendWindow {
   static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -19,25 +20,15 @@ final class SendWindow {
   /** Only a large record makes a batch larger than this. */
   private static final int MAX_UNRESERVED_BYTES = 96 << 10;
 
-  /** A unit stays for a large batch, though saves are late, until so many are accepted unsaved. */
-  private static final int MAX_LARGE_UNSAVED = 2;
+  /** The transport is given what it carries in this time and two round trips, so it never idles. */
+  private static final long QUEUE_MILLIS = 600;
 
-  /** After a batch has crawled, the first packet of the next may take this long. */
-  private static final long SLOW_PACKET_MILLIS = 3_000;
+  private static final long MAX_RESEND_MILLIS = 60_000;
 
-  /** Progress on the batches before it excuses a batch's wait for no longer than this. */
-  private static final long MAX_BEHIND_OTHERS_MILLIS = 2_000;
+  /** A round trip that was measured this long ago may have been spent in a queue that is gone. */
+  private static final long STALE_MILLIS = 5_000;
 
-  /** No shorter wait for a save is worth a handshake. */
-  private static final long MIN_WAIT_MILLIS = 750;
-
-  private static final long MAX_CRAWLED_MILLIS = 60_000;
-
-  /** A hub that asks for patience could be lying, so that has a limit. */
-  private static final long MAX_EXCUSE_MILLIS = 15_000;
-
-  /** A backlog waits on its hub's word alone for this long, or a crowd would treble its dials. */
-  private static final long MAX_BACKLOG_EXCUSE_MILLIS = 8_000;
+  private static final long MAX_STALE_QUEUE_MILLIS = 600;
 
   /** The quickest answer is remembered for one or two spells of this length. */
   private static final long SPELL_MILLIS = 1_000;
@@ -51,67 +42,79 @@ final class SendWindow {
   /** Hubs ask for batches this far apart when most of them are short of CPU. */
   private static final long STRAINED_BATCH_MILLIS = 100;
 
-  private enum Kind {
-    NEW,
-    FILL,
-    /** A fill that the hub has had before. It excuses no late save. */
-    REPEATED_FILL
+  /** Why records are sent. */
+  enum Kind {
+    /** They are the next that the hub lacks, and it is to get them saved. */
+    NEXT,
+    /** They are new, and go ahead of older ones that another hub has accepted. */
+    AHEAD,
+    /** The hub has asked for them. */
+    FILL
   }
 
-  private record Batch(Kind kind, long end, int bytes, long sentAtMillis, boolean timed) {
-    boolean isLarge() {
-      return bytes > Credit.MIN_BYTES;
-    }
+  /** Is told of each wait that ends. */
+  interface Listener {
+    void waited(Awaited awaited, long tookMillis, long nowMillis);
   }
 
-  /**
-   * @param crawledMillis how long it took to send, if that was slow
-   * @param arrivedAtMillis from when its wait is the hub's doing, and not the link's
-   */
-  private record Answered(long end, boolean large, long crawledMillis, long arrivedAtMillis) {}
+  /** The records {@code [start, end)}, which end at {@code offset} in all the link's batches. */
+  private record Batch(
+      Kind kind, long start, long end, int bytes, long offset, long sentAtMillis, boolean timed) {}
 
-  private final ReplyTimeout forAnswer;
+  private final Listener listener;
+  private final ArrayDeque<Batch> undelivered = new ArrayDeque<>();
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
-  private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
-  private final RateMeter answeredBytes = new RateMeter(SPELL_MILLIS, -NEVER);
+  private final ProgressClock answers = new ProgressClock();
+  private final ProgressClock saves = new ProgressClock();
+  private final RateMeter deliveries;
 
   /** What moves beside the batches, which is mostly attachments. */
   private final RateMeter otherBytes = new RateMeter(SPELL_MILLIS, -NEVER);
 
   private Credit credit = Credit.FIRST;
-  private Transfer oldestMoving = new Transfer(-NEVER, 0);
-  private boolean crawled;
-  private int unansweredBytes;
-  private boolean used;
+  private Transfer oldest = new Transfer(-NEVER, 0);
+  private long sentBytes;
+  private long deliveredBytes;
+  private long answeredBytes;
 
-  /** What the hub's transport has yet to acknowledge of the unanswered batches. */
-  private long unmovedBytes;
+  /** What the transport has acknowledged, less what cannot have been batches. */
+  private long acknowledgedBytes;
 
-  /** How much more may move and be progress of the oldest batch. None sent after it crossed is. */
-  private long excusingBytes;
+  private long sentSize;
+  private long roundTripMillis;
 
+  /** The round trip of the dial's first packet, which met no queue for the hub's processor. */
+  long distanceMillis = NEVER;
+
+  /** The longest that the link took over a batch since the log was saved up to that size. */
+  private long slowestMillis;
+
+  private long slowestSize;
   private long reservedBytes;
   private long reserveAskedAtMillis = NEVER;
   private long backlogEnd;
-  private long filledTo;
   private long filledAtMillis = -NEVER;
-  private long roundTripMillis = NEVER;
-  private long nextRoundTripMillis = NEVER;
-  private long spellSinceMillis = -NEVER;
-  private long excusedUntilMillis = -NEVER;
-  private long answeredAtMillis = -NEVER;
   private long savedAtMillis = -NEVER;
-  private long quickestSaveMillis = NEVER;
+  private long quickestAnswerMillis = NEVER;
+  private long nextQuickestMillis = NEVER;
+  private long spellSinceMillis = -NEVER;
 
-  SendWindow(ReplyTimeout forAnswer) {
-    this.forAnswer = forAnswer;
+  /** All of a unit's links share the meter, so that it changes hubs at full speed. */
+  SendWindow(RateMeter deliveries, Listener listener) {
+    this.deliveries = deliveries;
+    this.listener = listener;
   }
 
-  void credit(Credit given, long nowMillis) {
+  /** For the same link, with nothing under way. */
+  SendWindow afresh() {
+    SendWindow fresh = new SendWindow(deliveries, listener);
+    fresh.roundTripMillis = roundTripMillis;
+    fresh.distanceMillis = distanceMillis;
+    return fresh;
+  }
+
+  void credit(Credit given) {
     credit = given;
-    excusedUntilMillis =
-        Math.max(
-            excusedUntilMillis, nowMillis + Math.min(given.patienceMillis(), MAX_EXCUSE_MILLIS));
   }
 
   /** The unit comes back with old records up to there, perhaps as one of thousands. */
@@ -119,12 +122,39 @@ final class SendWindow {
     backlogEnd = size;
   }
 
-  boolean hasRoom() {
-    return unansweredBytes < credit.bytes() && unanswered.size() < MAX_BATCHES;
+  boolean hasBacklog() {
+    return backlogEnd > 0;
+  }
+
+  boolean hasRoom(long nowMillis) {
+    return sentBytes - answeredBytes < credit.bytes()
+        && sentBytes - deliveredBytes < queueBytes(QUEUE_MILLIS + 2 * roundTripMillis, nowMillis)
+        && unanswered.size() < MAX_BATCHES;
+  }
+
+  int batchBytes(long nowMillis) {
+    long bytes = Math.min(credit.bytes(), queueBytes(QUEUE_MILLIS, nowMillis));
+    return (int) Math.min(bytes / 4, MAX_BATCH_BYTES);
+  }
+
+  private long queueBytes(long forMillis, long nowMillis) {
+    return Credit.MIN_BYTES + (long) (deliveries.perSecond(nowMillis) * forMillis / 1000);
   }
 
   boolean isUnused() {
-    return !used;
+    return sentBytes == 0;
+  }
+
+  boolean awaitsAnswer() {
+    return !unanswered.isEmpty() || reserveAskedAtMillis != NEVER;
+  }
+
+  boolean awaitsAnswerTo(long end) {
+    return unanswered.stream().anyMatch(batch -> batch.end == end);
+  }
+
+  long deliveredBytes() {
+    return deliveredBytes;
   }
 
   boolean needsReservation(int bytes) {
@@ -144,10 +174,6 @@ final class SendWindow {
     reservedBytes = append.leftOf(reservedBytes);
   }
 
-  int batchBytes() {
-    return (int) Math.min(credit.bytes() / 4, MAX_BATCH_BYTES);
-  }
-
   /** How long to leave between batches that are not full. */
   long batchMillis() {
     return credit.batchMillis();
@@ -165,20 +191,26 @@ final class SendWindow {
     return Math.max(batchMillis(), spanMillis - USUAL_SPAN_MILLIS);
   }
 
-  /** The hub has answered something in this time. */
-  void roundTrip(long millis, long nowMillis) {
+  /** As the transport measures it, or else as the dial suggests. */
+  long roundTripMillis() {
+    return roundTripMillis;
+  }
+
+  /** The hub has answered something small in this time. */
+  void answeredIn(long millis, long nowMillis) {
     if (nowMillis - spellSinceMillis > SPELL_MILLIS) {
-      roundTripMillis = nextRoundTripMillis;
-      nextRoundTripMillis = NEVER;
+      quickestAnswerMillis = nextQuickestMillis;
+      nextQuickestMillis = NEVER;
       spellSinceMillis = nowMillis;
     }
-    roundTripMillis = Math.min(roundTripMillis, millis);
-    nextRoundTripMillis = Math.min(nextRoundTripMillis, millis);
+    quickestAnswerMillis = Math.min(quickestAnswerMillis, millis);
+    nextQuickestMillis = Math.min(nextQuickestMillis, millis);
+    roundTripMillis = roundTripMillis == 0 ? millis : roundTripMillis;
   }
 
   /** How long a save should take here, by the way to the hub and by its own quote. */
   long saveMillis() {
-    return roundTripMillis + credit.saveMillis();
+    return quickestAnswerMillis + credit.saveMillis();
   }
 
   /**
@@ -187,93 +219,103 @@ final class SendWindow {
    * handshakes would add to that lag.
    */
   long saveMillisInUse(long nowMillis) {
-    boolean idle = unanswered.isEmpty() && unsaved.isEmpty() && nowMillis - savedAtMillis > 1_000;
+    boolean idle = unanswered.isEmpty() && !holdsUnsaved() && nowMillis - savedAtMillis > 1_000;
     boolean allStrained = batchMillis() > Math.max(STRAINED_BATCH_MILLIS, credit.saveMillis() / 2);
-    return idle || allStrained || backlogEnd > 0 ? 0 : saveMillis();
+    return idle || allStrained || hasBacklog() ? 0 : saveMillis();
   }
 
-  void sent(long end, int bytes, long nowMillis) {
-    add(Kind.NEW, end, bytes, nowMillis);
+  long patienceMillis() {
+    return credit.patienceMillis();
   }
 
-  void sentFill(long end, int bytes, long nowMillis) {
-    add(end > filledTo ? Kind.FILL : Kind.REPEATED_FILL, end, bytes, nowMillis);
-    filledTo = Math.max(filledTo, end);
+  /** The longest that a unit should wait for progress here, by the hub's own word. */
+  long offerMillis() {
+    return 2 * saveMillis() + credit.patienceMillis();
+  }
+
+  void sent(Kind kind, long start, long end, int bytes, long nowMillis) {
+    if (undelivered.isEmpty() && nowMillis - oldest.startMillis() > STALE_MILLIS) {
+      roundTripMillis = Math.min(roundTripMillis, distanceMillis + MAX_STALE_QUEUE_MILLIS);
+    }
+    sentBytes += bytes;
+    sentSize = Math.max(sentSize, end);
+    boolean timed = sentBytes - answeredBytes <= TIMED_BYTES;
+    Batch batch = new Batch(kind, start, end, bytes, sentBytes, nowMillis, timed);
+    unanswered.add(batch);
+    undelivered.add(batch);
+    if (undelivered.size() == 1) {
+      oldest = new Transfer(nowMillis, bytes);
+    }
   }
 
   boolean isFilling() {
-    return unanswered.stream().anyMatch(batch -> batch.kind != Kind.NEW);
+    return unanswered.stream().anyMatch(batch -> batch.kind == Kind.FILL);
+  }
+
+  /** Whether the hub has been taking earlier records that it lacks since then. */
+  boolean hasFilledSince(long millis) {
+    return filledAtMillis >= millis || isFilling();
   }
 
   /** The hub's transport has acknowledged that many more bytes. */
-  void moved(long bytes, long nowMillis) {
-    oldestMoving.moved(Math.min(bytes, excusingBytes), nowMillis);
-    excusingBytes = Math.max(0, excusingBytes - bytes);
-    otherBytes.add(Math.max(0, bytes - unmovedBytes), nowMillis);
-    unmovedBytes = Math.max(0, unmovedBytes - bytes);
+  void moved(long bytes, long measuredRoundTripMillis, long nowMillis) {
+    roundTripMillis = measuredRoundTripMillis;
+    otherBytes.add(Math.max(0, acknowledgedBytes + bytes - sentBytes), nowMillis);
+    acknowledgedBytes = Math.min(sentBytes, acknowledgedBytes + bytes);
+    deliver(acknowledgedBytes, nowMillis);
   }
 
-  /** The hub has accepted a run that ends at {@code size}. */
+  /** The hub has accepted a run that ends at {@code size}, and so all that was sent before it. */
   void answered(long size, long nowMillis) {
-    backlogEnd = size >= backlogEnd ? 0 : backlogEnd;
-    Batch oldest = unanswered.peekFirst();
-    for (Iterator<Batch> batches = unanswered.iterator(); batches.hasNext(); ) {
-      Batch batch = batches.next();
-      if (batch.kind == Kind.NEW ? batch.end <= size : batch.end == size) {
-        batches.remove();
-        noteAnswer(batch, nowMillis);
-      } else if (batch.kind == Kind.NEW) {
-        break;
+    for (Batch batch : unanswered) {
+      if (batch.end == size) {
+        answerUpTo(batch.offset, nowMillis);
+        return;
       }
     }
-    if (!Objects.equals(oldest, unanswered.peekFirst())) {
-      watchOldest(nowMillis);
+  }
+
+  /** This hub has sent receipts for that much, so it has that much. */
+  void signedFor(long size, long nowMillis) {
+    while (!unanswered.isEmpty()
+        && unanswered.getFirst().kind != Kind.FILL
+        && unanswered.getFirst().end <= size) {
+      answerUpTo(unanswered.getFirst().offset, nowMillis);
     }
   }
 
   void saved(long size, long nowMillis) {
-    answered(size, nowMillis);
-    while (!unsaved.isEmpty() && unsaved.getFirst().end <= size) {
-      long tookMillis = nowMillis - unsaved.removeFirst().arrivedAtMillis;
-      quickestSaveMillis = Math.min(quickestSaveMillis, tookMillis);
-      savedAtMillis = nowMillis;
+    savedAtMillis = nowMillis;
+    backlogEnd = size >= backlogEnd ? 0 : backlogEnd;
+    slowestMillis = size >= slowestSize ? 0 : slowestMillis;
+    if (saves.reach(size, nowMillis)) {
+      listener.waited(Awaited.SAVE, saves.lastWaitMillis(), nowMillis);
     }
   }
 
-  /** When the oldest batch, or else a reservation, should have been answered. */
-  long answerDueMillis() {
-    if (unanswered.isEmpty() && reserveAskedAtMillis == NEVER) {
-      return NEVER;
-    }
-    long sinceMillis =
-        unanswered.isEmpty()
-            ? Math.max(reserveAskedAtMillis, answeredAtMillis)
-            : oldestMoving.stalledAtMillis();
-    long wayMillis = roundTripMillis == NEVER ? 0 : 2 * roundTripMillis;
-    long leastMillis = Math.max(wayMillis, crawled ? SLOW_PACKET_MILLIS : 0);
-    return excused(sinceMillis + Math.max(forAnswer.millis(), leastMillis));
+  boolean holdsUnsaved() {
+    return saves.sinceMillis() != NEVER;
+  }
+
+  boolean hasSaved() {
+    return savedAtMillis != -NEVER;
   }
 
   /**
-   * Whether a batch is on its way that would take long to send again, or that no save can do
-   * without. Only a late answer is then a reason to leave.
+   * Since when the hub has kept the unit waiting. Time on the unit's own link is left out, and the
+   * hub gets as long again as sending the slowest batch elsewhere would take.
    */
-  boolean isWorthStaying() {
-    Batch oldest = unanswered.peekFirst();
-    return oldest != null
-        && switch (oldest.kind) {
-          case NEW ->
-              oldest.isLarge()
-                  && unsaved.stream().filter(Answered::large).count() < MAX_LARGE_UNSAVED;
-          case FILL -> true;
-          case REPEATED_FILL -> false;
-        };
+  long sinceMillis(Awaited awaited) {
+    return switch (awaited) {
+      case DELIVERY -> undelivered.isEmpty() ? NEVER : oldest.stalledAtMillis();
+      case ANSWER -> Math.min(answers.sinceMillis(), reserveSinceMillis()) + slowestMillis;
+      case SAVE -> saves.sinceMillis() + resendMillis();
+    };
   }
 
   /** Whether the link is full of the unit's records, or would be again at another hub. */
   boolean isCrowded() {
-    return (!unanswered.isEmpty() && (crawled || oldestMoving.isCrawling()))
-        || (!unsaved.isEmpty() && unsaved.getLast().crawledMillis > 0);
+    return resendMillis() > SPELL_MILLIS;
   }
 
   /**
@@ -282,133 +324,54 @@ final class SendWindow {
    */
   boolean hasRoomToDial(long nowMillis) {
     return !isCrowded()
-        && Math.max(unansweredBytes, otherBytes.perSecond(nowMillis))
-            <= TIMED_BYTES + answeredBytes.perSecond(nowMillis);
+        && Math.max(sentBytes - deliveredBytes, (long) otherBytes.perSecond(nowMillis))
+            <= TIMED_BYTES + deliveries.perSecond(nowMillis);
   }
 
-  /**
-   * Since when the hub has kept records waiting, whatever it has said. Time on the unit's own link
-   * is left out, and a batch gets as long again as sending it elsewhere would take.
-   */
-  long waitingSinceMillis() {
-    return Math.min(unansweredSinceMillis(), unsavedSinceMillis());
+  private long reserveSinceMillis() {
+    return undelivered.isEmpty() ? Math.max(reserveAskedAtMillis, oldest.startMillis()) : NEVER;
   }
 
-  /** How long records may wait at any hub, over a link like this one. */
-  long leastWaitMillis() {
-    long bySaves = quickestSaveMillis == NEVER ? 0 : quickestSaveMillis * 5 / 2;
-    long byDistance = roundTripMillis == NEVER ? 0 : 6 * roundTripMillis;
-    return Math.max(MIN_WAIT_MILLIS, Math.clamp(bySaves, byDistance, byDistance * 3 / 2));
+  private long resendMillis() {
+    return Math.max(slowestMillis, oldest.tookMillis() - roundTripMillis);
   }
 
-  /** Whether the hub has accepted records and not saved them, and has no long service to show. */
-  boolean isBarren(boolean newlyUsed) {
-    return !unsaved.isEmpty() && (newlyUsed || quickestSaveMillis == NEVER);
-  }
-
-  long patienceMillis() {
-    return credit.patienceMillis();
-  }
-
-  /** The longest that records should wait here, by the hub's own word. */
-  long offerMillis() {
-    return Math.min(FailoverTimeouts.MAX_MILLIS, 2 * saveMillis() + credit.patienceMillis());
-  }
-
-  /** Whether the hub has been taking earlier records that it lacks since then. */
-  boolean hasFilledSince(long millis) {
-    return filledAtMillis >= millis
-        || unanswered.stream().anyMatch(batch -> batch.kind == Kind.FILL);
-  }
-
-  /** The unit gives this hub up for being overdue. */
-  void abandon(long nowMillis) {
-    if (nowMillis >= answerDueMillis()) {
-      forAnswer.missed();
+  private void deliver(long offset, long nowMillis) {
+    if (offset <= deliveredBytes) {
+      return;
+    }
+    deliveries.add(offset - deliveredBytes, nowMillis);
+    if (nowMillis - oldest.stalledAtMillis() > 0) {
+      listener.waited(Awaited.DELIVERY, nowMillis - oldest.stalledAtMillis(), nowMillis);
+    }
+    oldest.moved(offset - deliveredBytes, nowMillis);
+    deliveredBytes = offset;
+    while (!undelivered.isEmpty() && undelivered.getFirst().offset <= offset) {
+      Batch batch = undelivered.removeFirst();
+      if (batch.bytes > TIMED_BYTES && resendMillis() > slowestMillis) {
+        slowestMillis = Math.min(resendMillis(), MAX_RESEND_MILLIS);
+        slowestSize = batch.kind == Kind.FILL ? sentSize : batch.end;
+      }
+      answers.owe(batch.offset - batch.bytes, batch.offset, 1, nowMillis);
+      if (batch.kind == Kind.NEXT) {
+        saves.owe(batch.start, batch.end, batch.bytes / (batch.end - batch.start), nowMillis);
+      }
+      oldest = new Transfer(nowMillis, undelivered.isEmpty() ? 0 : undelivered.getFirst().bytes);
     }
   }
 
-  private long unansweredSinceMillis() {
-    Batch oldest = unanswered.peekFirst();
-    if (oldest == null) {
-      return Math.max(reserveAskedAtMillis, answeredAtMillis);
-    }
-    long stalledAtMillis = oldestMoving.stalledAtMillis();
-    if (crawled || oldestMoving.isCrawling()) {
-      return stalledAtMillis + (crawled ? SLOW_PACKET_MILLIS : 0);
-    }
-    boolean held = excusedUntilMillis > stalledAtMillis;
-    if (held && backlogEnd > 0) {
-      return Math.min(excusedUntilMillis, stalledAtMillis + MAX_BACKLOG_EXCUSE_MILLIS);
-    }
-    return held
-        ? Math.min(stalledAtMillis, oldest.sentAtMillis + MAX_BEHIND_OTHERS_MILLIS)
-        : stalledAtMillis;
-  }
-
-  private long unsavedSinceMillis() {
-    Answered oldest = unsaved.peekFirst();
-    if (oldest == null || (isWorthStaying() && (isCrowded() || unanswered.getFirst().isLarge()))) {
-      return NEVER;
-    }
-    long arrivedAtMillis = Math.max(oldest.arrivedAtMillis, crawled ? filledAtMillis : -NEVER);
-    return oldest.crawledMillis
-        + Math.clamp(savedAtMillis, arrivedAtMillis, arrivedAtMillis + MAX_BEHIND_OTHERS_MILLIS);
-  }
-
-  private void add(Kind kind, long end, int bytes, long nowMillis) {
-    unanswered.add(new Batch(kind, end, bytes, nowMillis, unansweredBytes + bytes <= TIMED_BYTES));
-    unansweredBytes += bytes;
-    unmovedBytes += bytes;
-    used |= bytes > 0;
-    if (unanswered.size() == 1) {
-      watchOldest(nowMillis);
-    } else if (unansweredBytes - unmovedBytes >= unanswered.getFirst().bytes) {
-      excusingBytes = Math.min(excusingBytes, unmovedBytes - bytes);
-    }
-  }
-
-  private void watchOldest(long nowMillis) {
-    int bytes = unanswered.isEmpty() ? 0 : unanswered.getFirst().bytes;
-    crawled = oldestMoving.isCrawling();
-    unmovedBytes = Math.min(unmovedBytes, unansweredBytes);
-    excusingBytes = Long.MAX_VALUE;
-    // While a lost packet of it is sent again, it is later batches that move.
-    oldestMoving = new Transfer(nowMillis, bytes > TIMED_BYTES ? bytes + Credit.MIN_BYTES : bytes);
-  }
-
-  private void noteAnswer(Batch batch, long nowMillis) {
-    unansweredBytes -= batch.bytes;
-    answeredBytes.add(batch.bytes, nowMillis);
-    // Time spent behind earlier batches, or held by the hub, is not the link's.
-    if (nowMillis >= excusedUntilMillis) {
-      forAnswer.replied(
-          nowMillis - Math.max(batch.sentAtMillis, answeredAtMillis - roundTripMillis));
+  private void answerUpTo(long offset, long nowMillis) {
+    deliver(offset, nowMillis);
+    answeredBytes = offset;
+    while (!unanswered.isEmpty() && unanswered.getFirst().offset <= offset) {
+      Batch batch = unanswered.removeFirst();
       if (batch.timed) {
-        roundTrip(nowMillis - batch.sentAtMillis, nowMillis);
+        answeredIn(nowMillis - batch.sentAtMillis, nowMillis);
       }
+      filledAtMillis = batch.kind == Kind.FILL ? nowMillis : filledAtMillis;
     }
-    answeredAtMillis = nowMillis;
-    if (batch.kind == Kind.FILL) {
-      filledAtMillis = nowMillis;
-    } else if (batch.kind == Kind.NEW) {
-      if (unsaved.size() == MAX_BATCHES) {
-        unsaved.removeLast();
-      }
-      long crawledMillis =
-          batch.isLarge() && oldestMoving.isCrawling() ? nowMillis - oldestMoving.startMillis() : 0;
-      long arrivedAtMillis =
-          batch.timed && !oldestMoving.isCrawling() ? batch.sentAtMillis : nowMillis;
-      unsaved.add(
-          new Answered(
-              batch.end,
-              batch.isLarge(),
-              Math.min(crawledMillis, MAX_CRAWLED_MILLIS),
-              arrivedAtMillis));
+    if (answers.reach(offset, nowMillis)) {
+      listener.waited(Awaited.ANSWER, answers.lastWaitMillis(), nowMillis);
     }
-  }
-
-  private long excused(long dueMillis) {
-    return Math.max(dueMillis, Math.min(excusedUntilMillis, dueMillis + MAX_EXCUSE_MILLIS));
   }
 }

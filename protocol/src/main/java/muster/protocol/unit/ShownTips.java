@@ -1,7 +1,9 @@
 package muster.protocol.unit;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import muster.proof.log.Entry;
 import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
@@ -47,17 +49,14 @@ record ShownTips(UnitLog log, Signer signer) {
     return longest;
   }
 
-  /** The same, with what the hub keeps beyond a gap if that leaves no unsaved record out. */
-  @Nullable Peaks withKept(@Nullable Peaks held, List<HubMessage.Kept> kept) {
-    Peaks longest = held;
+  /** The stretches of this log that the hub keeps beyond a gap: the end of each, by its start. */
+  Map<Long, Long> keptStretches(List<HubMessage.Kept> kept) {
+    Map<Long, Long> ends = new HashMap<>();
     for (HubMessage.Kept each : kept.subList(0, Math.min(kept.size(), Roster.MAX_BRANCHES))) {
-      long size = longest == null ? log.saved() : longest.size();
-      Peaks own =
-          each.from() <= size && each.tip().size() > size
-              ? longestPrefix(List.of(each.tip()))
-              : null;
-      longest = own == null ? longest : own;
+      if (longestPrefix(List.of(each.tip())) != null) {
+        ends.merge(each.from(), each.tip().size(), Math::max);
+      }
     }
-    return longest;
+    return ends;
   }
 }

@@ -7,8 +7,6 @@ final class Transfer {
 
   private static final long MAX_PAUSE_MILLIS = 20_000;
 
-  private static final long CRAWLING_MILLIS = 1_000;
-
   private final long startMillis;
   private final long sizeBytes;
   private long movedBytes;
@@ -32,13 +30,14 @@ final class Transfer {
     return startMillis;
   }
 
-  boolean isCrawling() {
-    return movedAtMillis - startMillis > CRAWLING_MILLIS;
+  /** Until its bytes last moved. */
+  long tookMillis() {
+    return movedAtMillis - startMillis;
   }
 
   /** When it counts as stalled. The longer it has taken, the more a new start would lose. */
   long stalledAtMillis() {
-    long tookMillis = movedAtMillis - startMillis;
+    long tookMillis = tookMillis();
     return startMillis
         + Math.min(
             tookMillis + Math.min(tookMillis, MAX_PAUSE_MILLIS),

@@ -1,8 +1,10 @@
 package muster.protocol.unit;
 
+import java.util.List;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
 
 /** Something for a unit's sockets, disk and timer to do. */
 public sealed interface UnitEffect {
@@ -10,6 +12,10 @@ public sealed interface UnitEffect {
   record Dial(long link, HubInfo hub) implements UnitEffect {}
 
   record Send(long link, Message message) implements UnitEffect {}
+
+  /** Sends these messages in place of an append of one large record. */
+  record SendParts(long link, UnitMessage.Append append, List<UnitMessage> parts)
+      implements UnitEffect {}
 
   /** Closes a link at once. Later events of that link are ignored. */
   record HangUp(long link) implements UnitEffect {}

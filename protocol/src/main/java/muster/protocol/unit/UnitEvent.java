@@ -2,6 +2,7 @@ package muster.protocol.unit;
 
 import java.util.List;
 import muster.protocol.wire.Message;
+import muster.transport.circuit.ProgressWatch;
 
 /** Something that happened to a unit. Links are numbered by {@link UnitEffect.Dial}. */
 public sealed interface UnitEvent {
@@ -13,8 +14,17 @@ public sealed interface UnitEvent {
 
   record Received(long link, Message message) implements UnitEvent {}
 
-  /** Since the link opened, so many bytes of messages, whole or not, have crossed it each way. */
-  record Moved(long link, long sentBytes, long receivedBytes) implements UnitEvent {}
+  /**
+   * Since the link opened, so many bytes of messages, whole or not, have crossed it each way.
+   *
+   * @param roundTripMillis as the transport measures it, with no part in it of the hub's disk
+   */
+  record Moved(long link, long sentBytes, long receivedBytes, long roundTripMillis)
+      implements UnitEvent {
+    public Moved(long link, ProgressWatch.Totals totals) {
+      this(link, totals.sentBytes(), totals.receivedBytes(), totals.roundTripMillis());
+    }
+  }
 
   /** The link could not be made, or has ended. */
   record Closed(long link, String reason) implements UnitEvent {}

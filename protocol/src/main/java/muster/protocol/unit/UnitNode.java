@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import muster.proof.claim.Copies;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -12,6 +13,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
@@ -25,8 +27,8 @@ import muster.protocol.wire.HubMessage.RosterUpdate;
 import muster.protocol.wire.HubMessage.Welcome;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
-import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Hello;
+import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,8 @@ public final class UnitNode {
   /** A batch of this many costs little more than its records, so it waits for no others. */
   public static final int AMPLE_RECORDS = 128;
 
+  private static final long RATE_MEMORY_MILLIS = 300;
+
   private final UnitLog log;
   private final Signer signer;
   private final ShownTips shown;
@@ -45,7 +49,7 @@ public final class UnitNode {
   private final ReceiptBook book;
   private final Failover failover;
   private final WriteRate writing;
-  private final ReplyTimeout forAnswer = new ReplyTimeout();
+  private final RateMeter deliveries = new RateMeter(RATE_MEMORY_MILLIS, -SendWindow.NEVER);
 
   private final List<UnitEffect> effects = new ArrayList<>();
 
@@ -97,7 +101,7 @@ public final class UnitNode {
     this.rosters = new RosterFollower(roster, checks);
     this.book = new ReceiptBook(checks);
     this.writing = new WriteRate(log.queued().size());
-    this.failover = new Failover(this::dial, this::greet, effects::add, writing, self.id());
+    this.failover = new Failover(new Dials(), writing, self.id());
     this.savedRoot = Objects.requireNonNull(log.peaksAt(log.saved()), "unreadable log").root();
     this.copies = book.copies(log.saved() + 1, roster);
   }
@@ -116,9 +120,10 @@ public final class UnitNode {
       case UnitEvent.Reached(long link) -> {
         HubSession session = failover.session(link);
         if (session != null && !session.isReached()) {
-          session.reachedAtMillis = now.millis();
+          session.reached(now.millis());
+          failover.reached(session);
           if (welcomeDueMillis == -SendWindow.NEVER) {
-            welcomeDueMillis = Failover.dialTimeoutMillis(session);
+            welcomeDueMillis = OtherLinks.dialTimeoutMillis(session);
           }
         }
       }
@@ -229,15 +234,16 @@ public final class UnitNode {
     writing.saved(log.saved(), now.millis());
     if (hubsStale) {
       List<HubInfo> hubs = HubOrder.of(roster(), signer.unit(), chosenHubs);
-      failover.use(hubs, HubOrder.beforeMoves(roster(), hubs), now);
+      failover.use(hubs, HubOrder.beforeMoves(roster(), hubs), now.millis());
       hubsStale = false;
     }
     if (ahead != null && ahead.fromSize != log.queued().size()) {
       ahead = null;
     }
     long wakeAtMillis = pumpSettling(now);
-    wakeAtMillis = Math.min(wakeAtMillis, failover.pump(now));
-    wakeAtMillis = Math.min(wakeAtMillis, failover.advance(now));
+    HubSession active = failover.active();
+    wakeAtMillis = Math.min(wakeAtMillis, active == null ? SendWindow.NEVER : active.pump(now));
+    wakeAtMillis = Math.min(wakeAtMillis, failover.advance(log.saved(), now));
     Progress progress = progress();
     if (!progress.equals(reported)) {
       reported = progress;
@@ -264,32 +270,40 @@ public final class UnitNode {
     return settling.pump(active, ahead != null, now);
   }
 
-  private HubSession dial(HubInfo hub) {
-    effects.add(new UnitEffect.Dial(++links, hub));
-    return new HubSession(links, hub, new SendWindow(forAnswer), log, signer, this::emit);
-  }
-
-  private void greet(HubSession session, Moment now) {
-    if (failover.active() == null && writing.hasBacklog(now.millis())) {
-      session.window.bringsBacklog(log.queued().size());
+  private final class Dials implements OtherLinks.Dialler {
+    @Override
+    public HubSession dial(HubInfo hub) {
+      effects.add(new UnitEffect.Dial(++links, hub));
+      long link = links;
+      SendWindow window =
+          new SendWindow(
+              deliveries,
+              (awaited, tookMillis, nowMillis) ->
+                  failover.waited(link, awaited, tookMillis, nowMillis));
+      return new HubSession(link, hub, window, writing, log, signer, effects::add);
     }
-    // A hub makes room in its quotes for the rate that it is told.
-    long bytesPerSecond = failover.isStandby(session) ? 1 : writing.bytesPerSecond(now.millis());
-    HubSession active = failover.active();
-    boolean roaming =
-        copies.have() > 0
-            || (accepted > log.saved() && !session.hub.equals(acceptedBy))
-            || (active != null && now.millis() < active.window.answerDueMillis());
-    session.greet(
-        new Hello(roster().entry(), signer.entry(log.queued()), roaming, bytesPerSecond),
-        now.millis());
-  }
 
-  private void emit(UnitEffect effect) {
-    if (effect instanceof UnitEffect.Send(long _, Append append)) {
-      writing.sent(append.run());
+    @Override
+    public void greet(HubSession session, Moment now) {
+      if (failover.active() == null && writing.hasBacklog(now.millis())) {
+        session.window.bringsBacklog(log.queued().size());
+      }
+      boolean roaming =
+          copies.have() > 0
+              || (accepted > log.saved() && !session.hub.equals(acceptedBy))
+              || failover.isHeard(now.millis());
+      Entry own = signer.entry(log.queued());
+      ReleaseLevel level =
+          roster().allows(ReleaseLevel.V0_5) ? ReleaseLevel.V0_5 : ReleaseLevel.V0_4;
+      session.greet(
+          new Hello(roster().entry(), own, roaming, writing.bytesPerSecond(now.millis()), level),
+          now.millis());
     }
-    effects.add(effect);
+
+    @Override
+    public void hangUp(HubSession session) {
+      effects.add(new UnitEffect.HangUp(session.link));
+    }
   }
 
   private void receive(HubSession session, Message message, Moment now) {
@@ -299,19 +313,26 @@ public final class UnitNode {
       case RosterUpdate update -> follow(session, update.run(), now);
       case Welcome welcome -> welcome(session, welcome, now);
       case HubMessage.Finding finding -> find(session, finding, now);
-      case Accepted answer -> accept(session, answer.entry().size(), now);
+      case Accepted answer -> {
+        session.window.answered(answer.entry().size(), now.millis());
+        accept(session, answer.entry().size());
+      }
       case Receipts receipts -> count(session, receipts, now);
-      case HubMessage.Credit credit -> session.window.credit(credit, now.millis());
+      case HubMessage.Credit credit -> {
+        session.window.credit(credit);
+        failover.credited(session, now.millis());
+      }
       case Fill fill -> fill(session, fill, now);
       case HubMessage.Reserved(long bytes) -> session.reserved(bytes, now);
+      case HubMessage.PartsHeld held -> session.partsHeld = held;
       case Refused refused -> {
         if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
           lackOrder.put(session.hub.id(), session.sharedRosterSize);
         }
         refusal =
-            failover.isStandby(session)
-                ? refusal
-                : session.hub.name() + " refused: " + refused.text();
+            failover.matters(session)
+                ? session.hub.name() + " refused: " + refused.text()
+                : refusal;
         failover.failed(session, now.millis());
       }
       default -> fail(session, "sent a message that is not for a unit", now);
@@ -320,10 +341,7 @@ public final class UnitNode {
 
   private void fail(@Nullable HubSession session, String reason, Moment now) {
     if (session != null) {
-      trouble =
-          failover.isAtFormerAddress(session) || failover.isStandby(session)
-              ? trouble
-              : session.hub.name() + " " + reason;
+      trouble = failover.matters(session) ? session.hub.name() + " " + reason : trouble;
       failover.failed(session, now.millis());
     }
   }
@@ -358,7 +376,7 @@ public final class UnitNode {
         settle(settling.untilMillis());
       }
       // Receipts that came before their roster count only now, and would be no news if sent again.
-      tally(null, now);
+      tally(null, null, now);
       if (ahead != null) {
         tallyAhead(ahead, now);
       }
@@ -367,7 +385,12 @@ public final class UnitNode {
 
   private void welcome(HubSession session, Welcome welcome, Moment now) {
     long heldSize = welcome.tips().stream().mapToLong(Entry::size).max().orElse(0);
-    if (!failover.welcomed(session, heldSize < session.savedWhenGreeted, now)) {
+    BooleanSupplier trial =
+        () -> {
+          Peaks held = shown.longestPrefix(welcome.tips());
+          return session.beginTrial(held == null ? 0 : held.size(), accepted, now);
+        };
+    if (!failover.welcomed(session, heldSize < session.savedWhenGreeted, trial, now.millis())) {
       return;
     }
     everWelcomed = true;
@@ -380,11 +403,8 @@ public final class UnitNode {
     Peaks tip = shown.tipAhead(welcome.ahead(), queued);
     Peaks held = tip != null ? queued : shown.longestPrefix(welcome.tips());
     accepted = Math.max(accepted, held == null ? 0 : held.size());
-    Peaks resumed = shown.withKept(held, welcome.kept());
-    if (resumed != null) {
-      session.begin(resumed, now);
-    }
-
+    session.begin(
+        held == null ? 0 : held.size(), shown.keptStretches(welcome.kept()), accepted, now);
     if (tip != null) {
       aimAt(tip, session, now);
       if (settling != null) {
@@ -414,9 +434,8 @@ public final class UnitNode {
     session.sendHead(tip, true, now);
   }
 
-  private void accept(HubSession session, long size, Moment now) {
+  private void accept(HubSession session, long size) {
     if (size <= session.sent()) {
-      session.answered(size, now.millis());
       accepted = Math.max(accepted, size);
       acceptedBy = session.hub;
     }
@@ -435,8 +454,9 @@ public final class UnitNode {
     if (own == null || !check(receipts, own, book, session, now)) {
       return;
     }
-    accept(session, own.size(), now);
-    tally(own, now);
+    session.window.signedFor(own.size(), now.millis());
+    accept(session, own.size());
+    tally(own, session, now);
   }
 
   /** A hub passes receipts on unchecked, so it is told of bad ones, and asked for others. */
@@ -455,13 +475,13 @@ public final class UnitNode {
   }
 
   /** Marks what the receipts so far have saved. Peaks that are at hand spare a read of the log. */
-  private void tally(@Nullable Peaks atHand, Moment now) {
+  private void tally(@Nullable Peaks atHand, @Nullable HubSession through, Moment now) {
     long size = book.saved(log.saved(), roster());
     boolean known = atHand != null && atHand.size() == size;
     Peaks saved = known ? atHand : size > log.saved() ? log.peaksAt(size) : null;
     if (saved != null) {
       log.markSaved(size);
-      noteSaved(saved, now);
+      noteSaved(saved, through, now);
     }
     copies = copies(log.saved() + 1);
   }
@@ -471,7 +491,7 @@ public final class UnitNode {
     if (own != null
         && check(receipts, own, attempt.book, session, now)
         && attempt.book.copies(own.size(), roster()).saved()) {
-      noteSaved(own, now);
+      noteSaved(own, session, now);
     }
   }
 
@@ -487,20 +507,20 @@ public final class UnitNode {
         settling.inquireAgain();
       }
       if (log.moveUp(known.fromSize, known.tip)) {
-        noteSaved(known.tip, now);
+        noteSaved(known.tip, null, now);
         copies = copies(log.saved() + 1);
       }
     }
   }
 
-  private void noteSaved(Peaks saved, Moment now) {
+  private void noteSaved(Peaks saved, @Nullable HubSession through, Moment now) {
     if (settling != null) {
       settling.saved(saved.size());
     }
     savedRoot = saved.root();
     trouble = "";
     refusal = "";
-    failover.progressed(now.millis());
+    failover.saved(through, now.millis());
     HubSession active = failover.active();
     if (active != null) {
       active.saved(saved.size(), now.millis());

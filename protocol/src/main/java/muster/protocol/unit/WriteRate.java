@@ -13,6 +13,7 @@ final class WriteRate {
 
   private final RateMeter records = new RateMeter(MEMORY_MILLIS, -SendWindow.NEVER);
   private long queuedRecords;
+  private long sentBatches;
   private long sentRecords;
   private long sentBytes;
 
@@ -35,8 +36,13 @@ final class WriteRate {
   }
 
   void sent(Run run) {
+    sentBatches++;
     sentRecords += run.records().size();
-    sentBytes += run.records().isEmpty() ? 0 : run.byteSize();
+    sentBytes += run.byteSize();
+  }
+
+  long sentBatches() {
+    return sentBatches;
   }
 
   void saved(long size, long nowMillis) {
@@ -46,6 +52,10 @@ final class WriteRate {
       unsavedSinceMillis = nowMillis;
       oldRecords = queuedRecords;
     }
+  }
+
+  boolean isAllSaved() {
+    return unsavedSinceMillis == SendWindow.NEVER;
   }
 
   /** Whether records have waited for longer than a change of hubs takes. */

@@ -122,7 +122,7 @@ public sealed interface HubMessage extends Message {
    *
    * @param bytes how much the unit may have sent that is not yet accepted
    * @param batchMillis how long to leave between batches that are not full
-   * @param patienceMillis for this long, a late answer is no reason to try another hub
+   * @param patienceMillis how long a unit may have to wait here for progress, beyond the quote
    * @param saveMillis the hub's quote for a save, to compare with other hubs' quotes
    */
   record Credit(long bytes, long batchMillis, long patienceMillis, long saveMillis)
@@ -154,6 +154,23 @@ public sealed interface HubMessage extends Message {
     @Override
     public void write(Encoder out) {
       out.varint(bytes);
+    }
+  }
+
+  /**
+   * Goes before a welcome, and only to a unit whose hello is of level 0.5: the hub has so many
+   * bytes of the record with that id, from the {@link UnitMessage.Part}s of an earlier link.
+   */
+  record PartsHeld(long id, int bytes) implements HubMessage {
+    public static final PartsHeld NONE = new PartsHeld(0, 0);
+
+    static PartsHeld read(Decoder in) {
+      return new PartsHeld(in.i64(), in.count(UnitMessage.Part.MAX_RECORD_BYTES));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.i64(id).varint(bytes);
     }
   }
 

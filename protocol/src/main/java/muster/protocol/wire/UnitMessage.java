@@ -1,11 +1,15 @@
 package muster.protocol.wire;
 
+import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.tree.Peaks;
 
 /** From a unit to a hub. */
 public sealed interface UnitMessage extends Message {
@@ -16,8 +20,10 @@ public sealed interface UnitMessage extends Message {
    *     hub, or another hub that answers
    * @param bytesPerSecond how fast it has lately been writing, or 0 if it is quiet and has a
    *     backlog
+   * @param level from 0.5 on, which has a tag of its own, the unit sends no more than its link
+   *     carries, whatever its credit, and reads {@link HubMessage.PartsHeld}
    */
-  record Hello(Entry roster, Entry log, boolean roaming, long bytesPerSecond)
+  record Hello(Entry roster, Entry log, boolean roaming, long bytesPerSecond, ReleaseLevel level)
       implements UnitMessage {
     /** A unit that writes this fast sends as much as a handshake each second. */
     public static final int BUSY_BYTES_PER_SECOND = 4_000;
@@ -28,7 +34,11 @@ public sealed interface UnitMessage extends Message {
 
     /** From a unit that has not been writing. */
     public Hello(Entry roster, Entry log, boolean roaming) {
-      this(roster, log, roaming, 0);
+      this(roster, log, roaming, 0, ReleaseLevel.V0_4);
+    }
+
+    static Hello read(Decoder in, ReleaseLevel level) {
+      return new Hello(Entry.read(in), Entry.read(in), in.bool(), in.varint(), level);
     }
 
     @Override
@@ -80,6 +90,42 @@ public sealed interface UnitMessage extends Message {
     @Override
     public boolean carriesRecords() {
       return true;
+    }
+  }
+
+  /**
+   * Some bytes of one large record, with its key, from level 0.5 on. Parts come in order.
+   *
+   * @param id tells this record from any other of which the hub may hold parts
+   */
+  record Part(long id, int offset, Bytes bytes) implements UnitMessage {
+    /** The largest record, with room for its key. */
+    static final int MAX_RECORD_BYTES = FieldRecord.MAX_BYTES + 1024;
+
+    static Part read(Decoder in) {
+      long id = in.i64();
+      int offset = in.count(MAX_RECORD_BYTES);
+      return new Part(id, offset, Bytes.read(in, MAX_RECORD_BYTES - offset));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      bytes.write(out.i64(id).varint(offset));
+    }
+  }
+
+  /** An {@link Append} of the one record whose parts have come. */
+  record AppendParts(Peaks before, Seal seal, boolean wantsReceipts, long behind)
+      implements UnitMessage {
+    static AppendParts read(Decoder in) {
+      return new AppendParts(Peaks.read(in), Seal.read(in), in.bool(), in.varint());
+    }
+
+    @Override
+    public void write(Encoder out) {
+      before.write(out);
+      seal.write(out);
+      out.bool(wantsReceipts).varint(behind);
     }
   }
 

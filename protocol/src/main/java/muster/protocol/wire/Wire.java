@@ -10,6 +10,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.grant.Denials;
 import muster.protocol.stripe.Certificate;
@@ -103,7 +104,7 @@ public final class Wire {
     return switch (message) {
       case Ping _ -> 0;
       case StandingBody _ -> 1;
-      case Hello _ -> 2;
+      case Hello hello -> hello.level().includes(ReleaseLevel.V0_5) ? 92 : 2;
       case Append _ -> 3;
       case RosterUpdate _ -> 4;
       case Welcome _ -> 5;
@@ -129,6 +130,9 @@ public final class Wire {
       case HubMessage.Credit _ -> 21;
       case UnitMessage.Reserve _ -> 28;
       case HubMessage.Reserved _ -> 29;
+      case UnitMessage.Part _ -> 93;
+      case UnitMessage.AppendParts _ -> 94;
+      case HubMessage.PartsHeld _ -> 95;
       case UnitMessage.Doubt _ -> 30;
       case UnitMessage.ShowRoster _ -> 62;
 
@@ -163,7 +167,8 @@ public final class Wire {
     return switch (tag) {
       case 0 -> new Ping();
       case 1 -> new StandingBody(Standing.read(in));
-      case 2 -> new Hello(Entry.read(in), Entry.read(in), in.bool(), in.varint());
+      case 2 -> Hello.read(in, ReleaseLevel.V0_4);
+      case 92 -> Hello.read(in, ReleaseLevel.V0_5);
       case 3 -> Append.read(in);
       case 4 -> new RosterUpdate(Run.read(in));
       case 5 ->
@@ -193,6 +198,9 @@ public final class Wire {
       case 21 -> new HubMessage.Credit(in.varint(), in.varint(), in.varint(), in.varint());
       case 28 -> new UnitMessage.Reserve(in.varint(), in.varint());
       case 29 -> new HubMessage.Reserved(in.varint());
+      case 93 -> UnitMessage.Part.read(in);
+      case 94 -> UnitMessage.AppendParts.read(in);
+      case 95 -> HubMessage.PartsHeld.read(in);
       case 30 -> new UnitMessage.Doubt(in.count(MAX_HUBS));
 
       case 62 -> new UnitMessage.ShowRoster(Run.read(in));

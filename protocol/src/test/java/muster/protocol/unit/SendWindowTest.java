@@ -2,61 +2,79 @@ package muster.protocol.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.protocol.unit.SendWindow.Kind;
 import muster.protocol.wire.HubMessage.Credit;
+import muster.transport.flow.RateMeter;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
-  private final SendWindow window = new SendWindow(new ReplyTimeout());
+  private final SendWindow window = new SendWindow(new RateMeter(300, 0), (_, _, _) -> {});
+  private long records;
 
   @Test
   void aUnitSendsNoMoreThanItsCreditUntilItIsAnswered() {
-    window.credit(new Credit(100_000, 0, 0, 0), 0);
-    int batches = 0;
-    while (window.hasRoom()) {
-      window.sent(++batches, window.batchBytes(), 0);
+    window.credit(new Credit(100_000, 0, 0, 0));
+    while (window.hasRoom(0)) {
+      send(10_000, 0);
+      window.moved(10_000, 20, 0);
     }
-    assertThat(batches * window.batchBytes()).isEqualTo(100_000);
+    assertThat(records).isEqualTo(10);
 
     window.answered(1, 50);
-    assertThat(window.hasRoom()).isTrue();
+    assertThat(window.hasRoom(50)).isTrue();
   }
 
   @Test
-  void aHubThatAsksForPatienceGetsItButNotForEver() {
-    window.sent(1, 100, 0);
-    long unaskedMillis = window.answerDueMillis();
-    window.credit(new Credit(0, 0, 1_000, 0), unaskedMillis);
-    assertThat(window.answerDueMillis()).isEqualTo(unaskedMillis + 1_000);
+  void aWideCreditPutsNoLongQueueOnALinkThatHasCarriedNothing() {
+    window.credit(new Credit(Credit.MAX_BYTES, 0, 0, 0));
+    while (window.hasRoom(0)) {
+      send(window.batchBytes(0), 0);
+    }
 
-    window.credit(new Credit(0, 0, Long.MAX_VALUE, 0), 60_000);
-    assertThat(window.answerDueMillis()).isEqualTo(unaskedMillis + 15_000);
+    assertThat(records * window.batchBytes(0)).isEqualTo(Credit.MIN_BYTES);
   }
 
   @Test
   void theLargestRecordIsNeverOverdueWhileItCrossesTheThinnestLink() {
-    window.sent(1, 1 << 20, 0);
+    send(1 << 20, 0);
     for (long millis = 1_000; millis <= 8_000L * (1 << 20) / 9_600; millis += 1_000) {
-      assertThat(window.answerDueMillis()).isGreaterThan(millis);
-      window.moved(1_200, millis);
+      for (Awaited awaited : Awaited.ALL) {
+        assertThat(window.sinceMillis(awaited) + awaited.leastMillis(1_000)).isGreaterThan(millis);
+      }
+      window.moved(1_200, 1_000, millis);
     }
   }
 
   @Test
   void aHubThatTakesAByteNowAndThenGainsNoTime() {
-    window.sent(1, 1 << 20, 0);
+    send(1 << 20, 0);
     for (long millis = 1_000; millis <= 60_000; millis += 1_000) {
-      window.moved(1, millis);
+      window.moved(1, 20, millis);
     }
-    assertThat(window.answerDueMillis()).isLessThan(2_000);
+    assertThat(window.sinceMillis(Awaited.DELIVERY)).isLessThan(1_000);
   }
 
   @Test
   void laterBatchesThatMoveDoNotExcuseTheAnswerToTheFirst() {
-    window.sent(1, 1_000, 0);
-    window.sent(2, 1 << 20, 0);
+    send(1_000, 0);
+    send(1 << 20, 0);
     for (long millis = 100; millis <= 60_000; millis += 100) {
-      window.moved(1_000, millis);
+      window.moved(1_000, 20, millis);
     }
-    assertThat(window.answerDueMillis()).isLessThan(2_000);
+    assertThat(window.sinceMillis(Awaited.ANSWER)).isLessThan(1_000);
+  }
+
+  @Test
+  void theAnswerToNewRecordsSaysNothingOfOlderOnesThatFollowThem() {
+    window.sent(Kind.AHEAD, 90, 100, 1_000, 0);
+    window.sent(Kind.NEXT, 0, 10, 1_000, 0);
+
+    window.answered(100, 20);
+
+    assertThat(window.awaitsAnswerTo(10)).isTrue();
+  }
+
+  private void send(int bytes, long nowMillis) {
+    window.sent(Kind.NEXT, records, ++records, bytes, nowMillis);
   }
 }

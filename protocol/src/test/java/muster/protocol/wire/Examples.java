@@ -20,6 +20,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
 import muster.protocol.grant.LogPositions;
@@ -103,7 +104,11 @@ final class Examples {
     return List.of(
         new Message.Ping(),
         new Message.StandingBody(STANDING),
-        new UnitMessage.Hello(ROSTER, ENTRY, true, 70_000),
+        new UnitMessage.Hello(ROSTER, ENTRY, true, 70_000, ReleaseLevel.V0_4),
+        new UnitMessage.Hello(ROSTER, ENTRY, false, 0, ReleaseLevel.V0_5),
+        new UnitMessage.Part(-7, 4_096, Bytes.utf8("part")),
+        new UnitMessage.AppendParts(Peaks.EMPTY, SEAL, true, 3),
+        new HubMessage.PartsHeld(-7, 4_096),
         new UnitMessage.Append(RUN, true),
         new UnitMessage.Doubt(3),
         new UnitMessage.ShowRoster(RUN.withBefore(null)),

@@ -34,11 +34,13 @@ class PreviousReleaseTest {
 
   /**
    * Units of 0.4.1 share the protocol of this release's, and end a link at what they cannot read.
+   * {@code PartialRecordsTest} has the one message that answers only a newer hello.
    */
   @Test
   void unitsAreSentNothingNew() {
     assertThat(Examples.all())
         .filteredOn(HubMessage.class::isInstance)
+        .filteredOn(message -> !(message instanceof HubMessage.PartsHeld))
         .isNotEmpty()
         .allMatch(PreviousRelease::understands);
     assertThat(HubMessage.Refused.Cause.values())

@@ -1,0 +1,132 @@
+package muster.protocol.unit;
+
+import static muster.protocol.unit.SendWindow.NEVER;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a unit's hub is late. That rests on the round trip, and on what other hubs have offered or
+ * done. A late hub could be lying, so its own word and its own pace count for very little.
+ */
+final class Deadlines {
+  /** Hubs that offer no less than this are overloaded, or far apart. */
+  static final long SLOW_MILLIS = 2_000;
+
+  /** The most that a hub's own word earns it, and only beside a backlog or another slow hub. */
+  private static final long MAX_OWN_WORD_MILLIS = 8_000;
+
+  /** An idle unit has nothing to lose by waiting for the answer to its heartbeat. */
+  private static final long HEARTBEAT_ANSWER_MILLIS = 10_000;
+
+  private final Map<Awaited, Patience> patience = new EnumMap<>(Awaited.class);
+
+  /** A save that was late by the last round of asking causes the next only after a pause. */
+  private long askedAtMillis = -NEVER;
+
+  private long askAgainAtMillis;
+
+  static long sinceMillis(HubSession session, Awaited awaited) {
+    long sinceMillis = session.window.sinceMillis(awaited);
+    if (awaited == Awaited.DELIVERY) {
+      sinceMillis = Math.min(sinceMillis, session.unheardSinceMillis() + HEARTBEAT_ANSWER_MILLIS);
+    }
+    return Math.max(sinceMillis, session.download.excusedUntilMillis());
+  }
+
+  /** When a silent link may be dead although its hub is not. */
+  static long deadAtMillis(HubSession session) {
+    return sinceMillis(session, Awaited.DELIVERY)
+        + Awaited.DELIVERY.mostMillis(session.window.roundTripMillis());
+  }
+
+  boolean isLate(HubSession session, Awaited awaited, long nowMillis) {
+    return nowMillis >= lateAtMillis(session, awaited);
+  }
+
+  /** When to ask other hubs. */
+  long askAtMillis(HubSession inUse) {
+    long saveAtMillis = lateAtMillis(inUse, Awaited.SAVE);
+    return Math.min(
+        Math.min(lateAtMillis(inUse, Awaited.DELIVERY), lateAtMillis(inUse, Awaited.ANSWER)),
+        saveAtMillis <= askedAtMillis ? askAgainAtMillis : saveAtMillis);
+  }
+
+  /** The first thing that is late, and has taken longer than it should at the other hub. */
+  @Nullable Awaited outdoneBy(HubSession other, HubSession inUse, long nowMillis) {
+    for (Awaited awaited : Awaited.ALL) {
+      long offerMillis =
+          awaited == Awaited.DELIVERY
+              ? silenceMillis(other, inUse)
+              : Math.min(other.window.offerMillis(), Awaited.MAX_MILLIS);
+      if (isLate(inUse, awaited, nowMillis)
+          && nowMillis >= sinceMillis(inUse, awaited) + offerMillis) {
+        return awaited;
+      }
+    }
+    return null;
+  }
+
+  /** Any hub is better than a silent one, unless all are so busy that they seem silent. */
+  private static long silenceMillis(HubSession other, HubSession inUse) {
+    long mostMillis = Awaited.DELIVERY.mostMillis(other.window.roundTripMillis());
+    return Math.min(other.window.patienceMillis(), Math.max(mostMillis, ownWordMillis(inUse)));
+  }
+
+  /** Other hubs have been asked, and the quickest has offered this. */
+  void offered(long offerMillis, HubSession inUse, long nowMillis) {
+    long borneMillis = Math.max(0, nowMillis - sinceMillis(inUse, Awaited.SAVE));
+    askedAtMillis = nowMillis;
+    askAgainAtMillis = nowMillis + Math.min(borneMillis / 2, Awaited.MAX_MILLIS);
+    for (Awaited awaited : Awaited.ALL) {
+      if (offerMillis > SLOW_MILLIS || isLate(inUse, awaited, nowMillis)) {
+        patience(awaited).raise(offerMillis, nowMillis);
+      }
+    }
+  }
+
+  /** A unit that returns with a backlog believes its hub, or a crowd would treble its dials. */
+  void credited(HubSession inUse, long nowMillis) {
+    if (inUse.window.hasBacklog()) {
+      patience(Awaited.ANSWER).raise(ownWordMillis(inUse), nowMillis);
+      patience(Awaited.SAVE).raise(ownWordMillis(inUse), nowMillis);
+    }
+  }
+
+  /** A wait has ended at the hub in use. A late acknowledgment shows a false alarm. */
+  void waited(HubSession inUse, Awaited awaited, long tookMillis, long nowMillis) {
+    if (awaited == Awaited.DELIVERY && isLate(inUse, awaited, nowMillis)) {
+      wasTooShort(awaited, tookMillis, nowMillis);
+    }
+    patience(awaited).waited(tookMillis, nowMillis);
+  }
+
+  /** A wait of that length has proved to be no reason for a move. */
+  void wasTooShort(Awaited awaited, long waitMillis, long nowMillis) {
+    patience(awaited).raise(2 * waitMillis, nowMillis);
+  }
+
+  /** Whether other hubs have lately been slow too. */
+  boolean areAllSlow(long nowMillis) {
+    return patience(Awaited.SAVE).millis(nowMillis) > SLOW_MILLIS;
+  }
+
+  private long lateAtMillis(HubSession session, Awaited awaited) {
+    long sinceMillis = sinceMillis(session, awaited);
+    long roundTripMillis = session.window.roundTripMillis();
+    return sinceMillis
+        + Math.clamp(
+            patience(awaited).millis(sinceMillis),
+            awaited.leastMillis(roundTripMillis),
+            awaited.mostMillis(roundTripMillis));
+  }
+
+  private static long ownWordMillis(HubSession inUse) {
+    return Math.min(MAX_OWN_WORD_MILLIS, 2 * inUse.window.patienceMillis());
+  }
+
+  private Patience patience(Awaited awaited) {
+    return patience.computeIfAbsent(awaited, _ -> new Patience());
+  }
+}
