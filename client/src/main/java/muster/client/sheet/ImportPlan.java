@@ -21,10 +21,4 @@ sealed interface ImportPlan {
   record Write(
       String sheet, boolean unnamed, @Nullable KnownImport replaced, List<KnownImport> rivals)
       implements ImportPlan {}
-
-  /**
-   * The rows count already, as another import, so all that is left is to take back the one that
-   * they replace.
-   */
-  record TakeBack(KnownImport replaced, KnownImport same) implements ImportPlan {}
 }

@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import muster.api.secret.Encrypter;
 import muster.client.sheet.ImportPlan.Repeat;
-import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.unit.RowHashes;
 import muster.proof.codec.Encoder;
@@ -208,7 +207,12 @@ final class ImportPlanner {
   private ImportPlan inPlaceOf(KnownImport target) {
     for (KnownImport twin : standing) {
       if (hasContent(twin) && !twin.equals(target) && !isNewBeside(List.of(twin))) {
-        return target.undoes() ? new Repeat(twin, null) : new TakeBack(target, twin);
+        if (target.undoes()) {
+          return new Repeat(twin, null);
+        }
+        throw new ImportRefusedException(
+            "These rows count already, as import " + twin.text() + ".",
+            "To take back import %1$s, give --undo --replaces %1$s.".formatted(target.id()));
       }
     }
 

@@ -12,7 +12,6 @@ import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.OutboxInspector;
 import muster.client.sheet.ImportPlan.Repeat;
-import muster.client.sheet.ImportPlan.TakeBack;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.sheet.RepeatCheck.Remedy;
 import muster.client.unit.UnitFolder;
@@ -76,10 +75,6 @@ final class ImportTurn {
   Imported add(CheckedRows rows) throws IOException {
     return switch (new ImportPlanner(request, rows, known, own, hub, changes).plan()) {
       case Repeat(KnownImport same, KnownImport successor) -> repeat(same, successor, rows);
-      case TakeBack(KnownImport replaced, KnownImport same) -> {
-        Imported undone = takeBack(replaced);
-        yield imported(same.id(), rows, 0, replaced, null, true, undone.from(), undone.to());
-      }
       case Write plan -> write(plan, rows, Remedy.WRITE);
     };
   }
@@ -114,8 +109,8 @@ final class ImportTurn {
             "Spell the name the same, or give --hub if it is another sheet.");
       }
     }
-    Hash shown = file == null || file.rows() == null ? null : shownBy(file.rows());
-    return undone(writer.undo(request.kind, request.sheet, current, shown), current);
+
+    return undone(writer.undo(request.kind, request.sheet, current, Description.UNDO), current);
   }
 
   private Imported repeat(KnownImport same, @Nullable KnownImport successor, CheckedRows rows)
@@ -204,11 +199,6 @@ final class ImportTurn {
         : rows.version();
   }
 
-  private static Hash shownBy(CheckedRows rows) {
-    Description about = rows.description();
-    return about.reportsAsSaved() ? rows.versionOfSaving(about) : rows.version();
-  }
-
   /** Two lists that both have sheet names were said to be different. */
   private List<KnownImport> namedRivalsOf(Write plan) {
     return known.standing().stream()
@@ -276,7 +266,6 @@ final class ImportTurn {
     notes.store(true);
     Span span = unit.append(records);
     try {
-
       notes.catchUp(unit.end(), true);
       notes.store(false);
     } catch (IOException _) {
@@ -294,7 +283,7 @@ final class ImportTurn {
     if (notes.mayLackImports()) {
       throw new ImportRefusedException(
           "This unit was restored or copied, and cannot tell what its other copy imported.",
-          "Give --hub once, so that it reads its log there. ");
+          "Give --hub once, so that it reads its log there.");
     }
   }
 

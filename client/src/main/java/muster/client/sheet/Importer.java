@@ -97,9 +97,7 @@ public final class Importer {
       throw new ImportRefusedException(
           "--undo needs to know what to take back.", "Give the file, --sheet or --replaces.");
     }
-    if (file == null
-        || request.replaces != null
-        || (request.sheet != null && request.key.isEmpty())) {
+    if (file == null || request.replaces != null || request.sheet != null) {
       return inTurn(request, turn -> turn.undo(null));
     }
     try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {

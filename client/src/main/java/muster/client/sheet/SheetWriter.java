@@ -91,7 +91,7 @@ final class SheetWriter {
       Description moved =
           Description.ofRenaming(
               replaced.about().seed(), KnownImport.idOf(kind, plan.sheet(), version));
-      last.add(undo(replaced.kind(), replaced.sheet(), null, null, moved));
+      last.add(undo(replaced.kind(), replaced.sheet(), null, moved));
     }
 
     last.addAll(pending.endings());
@@ -109,31 +109,17 @@ final class SheetWriter {
   /** The record that takes an import back. */
   FieldRecord undo(KnownImport target) throws IOException {
     String sheet = target.old() ? ImportPlanner.MADE_NAME + target.id() : target.sheet();
-    return undo(target.kind(), sheet, target, null);
+    return undo(target.kind(), sheet, target, Description.UNDO);
   }
 
-  /**
-   * The same for any version of a sheet, known or not. {@code seen} is one that the user has shown.
-   */
-  FieldRecord undo(String kind, String sheet, @Nullable KnownImport target, @Nullable Hash seen)
+  /** The same for any version of a sheet, known or not. */
+  FieldRecord undo(String kind, String sheet, @Nullable KnownImport target, Description about)
       throws IOException {
-    return undo(kind, sheet, target, seen, Description.UNDO);
-  }
-
-  private FieldRecord undo(
-      String kind,
-      String sheet,
-      @Nullable KnownImport target,
-      @Nullable Hash seen,
-      Description about)
-      throws IOException {
-    Set<Hash> follows = new LinkedHashSet<>(seen == null ? List.of() : List.of(seen));
-    follows.addAll(follows(kind, sheet, Hash.ZERO));
+    List<Hash> follows = follows(kind, sheet, Hash.ZERO);
     // A version that follows one undo must not pass for following another.
     Hash version = Hash.random(random);
     SheetVersion content =
-        new SheetVersion(
-            version, List.of(), List.copyOf(follows), oldImports(target), false, List.of());
+        new SheetVersion(version, List.of(), follows, oldImports(target), false, List.of());
     return record(kind, sheet, content, target, about, null, true);
   }
 

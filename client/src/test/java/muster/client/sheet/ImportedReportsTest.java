@@ -578,9 +578,8 @@ class ImportedReportsTest extends OnAnImportSite {
         .isEqualTo(monday);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRowStaysWhenAnotherImportThatHasItGoes(boolean byReplacement) throws IOException {
+  @Test
+  void aRowStaysWhenAnotherImportThatHasItGoes() throws IOException {
     TableFile second = site.table("k,v,t~R1,closed,2021-01-05");
     String first =
         u0.load(site.table("k,v,t~R1,closed,2021-01-05~R33,open,2021-01-05"), "set --time t").id();
@@ -588,25 +587,11 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.undo("--replaces " + u0.load(site.table("k,v,t~R1,open,2021-01-06"), "set --time t").id());
     RecordId said = winnerOf("R1");
 
-    u0.load(second, "set --time t --replaces " + first + (byReplacement ? "" : " --undo"));
+    assertThat(u0.refusal(second, "set --time t --replaces " + first)).contains("count already");
+    u0.undo("--replaces " + first);
 
     assertThat(site.sureValues()).isEqualTo("R1=closed");
     assertThat(winnerOf("R1")).isEqualTo(said);
-  }
-
-  @Test
-  void aSheetThatStandsMayReplaceOthersInAnyOrderAndIsStillOneImport() throws IOException {
-    String before = u0.load("R9,closed", "set").id();
-    TableFile good = site.sheet("R1,closed~R2,open");
-    String id = u0.load(good, "set").id();
-    String slip = u0.load("R1,open", "set").id();
-    u0.load("R2,closed", "set");
-    u0.load(good, "set --replaces " + before);
-    assertThat(u0.load(good, "set --replaces " + slip).id()).isEqualTo(id);
-    assertThat(site.sureValues()).isEqualTo("R1=closed R2=closed");
-
-    u0.load(good, "set --undo");
-    assertThat(site.sureValues()).isEqualTo("R2=closed");
   }
 
   private boolean endsWithARow(String key) {

@@ -215,12 +215,13 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("water=100");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anotherUnitUndoesASheetWithAHubOrWithItsFile(boolean withHub) throws IOException {
+  @Test
+  void anotherUnitsUndoIsInDoubtUntilItHasAHub() throws IOException {
     TableFile file = site.sheet("water,100");
     u0.load(file, LEDGER);
-    u1.load(withHub ? null : file, LEDGER + (withHub ? " --undo --hub" : " --undo"));
+    u1.load(file, LEDGER + " --undo");
+    assertThat(site.doubts()).containsExactly("water");
+    u1.undo("--sheet ledger --hub");
     assertThat(site.sureValues()).isEqualTo("water=0");
     assertThat(u1.refusal((TableFile) null, "add --sheet leger --undo --hub"))
         .contains("no sheet leger");

@@ -186,7 +186,8 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(two, "add --separate");
     TableFile again = site.resaved(two);
     assertThat(u0.refusal(again, "add --separate --replaces " + first)).contains("another name");
-    u0.load(again, "add --replaces " + first);
+    assertThat(u0.refusal(again, "add --replaces " + first)).contains("--undo --replaces " + first);
+    u0.undo("--replaces " + first);
     assertThat(site.sureValues()).isEqualTo("rice=100");
   }
 

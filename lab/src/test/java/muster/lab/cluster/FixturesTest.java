@@ -176,6 +176,10 @@ class FixturesTest {
 
     Files.writeString(files.resolve("roads.csv"), "road,state\nR13,open\n");
 
+    assertThat(importRoads("--replaces", id).err()).contains("--release");
+    Path change = files.resolve("upgrade");
+    done("roster", "set", files.resolve("authority"), "--release=0.5", "-o", change);
+    done("join", files.resolve("u0"), "--trust", files.resolve("trust.json"), "--roster", change);
     assertThat(importRoads("--replaces", id).json().path("replaced").asText()).isEqualTo(id);
   }
 
