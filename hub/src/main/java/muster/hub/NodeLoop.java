@@ -171,6 +171,7 @@ final class NodeLoop {
     switch (effect) {
       case Effect.ToPeer send -> links.toPeer(send.hub(), send.message());
       case Effect.Broadcast send -> links.broadcast(send.hubs(), send.signers(), send.bundle());
+      case Effect.Forward send -> links.forward(send.hubs(), send.bundle());
       case Effect.ToUnit send -> links.toUnit(send.session(), send.message());
       case Effect.Serve serve -> links.serve(serve.hub(), serve.pull());
       case Effect.Fetch fetch -> links.fetch(fetch.pull());

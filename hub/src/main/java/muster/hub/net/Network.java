@@ -168,6 +168,14 @@ public final class Network {
     links.port().advise(advice);
   }
 
+  public void forward(List<Integer> hubs, PeerMessage.Bundle bundle) {
+    Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.getFirst()), bundle);
+    if (outgoing != null) {
+      links.hubTraffic().messagesOut.increment();
+      links.port().forward(bundle.origin(), hubs, Frames.encode(outgoing));
+    }
+  }
+
   public void serve(int hub, PeerMessage.Pull pull) {
     PeerLink link = peers.get(hub);
     if (link != null) {

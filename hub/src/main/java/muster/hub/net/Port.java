@@ -209,6 +209,10 @@ public final class Port implements AutoCloseable {
     return line;
   }
 
+  public void forward(int origin, List<Integer> hubs, byte[] message) {
+    run(() -> mesh.forward(origin, hubs, message, nowMicros()));
+  }
+
   public void broadcast(int self, List<Integer> hubs, int awaited, byte[] message) {
     run(() -> mesh.broadcast(self, hubs, awaited, message, nowMicros()));
   }

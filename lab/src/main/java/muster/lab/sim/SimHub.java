@@ -306,6 +306,8 @@ final class SimHub extends Machine {
           links.toPeers(List.of(hub), Lane.LIVE, message);
       case Effect.Broadcast(List<Integer> hubs, int _, PeerMessage.Bundle bundle) ->
           links.broadcast(hubs, bundle);
+      case Effect.Forward(List<Integer> hubs, PeerMessage.Bundle bundle) ->
+          links.toPeers(hubs, Lane.LIVE, bundle);
       case Effect.Advise(Mesh.Advice advice) -> links.advise(advice);
       case Effect.Serve(int hub, PeerMessage.Pull pull) ->
           links.toPeers(List.of(hub), pull.lane(), answer(live, pull));

@@ -85,6 +85,13 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
           port.stir();
         }
       }
+      case Effect.Forward(List<Integer> hubs, PeerMessage.Bundle bundle) -> {
+        Message told = program.outgoing(bundle);
+        if (told != null) {
+          mesh.forward(bundle.origin(), hubs, Wire.encode(told), port.micros());
+          port.stir();
+        }
+      }
       case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
       case Effect.Serve(int hub, PeerMessage.Pull pull) -> serve(hub, pull);
       case Effect.Check(Roster roster, List<Head> heads) -> check(roster, heads);

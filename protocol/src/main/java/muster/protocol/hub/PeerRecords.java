@@ -9,6 +9,7 @@ import muster.protocol.intake.WorkShare;
 import muster.protocol.link.Peer;
 import muster.protocol.repair.PullServer;
 import muster.protocol.repair.Puller;
+import muster.protocol.save.Fanout;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pull;
@@ -21,12 +22,14 @@ record PeerRecords(
     Intake intake,
     OverheardHeads heartbeats,
     ReceiptSigner signer,
+    Fanout fanout,
     Puller puller,
     PullServer donations) {
   void take(Bundle bundle, WorkShare share) {
     if (bundle.origin() == self) {
       return;
     }
+    fanout.forward(bundle);
     try {
       if (bundle.counter() == Bundle.UNNUMBERED) {
         offer(bundle.runs(), intake::pushOld, share);

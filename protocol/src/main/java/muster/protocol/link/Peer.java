@@ -44,6 +44,12 @@ public final class Peer {
   /** When its link was last tried again, after it had been passed over. */
   long retriedAtMillis = NEVER;
 
+  /** When its link last answered, or it had none. */
+  long answeredAtMillis = NEVER;
+
+  /** Whether its route stands in for a link that has fallen silent, and only for so long. */
+  boolean routedForSilence;
+
   /** When we made the newest inventory that it has echoed. */
   long echoedAtMillis = NEVER;
 

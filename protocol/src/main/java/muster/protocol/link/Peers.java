@@ -58,6 +58,7 @@ public final class Peers {
   public void linked(int hub, boolean up) {
     Peer peer = slot(hub);
     peer.linked = up;
+    peer.answeredAtMillis = turn.millis();
     peer.goBy(List.of(), turn.millis());
     peer.greetedAtMillis = Long.MIN_VALUE / 2;
   }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage;
@@ -23,6 +24,9 @@ public final class Routes {
   private static final long PAUSE_MILLIS = 2_000;
   private static final int NEIGHBOURS_ASKED = 2;
   private static final long UNHEARD_MILLIS = 4_000;
+
+  /** A link that is cut seems to be up for many seconds more, which no save should wait for. */
+  private static final long SILENT_MILLIS = 750;
 
   /** A way may be too long for that, and cannot be timed until it has worked. */
   private static final int MAX_DOUBLINGS = 2;
@@ -67,8 +71,20 @@ public final class Routes {
     this.nextNeighbour = peers.self();
   }
 
-  /** Takes the usual round trip to a neighbour. */
-  public void tick(long roundTripMillis) {
+  /**
+   * @param roundTripMillis the usual one to a neighbour
+   * @param isSilent whether a peer's link has stopped answering
+   */
+  public void tick(long roundTripMillis, Predicate<Peer> isSilent) {
+    for (Peer peer : peers.all()) {
+      if (!isSilent.test(peer)) {
+        peer.answeredAtMillis = turn.millis();
+        if (peer.routedForSilence && isPassedOver(peer)) {
+          peer.goBy(List.of(), turn.millis());
+        }
+        peer.routedForSilence = false;
+      }
+    }
     if (turn.millis() - askedAtMillis < ASK_EVERY_MILLIS) {
       return;
     }
@@ -200,6 +216,7 @@ public final class Routes {
         && simple
         && route.size() > 1
         && mayGainBy(target, route, afterQueuedMillis)) {
+      target.routedForSilence |= target.direct && !isUseless(target);
       target.goBy(route, turn.millis());
     }
   }
@@ -226,7 +243,7 @@ public final class Routes {
   }
 
   private boolean hasUsefulLink(Peer peer) {
-    return peer.direct && !isUseless(peer);
+    return peer.direct && !isUseless(peer) && turn.millis() - peer.answeredAtMillis < SILENT_MILLIS;
   }
 
   /** Of the way in use. An echo needs both directions, so both ends come to the same view. */

@@ -22,6 +22,7 @@ public sealed interface Effect {
    */
   default boolean isUrgentAfter(Event cause) {
     return this instanceof Broadcast
+        || this instanceof Forward
         || (this instanceof ToPeer && cause instanceof Event.Synced)
         || (this instanceof ToUnit send && send.message() instanceof HubMessage.Receipts);
   }
@@ -39,6 +40,9 @@ public sealed interface Effect {
       this(hubs, hubs.size(), bundle);
     }
   }
+
+  /** Passes another hub's records on to hubs that have no link with it, each by its own link. */
+  record Forward(List<Integer> hubs, PeerMessage.Bundle bundle) implements Effect {}
 
   /** Has {@link Donor} answer off this thread, and sends that in the class that the pull names. */
   record Serve(int hub, PeerMessage.Pull pull) implements Effect {}

@@ -8,6 +8,7 @@ import java.util.function.IntSupplier;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.Feeding;
@@ -17,6 +18,9 @@ import muster.transport.flow.Feeding;
  * takes no pushes is spared them only as long as saving can do without it.
  */
 public final class Fanout {
+  /** Past this, no origin's window has heeded this hub's uplink, and the others must pull. */
+  private static final int MAX_FORWARDING_WAIT_MILLIS = 1_000;
+
   private final IntSupplier receipts;
   private final Peers peers;
   private final LinkMonitor monitor;
@@ -75,6 +79,33 @@ public final class Fanout {
     }
     if (!pushedTo.isEmpty()) {
       turn.emit(signers.address(pushedTo, bundle, receipts.getAsInt() - 1));
+    }
+  }
+
+  /**
+   * Pushes the records of another hub's bundle to the neighbours that reach that hub through this
+   * one. They could only pull them otherwise, which takes an inventory, a grace and a round trip.
+   */
+  public void forward(Bundle bundle) {
+    Peer origin = peers.get(bundle.origin());
+    if (origin == null
+        || !bundle.carriesRecords()
+        || monitor.links().own().sendWaitMillis() > MAX_FORWARDING_WAIT_MILLIS) {
+      return;
+    }
+    Set<Integer> behind = origin.relayedTo(turn.millis());
+    if (!behind.isEmpty()) {
+      List<Integer> hubs =
+          peers.all().stream()
+              .filter(peer -> behind.contains(peer.hub()) && peer.partner() && peer.direct())
+              .filter(peer -> monitor.feedingOf(peer) == Feeding.PUSHED)
+              .map(Peer::hub)
+              .toList();
+      if (!hubs.isEmpty()) {
+        Bundle records =
+            new Bundle(bundle.origin(), Bundle.UNNUMBERED, bundle.runs(), List.of(), List.of());
+        turn.emit(new Effect.Forward(hubs, records));
+      }
     }
   }
 

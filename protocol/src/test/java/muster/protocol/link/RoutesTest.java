@@ -16,6 +16,7 @@ class RoutesTest {
   private final Routes routes = new Routes(peers, turn);
   private final Peer relay = link(1);
   private final Peer far = link(2);
+  private boolean silent;
 
   @Test
   void aLinkThatWasOnlyCloggedIsBackInHalfAMinute() {
@@ -77,6 +78,17 @@ class RoutesTest {
     assertThat(far.direct()).isTrue();
   }
 
+  @Test
+  void aLinkThatFallsSilentIsRoutedAroundAtOnceAndOnlyUntilItAnswers() {
+    run(5, true);
+
+    silent = true;
+    assertThat(run(10, true)).isZero();
+
+    silent = false;
+    assertThat(run(10, true)).isEqualTo(10);
+  }
+
   /** Returns for how many of those seconds the link with hub 2 was in use. */
   private int run(int seconds, boolean linkWorks) {
     int directSeconds = 0;
@@ -85,7 +97,7 @@ class RoutesTest {
       turn.begin(new Moment(millis * 1_000_000, millis));
       relay.echoedAtMillis = millis;
       far.echoedAtMillis = linkWorks || !far.direct() ? millis : far.echoedAtMillis;
-      routes.tick(0);
+      routes.tick(0, peer -> silent && peer.equals(far));
       routes.offered(relay, new RouteOffer(List.of(List.of(2))));
       directSeconds += far.direct() ? 1 : 0;
     }

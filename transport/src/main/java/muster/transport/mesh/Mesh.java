@@ -166,6 +166,13 @@ public final class Mesh {
     broadcaster.send(self, message, targets, hurried, nowMicros);
   }
 
+  /** Sends another hub's live records to those of these hubs that are linked, with no relay. */
+  public void forward(int origin, List<Integer> hubs, byte[] message, long nowMicros) {
+    List<Neighbour> targets = linked(hubs);
+    Chunk whole = new Chunk(origin, 0, 0, 1, List.of(), ByteBuffer.wrap(message));
+    Broadcaster.sendPlain(whole, targets, List.of(), targets.size(), nowMicros);
+  }
+
   public void advise(Advice next) {
     advice = next;
     broadcaster.follow(next);
