@@ -98,6 +98,7 @@ public final class Ledger {
   private final BitSet heldChanged = new BitSet();
   private final BitSet storedChanged = new BitSet();
 
+  private BitSet grownLogs = new BitSet();
   private ReleaseLevel release = ReleaseLevel.V0_3;
   private Erasures erasures = Erasures.NONE;
   private long syncedMark;
@@ -395,10 +396,26 @@ public final class Ledger {
     return grown;
   }
 
+  /** The ordinals of the logs of which more may be signed for than at the last call. */
+  public BitSet pollGrownLogs() {
+    BitSet grown = grownLogs;
+    grownLogs = new BitSet();
+    return grown;
+  }
+
+  void mayHaveGrown(long unit) {
+    grownLogs.set(UnitId.ordinal(unit));
+  }
+
+  void allMayHaveGrown() {
+    grownLogs.set(0, onRoster.size());
+  }
+
   private void setSynced(LogState log, List<Branch> branches) {
     log.synced = branches;
     if (log.ordinal >= 0) {
       storedChanged.set(log.ordinal);
+      grownLogs.set(log.ordinal);
     }
   }
 
@@ -406,6 +423,7 @@ public final class Ledger {
     log.held = branches;
     if (log.ordinal >= 0) {
       heldChanged.set(log.ordinal);
+      grownLogs.set(log.ordinal);
     }
   }
 
@@ -515,6 +533,7 @@ public final class Ledger {
             .toList();
     heldChanged.clear();
     storedChanged.clear();
+    allMayHaveGrown();
     for (int ordinal = 0; ordinal < onRoster.size(); ordinal++) {
       LogState log = onRoster.get(ordinal);
       log.ordinal = ordinal;

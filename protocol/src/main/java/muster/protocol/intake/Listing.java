@@ -95,6 +95,7 @@ public final class Listing {
     Tail tail = tails.get(unit);
     if (tail != null && size > tail.start) {
       tail.start = size;
+      ledger.mayHaveGrown(unit);
       grown = true;
       if (size >= tail.end) {
         tails.remove(unit);
@@ -109,6 +110,7 @@ public final class Listing {
   public void listAll() {
     grown |= !tails.isEmpty();
     tails.clear();
+    ledger.allMayHaveGrown();
   }
 
   /** Follows the peers' inventories, and lists forked logs whole. */
@@ -128,6 +130,7 @@ public final class Listing {
       if (ordinal < 0 || held.branchesAt(ordinal).size() > 1) {
         tails.remove(unit);
         grown = true;
+        ledger.mayHaveGrown(unit);
       } else {
         listUpTo(unit, longest(tail.reviewed ? news : witnesses, ordinal));
         tail.reviewed = true;

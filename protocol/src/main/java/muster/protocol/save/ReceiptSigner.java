@@ -2,6 +2,7 @@ package muster.protocol.save;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import muster.proof.claim.Manifest;
@@ -10,6 +11,7 @@ import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
+import muster.proof.log.UnitId;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
@@ -179,12 +181,13 @@ public final class ReceiptSigner {
     return grown ? soonestMillis : Math.max(soonestMillis, partialAtMillis);
   }
 
-  /** Looks again at bundles that were not wholly held. */
+  /** Looks again at the entries that were not held, of the logs that have grown since. */
   public void retry() {
     retriedAtMillis = turn.millis();
     grown = false;
     partialAtMillis = Long.MAX_VALUE;
-    lacking.removeIf(request -> isAbandoned(request) || sign(request));
+    BitSet grownLogs = ledger.pollGrownLogs();
+    lacking.removeIf(request -> isAbandoned(request) || sign(request, grownLogs));
   }
 
   private boolean isAbandoned(Request request) {
@@ -216,7 +219,7 @@ public final class ReceiptSigner {
     if (request.origin == peers.self()
         && request.entries.stream().allMatch(intake.listing()::leavesOut)) {
       queue(request, unlisted);
-    } else if (!sign(request)) {
+    } else if (!sign(request, new BitSet())) {
       queue(request, lacking);
       grown |= request.missing == null;
     }
@@ -230,16 +233,17 @@ public final class ReceiptSigner {
   }
 
   /** Sends a receipt if it would say something new, and says whether the bundle is done with. */
-  private boolean sign(Request request) {
+  private boolean sign(Request request, BitSet grownLogs) {
     Peer origin = peers.get(request.origin);
     boolean own = request.origin == peers.self();
     if (!currentStanding.mayVouch()
         || !intake.room().writable()
         || (!own && (origin == null || !origin.greeted()))) {
+      request.missing = null;
       return false;
     }
     List<Integer> before = request.missing;
-    List<Integer> except = before == null ? notHeld(request) : stillMissing(request, before);
+    List<Integer> except = before == null ? notHeld(request) : stillMissing(request, before, grownLogs);
     request.missing = except;
     int held = request.entries.size() - except.size();
     boolean early = !except.isEmpty() && turn.millis() < request.partialAtMillis;
@@ -278,8 +282,8 @@ public final class ReceiptSigner {
   }
 
   /** An entry of a size that its log has reached, and yet not held, costs a look-up each time. */
-  private List<Integer> stillMissing(Request request, List<Integer> indexes) {
-    if (!isAnyWritten(request, indexes)) {
+  private List<Integer> stillMissing(Request request, List<Integer> indexes, BitSet grownLogs) {
+    if (!isAnyNews(request, indexes, grownLogs)) {
       return indexes;
     }
     Holdings held = ledger.holdings();
@@ -287,26 +291,32 @@ public final class ReceiptSigner {
     for (int index : indexes) {
       Entry entry = request.entries.get(index);
       int ordinal = held.ordinalOf(entry.unit());
-      if (ordinal >= 0
+      boolean news = isNews(entry, grownLogs);
+      if (news
+          && ordinal >= 0
           && entry.size() <= held.sizeAt(ordinal)
           && !intake.listing().leavesOut(entry)) {
         request.charge(Costs.LOOKUP);
       }
-      if (!maySignFor(request, index)) {
+      if (!news || !maySignFor(request, index)) {
         missing.add(index);
       }
     }
     return missing;
   }
 
-  private boolean isAnyWritten(Request request, List<Integer> indexes) {
+  private boolean isAnyNews(Request request, List<Integer> indexes, BitSet grownLogs) {
     for (int i = 0; i < indexes.size(); i++) {
-      Entry entry = request.entries.get(indexes.get(i));
-      if (entry.size() <= ledger.writtenSize(entry.unit())) {
+      if (isNews(request.entries.get(indexes.get(i)), grownLogs)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isNews(Entry entry, BitSet grownLogs) {
+    int ordinal = UnitId.ordinal(entry.unit());
+    return ordinal >= 0 && grownLogs.get(ordinal) && entry.size() <= ledger.writtenSize(entry.unit());
   }
 
   private boolean maySignFor(Request request, int index) {
