@@ -49,6 +49,7 @@ public final class LinkMonitor {
   private final RateMeter bytes;
   private final FeedingChoice feeding;
   private final ThinDownlink thinDownlink;
+  private final LargeArrival largeArrival = new LargeArrival();
   private LinkState links = LinkState.UNMEASURED;
   private Mesh.@Nullable Advice advised;
   private long roundTripMillis;
@@ -105,6 +106,7 @@ public final class LinkMonitor {
         roundTrips.length == 0 ? roundTripMillis : roundTrips[(roundTrips.length - 1) / 2];
     long elapsedMillis = now - tickedAtMillis;
     tickedAtMillis = now;
+    largeArrival.review(links.largeArrivalMillis(), liveBytes, links.arrivingBytesPerSecond(), elapsedMillis);
     distanceMillis =
         distanceMillis == 0
             ? roundTripMillis
@@ -206,6 +208,11 @@ public final class LinkMonitor {
   /** To the median peer. */
   public long roundTripMillis() {
     return roundTripMillis;
+  }
+
+  /** How much longer than usual a push may be on its way, since a large one is arriving. */
+  public long largeArrivalMillis() {
+    return largeArrival.waitMillis();
   }
 
   /** The least round trip lately, to the median peer. */

@@ -356,6 +356,7 @@ public final class Puller {
     long queueMillis = monitor.queueMillis() + monitor.links().own().intakeMillis();
     return monitor.takesPushes()
         ? grace.millis(monitor.roundTripMillis() + queueMillis, turn.millis())
+            + monitor.largeArrivalMillis()
         : 2L * monitor.links().own().lagMillis();
   }
 

@@ -11,7 +11,7 @@ final class RepairGrace {
   /** Beyond the round trips and queues that a push and one resend of it take. */
   private static final long LEAST_MILLIS = 80;
 
-  /** By then the senders have dropped what they had not sent. */
+  /** By then the senders have cut this hub off, if saves can do without it. */
   private static final long MOST_MILLIS = 3_000;
 
   /** Added when a tenth of all records come twice. It grows with the square of that share. */

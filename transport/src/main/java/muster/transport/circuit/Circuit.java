@@ -68,16 +68,16 @@ public final class Circuit {
    */
   public Outgoing send(TrafficClass trafficClass, byte[] bytes, boolean guarded, long nowMicros) {
     Outgoing message = new Outgoing(trafficClass, bytes, guarded, nowMicros);
-    if (!closed && !sender.offer(message, nowMicros)) {
+    if (!closed && !sender.offer(message)) {
       fail("it is not reading what it is sent");
     }
     endpoint.stir(this);
     return message;
   }
 
-  /** Drops live messages that the path has held back for too long. */
-  public void dropStale(long nowMicros) {
-    sender.dropStale(nowMicros);
+  /** Drops the live messages that have not begun to leave. */
+  public void dropUnsentLive() {
+    endpoint.tally.add(Tally.DROPPED, sender.queue(TrafficClass.LIVE).dropUnstarted());
   }
 
   /**

@@ -10,7 +10,6 @@ public final class Outgoing {
   /** It is given as the message starts to leave, so one that is dropped leaves no hole. */
   int serial;
 
-  boolean kept;
   boolean unhurried;
   int sentBytes;
   int acknowledgedBytes;
@@ -20,11 +19,6 @@ public final class Outgoing {
     this.bytes = bytes;
     this.guarded = guarded;
     this.queuedAtMicros = queuedAtMicros;
-  }
-
-  /** It is not to be dropped for having waited long. */
-  public void keep() {
-    kept = true;
   }
 
   /** What does not fill a packet may wait a little for the next message. */

@@ -72,22 +72,11 @@ final class SendQueue {
     return piece;
   }
 
-  /**
-   * Drops the unstarted messages from before that time, up to one that is kept, and counts them.
-   */
-  int dropBefore(long micros) {
-    Outgoing started =
-        waiting.isEmpty() || waiting.getFirst().sentBytes == 0 ? null : waiting.remove();
+  /** Drops the messages that have not begun to leave, and counts them. */
+  int dropUnstarted() {
     int dropped = 0;
-    for (;
-        !waiting.isEmpty()
-            && waiting.getFirst().queuedAtMicros < micros
-            && !waiting.getFirst().kept;
-        dropped++) {
-      bytes -= waiting.remove().bytes.length;
-    }
-    if (started != null) {
-      waiting.addFirst(started);
+    for (; !waiting.isEmpty() && waiting.getLast().sentBytes == 0; dropped++) {
+      bytes -= waiting.removeLast().bytes.length;
     }
     return dropped;
   }

@@ -11,12 +11,6 @@ final class Sender {
   /** A smaller piece is not worth its label. */
   private static final int MIN_PIECE_BYTES = 32;
 
-  /** By then the peer is pulling those records from elsewhere. */
-  private static final long STALE_MICROS = 3_000_000;
-
-  /** On a very long path, a window that is growing as fast as it can holds messages for so many. */
-  private static final int STALE_ROUND_TRIPS = 5;
-
   /** For each class. It takes messages while it holds less, so the largest fits too. */
   private static final int MAX_QUEUED_BYTES = 8 << 20;
 
@@ -112,28 +106,14 @@ final class Sender {
   }
 
   /** False if there is no room for a control message, which cannot be dropped. */
-  boolean offer(Outgoing message, long nowMicros) {
+  boolean offer(Outgoing message) {
     SendQueue queue = queue(message.trafficClass);
-    if (message.trafficClass == TrafficClass.LIVE) {
-      dropStale(nowMicros);
-    }
     if (queue.bytes() < MAX_QUEUED_BYTES) {
       queue.add(message);
       return true;
     }
     endpoint.tally.add(Tally.DROPPED, 1);
     return message.trafficClass != TrafficClass.CONTROL;
-  }
-
-  void dropStale(long nowMicros) {
-    if (isWindowFull()) {
-      long emptyRoundTripMicros = rtt.smoothedMicros() - 1000L * bothWays.usualMillis();
-      endpoint.tally.add(
-          Tally.DROPPED,
-          queue(TrafficClass.LIVE)
-              .dropBefore(
-                  nowMicros - Math.max(STALE_MICROS, STALE_ROUND_TRIPS * emptyRoundTripMicros)));
-    }
   }
 
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */

@@ -26,6 +26,11 @@ public record HubLoad(
     return feeding == Feeding.PUSHED;
   }
 
+  /** The same, as a hub that pushes have outrun. */
+  public HubLoad outrun() {
+    return new HubLoad(Feeding.OUTRUN, roomBytesPerSecond, sendWaitMillis, downlinkMillis, lagMillis);
+  }
+
   /** The queue on its downlink, unless packets seem rather to be waiting for its processor. */
   public int linkMillis() {
     return lagMillis < downlinkMillis / 4 ? downlinkMillis : 0;

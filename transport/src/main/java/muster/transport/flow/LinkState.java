@@ -14,6 +14,7 @@ import java.util.function.ToIntFunction;
  * @param lossShare of the packets that it has lately sent
  * @param arrivingBytesPerSecond all that its downlink has lately brought
  * @param uplinkQueueMillis the delay that its packets meet on every path, after they have left
+ * @param largeArrivalMillis for how long a large broadcast has been arriving; 0 if none is
  */
 public record LinkState(
     double uplinkBytesPerSecond,
@@ -22,14 +23,15 @@ public record LinkState(
     Map<Integer, PathState> paths,
     double lossShare,
     double arrivingBytesPerSecond,
-    int uplinkQueueMillis) {
+    int uplinkQueueMillis,
+    int largeArrivalMillis) {
   /** Before anything is measured, nothing is known to be short. */
   public static final LinkState UNMEASURED =
       new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 0), Map.of());
 
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
-    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0);
+    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0);
   }
 
   /**

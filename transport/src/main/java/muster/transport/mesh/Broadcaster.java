@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import muster.transport.circuit.Outgoing;
-import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.LinkState;
 
 /**
@@ -109,21 +108,11 @@ final class Broadcaster {
       if (except.contains(targets.get(index))) {
         continue;
       }
-      Outgoing sent = enqueue(chunk, bytes, targets.get(index), false, nowMicros);
+      Outgoing sent = targets.get(index).send(chunk, bytes, false, nowMicros);
       if (index >= hurried) {
         sent.allowDelay();
       }
     }
-  }
-
-  private static Outgoing enqueue(
-      Chunk chunk, byte[] bytes, Neighbour to, boolean guarded, long nowMicros) {
-    Outgoing sent = to.circuit.send(TrafficClass.LIVE, bytes, guarded, nowMicros);
-    if (chunk.count() > 1 && chunk.isOfLargeMessage()) {
-      // To drop one chunk would waste all the others.
-      sent.keep();
-    }
-    return sent;
   }
 
   private void deal(Chunk chunk, List<Neighbour> targets, int copies, int hurried, long nowMicros) {
@@ -184,7 +173,7 @@ final class Broadcaster {
 
   private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, long nowMicros) {
     byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
-    Outgoing sent = enqueue(chunk, bytes, relay, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
+    Outgoing sent = relay.send(chunk, bytes, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }
 }

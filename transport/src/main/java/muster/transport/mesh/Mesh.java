@@ -235,6 +235,7 @@ public final class Mesh {
       return;
     }
     List<Neighbour> targets = linked(chunk.forwardTo().stream().distinct().toList());
+    targets.removeIf(target -> target.cutOff.isOn());
     origin.relayedForIt.add((long) chunk.payloadBytes() * targets.size(), nowMillis);
     ByteBuffer payload = listener.relayed(chunk.payload());
     if (payload != null) {
@@ -275,12 +276,12 @@ public final class Mesh {
             .min()
             .orElse(0);
     for (Neighbour each : neighbours.values()) {
+      reviewCutOff(each, nowMicros);
       if (each.isAnswering(nowMicros)) {
         answering.add(each);
         peers.put(each.hub, each.load());
       }
       paths.put(each.hub, each.review(sharedQueueMillis, nowMicros));
-      each.circuit.dropStale(nowMicros);
       if (!each.circuit.isBlocked()) {
         queuedBytes += each.circuit.queuedBytes(TrafficClass.CONTROL);
         queuedBytes += each.circuit.queuedBytes(TrafficClass.REPAIR);
@@ -297,8 +298,20 @@ public final class Mesh {
     lostPackets.follow(tally.packetsLost(), nowMicros / 1000);
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
-    state = new LinkState(uplink, own, peers, paths, loss, stream, sharedQueueMillis);
+    int largeMillis = (int) (reassembly.largeArrivalMicros(nowMicros) / 1000);
+    state = new LinkState(uplink, own, peers, paths, loss, stream, sharedQueueMillis, largeMillis);
     broadcaster.tick(state, stream, lag, answering, nowMicros);
+  }
+
+  /** A hub that saves need is never cut off, since the origins' windows then go at its pace. */
+  private void reviewCutOff(Neighbour hub, long nowMicros) {
+    hub.cutOff.review(hub.isAnswering(nowMicros) && !hub.circuit.isBlocked(), nowMicros);
+    if (!hub.cutOff.isOn() && hub.isOutrun(nowMicros)) {
+      long others = neighbours.values().stream().filter(each -> each.keepsUp(nowMicros)).count();
+      if (others >= advice.savers()) {
+        hub.cut(nowMicros);
+      }
+    }
   }
 
   private HubLoad ownLoad(double uplink, double stream, int sendWaitMillis, long nowMicros) {

@@ -1,10 +1,12 @@
 package muster.transport.mesh;
 
 import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Outgoing;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
+import org.jspecify.annotations.Nullable;
 
 /** A hub with which there is a circuit. */
 final class Neighbour {
@@ -25,6 +27,14 @@ final class Neighbour {
   /** A relay that claims a longer wait than this is not waited for. */
   private static final long MAX_FORWARDING_MICROS = 1_000_000;
 
+  /** Up to this, large records explain any wait. */
+  private static final int MAX_LARGE_BYTES = 3 << 20;
+
+  private static final long OUTRUN_MICROS = 2_000_000;
+
+  /** On a very long path, a window that is growing as fast as it can holds messages for so many. */
+  private static final int OUTRUN_ROUND_TRIPS = 5;
+
   /** A full link with next to no buffer shows as heavy loss, which counts as this wait. */
   private static final int OVERFLOW_MILLIS = 400;
 
@@ -44,8 +54,10 @@ final class Neighbour {
 
   final Confirmations confirmations = new Confirmations();
   final AverageLag lag = new AverageLag();
+  final CutOff cutOff = new CutOff();
   private long shunnedUntilMicros = Long.MIN_VALUE / 2;
   private long shunMicros;
+  private @Nullable Outgoing lastLarge;
   private double waitMillis;
   private double usualSilenceMicros = PAUSE_MICROS;
   private long reviewedAtMicros;
@@ -59,12 +71,13 @@ final class Neighbour {
     this.relayedForIt = new RateMeter(Mesh.USE_MEMORY_MILLIS, nowMicros / 1000);
   }
 
+  /** What it says of itself, but as a hub that pulls while it is cut off. */
   HubLoad load() {
     if (circuit.status() != word) {
       word = circuit.status();
       load = HubLoad.unpack(word);
     }
-    return load;
+    return cutOff.isOn() && load.takesPushes() ? load.outrun() : load;
   }
 
   /** Measures the path anew. */
@@ -104,6 +117,37 @@ final class Neighbour {
         Math.max(MAX_FORWARDING_MICROS, 2 * tookMicros), 2_000L * load().sendWaitMillis());
   }
 
+  /** Queues one chunk, as encoded for it. */
+  Outgoing send(Chunk chunk, byte[] bytes, boolean guarded, long nowMicros) {
+    Outgoing sent = circuit.send(TrafficClass.LIVE, bytes, guarded, nowMicros);
+    lastLarge = chunk.isOfLargeMessage() ? sent : lastLarge;
+    return sent;
+  }
+
+  /** Stops pushing to it, and drops what has yet to leave. */
+  void cut(long nowMicros) {
+    cutOff.begin(nowMicros);
+    circuit.dropUnsentLive();
+    lastLarge = null;
+  }
+
+  /** Whether its path has held live messages back for longer than a pause or a burst explains. */
+  boolean isOutrun(long nowMicros) {
+    long emptyRoundTripMicros = circuit.roundTripMicros() - 1000L * circuit.queueMillis();
+    boolean sendsLarge = lastLarge != null && !lastLarge.hasArrived();
+    return circuit.isBlocked()
+        && (!sendsLarge || circuit.queuedBytes(TrafficClass.LIVE) > MAX_LARGE_BYTES)
+        && circuit.waitMicros(TrafficClass.LIVE, nowMicros)
+            > Math.max(OUTRUN_MICROS, OUTRUN_ROUND_TRIPS * emptyRoundTripMicros);
+  }
+
+  /** Whether it takes pushes, and they leave for it about as they come. */
+  boolean keepsUp(long nowMicros) {
+    return isAnswering(nowMicros)
+        && load().takesPushes()
+        && circuit.waitMicros(TrafficClass.LIVE, nowMicros) < OUTRUN_MICROS / 4;
+  }
+
   /** It has not passed on a chunk. */
   void failed(long nowMicros) {
     if (nowMicros >= shunnedUntilMicros) {
@@ -117,12 +161,14 @@ final class Neighbour {
     return nowMicros >= shunnedUntilMicros
         && isAnswering(nowMicros)
         && circuit.timeouts() == 0
+        && !cutOff.isOn()
         && !circuit.isBlocked();
   }
 
-  /** Whether it has stopped answering, or has missed an acknowledgment and is unusually silent. */
+  /** Whether it has stopped answering or is cut off, or has missed an acknowledgment and is unusually silent. */
   boolean hasStalled(long nowMicros) {
     return !isAnswering(nowMicros)
+        || cutOff.isOn()
         || (circuit.timeouts() > 0
             && nowMicros - circuit.heardAtMicros()
                 > STALL_MICROS + USUAL_SILENCES_IN_A_STALL * usualSilenceMicros);

@@ -19,6 +19,7 @@ final class Reassembly {
   /** The same when its room is needed. */
   private static final long CROWDED_EXPIRE_MICROS = 5_000_000;
 
+  private static final long MOVING_MICROS = 2_000_000;
   private static final int MAX_BYTES_FROM_A_NEIGHBOUR = 4 << 20;
 
   /** About what an unfinished message takes beyond its chunks. */
@@ -32,7 +33,7 @@ final class Reassembly {
     }
   }
 
-  private record Unfinished(long movedAtMicros, NavigableMap<Integer, Part> parts) {}
+  private record Unfinished(long begunAtMicros, long movedAtMicros, boolean large, NavigableMap<Integer, Part> parts) {}
 
   private final int maxMessageBytes;
   private final SequencedMap<Key, Unfinished> unfinished = new LinkedHashMap<>();
@@ -62,7 +63,9 @@ final class Reassembly {
     Key key = new Key(chunk.origin(), chunk.serial(), chunk.count());
     Unfinished before = unfinished.get(key);
     Unfinished message =
-        new Unfinished(nowMicros, before == null ? new TreeMap<>() : before.parts());
+        before == null
+            ? new Unfinished(nowMicros, nowMicros, chunk.isOfLargeMessage(), new TreeMap<>())
+            : new Unfinished(before.begunAtMicros, nowMicros, before.large, before.parts);
     unfinished.putLast(key, message);
     if (message.parts().putIfAbsent(chunk.index(), part) == null) {
       heldBytes.merge(neighbour, part.heldBytes(), Integer::sum);
@@ -73,6 +76,18 @@ final class Reassembly {
     unfinished.remove(key);
     release(message);
     return join(message.parts().values());
+  }
+
+  /** The age of the oldest large message whose chunks are still coming, or 0. */
+  long largeArrivalMicros(long nowMicros) {
+    long oldestMicros = 0;
+    for (Unfinished message : unfinished.sequencedValues().reversed()) {
+      if (nowMicros - message.movedAtMicros > MOVING_MICROS) {
+        break;
+      }
+      oldestMicros = Math.max(oldestMicros, message.large ? nowMicros - message.begunAtMicros : 0);
+    }
+    return oldestMicros;
   }
 
   private boolean isFull(int neighbour) {
