@@ -1,6 +1,6 @@
 # After a short cut, a hub stops saving a log that has forked
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fix for [the same stop in other logs](short-cut-stops-saving-on-full-uplink.md), with the script `forked-log-stops-saving-after-short-cut`. Release 0.4.0 has it too.
 
@@ -15,10 +15,13 @@ A new run gives its room to the release only if it ends beyond those branches to
 
 **Cost.** As for other logs: while a hub sends such a backlog on a full uplink, it takes the unit's new records more slowly.
 
-**Still open.** The branch that the unit left may be the longer one, as after a restore from an old backup. Two clones that both keep writing are left out too.
+**What that left.** The branch that the unit left may be the longer one, as after a restore from an old backup. Two clones that both keep writing are left out too.
 In virtual time, with 6,000 records left behind and 170 new ones a second on 2 Mbit/s, nothing is saved from second 30 until after the writing stops at second 60.
 That needs no cut, and was the same before the fix. It has not been traced, or tried on real processes.
-A release would have to name its branch, and read from the peers' entries how much of that branch they hold. That is untried.
+A release would have to name its branch, and read from the peers' entries how much of that branch they hold.
+
+**Fix.** That is what [a cursor](../one-window.md) does: its tip names the branch. Peers also threw away a fork's runs that came out of order, and now keep them until
+they fit. The same case saves about 860 records in each 5 s, which is all that the unit writes.
 
 **Tests,** in `FullUplinkTest`, in virtual time. `andWithThatUnitAfterAShortCut` saved 195 records from 5 to 15 s after the cut, and now saves 2,053.
-`andWhileTheBranchThatItLeftIsTheLongerOne` is expected to fail.
+`andWhileTheBranchThatItLeftIsTheLongerOne` has the longer branch left behind.

@@ -15,6 +15,7 @@ Status: open
 - [A node that was short of CPU underrated its uplink](starved-node-underrates-its-uplink.md).
 - [A hub refused samples as busy](samples-refused-as-busy.md).
 - [A quiet unit's records waited if they took two batches](quiet-units-two-batches-wait-for-peers.md).
+- [A hub paced its units by its peers' lag](../one-window.md). It now accepts by its own disk, cores and downlink alone. Six hubs on slowed cores failed in virtual time, and now pass.
 
 **Runs on real processes.** The two tables have all that were made. In the first, other work shared the cores, with a load of 80 to 560 on a machine of 32.
 `island-lost.json` had `--crashes 4 --liars 0`. Build `de64d38e` has none of the fixes.

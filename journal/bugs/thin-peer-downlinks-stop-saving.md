@@ -1,6 +1,6 @@
 # A hub whose peers have thin downlinks stops saving for a while
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fix for [a full uplink](short-cut-stops-saving-on-full-uplink.md), with the script `thin-peer-downlinks-stop-saving`. Release 0.4.0 has it too.
 
@@ -20,5 +20,7 @@ The script then passed in 2 of 2 runs, and so did the test below. But the first 
 By reading, it would also take another unit's large record, or one of 400 kB, for a stall, and send it all again. The other tests were not run with it.
 A better sign of a stall may be that the transport has dropped a bundle.
 
-**Test.** `FullUplinkTest.andThroughThoseDownlinksAfterACut`, in virtual time, is expected to fail. In the 19 s after the cut, 13 records are saved, and later none for 10 s.
-`aHubKeepsSavingThroughItsPeersThinDownlinks` leaves out the cut, and passes.
+**Fix.** [A cursor for each log, and a window that only saves open](../one-window.md). The hub never has more under way than its peers are storing, and
+[nothing is dropped for a peer that saves need](../cutting-off-a-slow-peer.md). In virtual time the quiet unit's longest wait fell from 50 to 1.6 s.
+
+**Test.** `FullUplinkTest.andThroughThoseDownlinksAfterACut`. `aHubKeepsSavingThroughItsPeersThinDownlinks` leaves out the cut.

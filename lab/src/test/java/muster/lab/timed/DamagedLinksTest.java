@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Saving and proving go on, in virtual time. Unit {@code i} reaches hub {@code i} alone. */
 class DamagedLinksTest {
@@ -467,9 +466,6 @@ class DamagedLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sent-runs-wait-on-idle-links.md",
-      withExceptions = AssertionError.class)
   void soItDoesWithThinUplinksAndUnitsThatMove() throws IOException {
     anIslandThatSavesTooSlowlyStillAcceptsEveryRecord(0.25, 100, 2);
   }

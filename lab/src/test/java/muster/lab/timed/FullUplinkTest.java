@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hub with a thin uplink keeps saving for units that can use no other. Time is virtual. */
 class FullUplinkTest {
@@ -99,9 +98,6 @@ class FullUplinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sent-runs-wait-on-idle-links.md",
-      withExceptions = AssertionError.class)
   void andWhileTheBranchThatItLeftIsTheLongerOne() throws IOException {
     String events =
         """

@@ -124,13 +124,21 @@ public final class LogRecovery {
       if (oldest != null && relaysAreBusy && mayBeRelayed(log, oldest)) {
         log.seenAtMillis = turn.millis();
       }
-      boolean overdue =
-          turn.millis() - log.savedAtMillis > patienceMillis
-              && (log.saved < log.sentTo || log.state != State.QUEUED || !listings.canSave());
+      boolean overdue = turn.millis() - log.savedAtMillis > patienceMillis && !onlyAwaitsItsTurn(log);
       if (overdue || log.state == State.PAUSED || log.waiter() == null) {
         review(log, patienceMillis, overdue && mayAsk);
       }
     }
+  }
+
+  /** Whether no receipts are to be had for a log until it sends more. */
+  private boolean onlyAwaitsItsTurn(LogCursor log) {
+    long doneSize = Math.max(log.saved, log.wantedAfter);
+    return log.state == State.QUEUED
+        && listings.canSave()
+        && log.sentTo <= doneSize
+        && listing.leavesOut(log.tip)
+        && listing.listedOf(log.unit) <= doneSize;
   }
 
   private SaveWindow.Measures measures() {

@@ -145,7 +145,7 @@ public final class LogSender {
     if (log.state == State.PAUSED) {
       return ledger.hasWritten(log.tip) ? WaitReason.PULLS : WaitReason.GAP;
     }
-    return log.hasUnsent() && !isOpen() ? WaitReason.TURN : WaitReason.RECEIPTS;
+    return log.hasUnsent() && (!isOpen() || log.flights.isEmpty()) ? WaitReason.TURN : WaitReason.RECEIPTS;
   }
 
   /** Whether all that waits for the window is of units that return, or that have gone. */
@@ -381,11 +381,13 @@ public final class LogSender {
     if (isOpen() && turn.millis() >= window.pacedUntilMillis()) {
       return turns.first();
     }
-    LogCursor log = turns.firstThatStayed();
     // Backlogs keep the window small and full, which is not to cost the units that stayed.
-    boolean spared = log != null && (log.queuedBytes < turnBytes() || turns.hasReturning());
     long limitBytes = window.bytes() * (turns.hasReturning() ? 6 : 3) / 2 + MIN_TURN_BYTES;
-    return spared && window.flyingBytes() < limitBytes ? log : null;
+    LogCursor log = turns.firstThatStayed();
+    if (log == null || log.queuedBytes >= turnBytes() || window.flyingBytes() >= limitBytes) {
+      return null;
+    }
+    return turns.first();
   }
 
   private boolean mayTakeTurns() {

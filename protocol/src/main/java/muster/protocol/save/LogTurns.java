@@ -90,10 +90,10 @@ final class LogTurns {
     Line line = lineOf(log);
     line.clock = Math.max(line.clock, log.startTag);
     log.startTag += bytes;
-    if ((log.returning ? stayed : returning).logs.isEmpty()) {
-      leadBytes = 0;
+    if (log.returning) {
+      leadBytes = Math.max(leadBytes, 0) - STAYED_FOR_EACH_RETURNING * bytes;
     } else {
-      leadBytes += log.returning ? -STAYED_FOR_EACH_RETURNING * bytes : bytes;
+      leadBytes = returning.logs.isEmpty() ? 0 : leadBytes + bytes;
     }
   }
 

@@ -125,9 +125,10 @@ final class SaveWindow {
 
   /** A window is spread over most of a round, since a burst would make a queue by itself. */
   void sent(int sentBytes, long nowMillis) {
+    double fromMillis = Math.max(pacedUntilMillis, nowMillis - usualMillis * BURST_SHARE);
+    // What is sent beyond the window is held to account by the window, and not twice.
     pacedUntilMillis =
-        Math.max(pacedUntilMillis, nowMillis - usualMillis * BURST_SHARE)
-            + sentBytes * usualMillis / (PACE * bytes);
+        Math.min(fromMillis + sentBytes * usualMillis / (PACE * bytes), nowMillis + usualMillis / 2);
     flyingBytes += sentBytes;
     round.mostFlyingBytes = Math.max(round.mostFlyingBytes, flyingBytes);
   }

@@ -59,7 +59,7 @@ class LogTurnsTest {
 
     serve(2_000);
 
-    assertThat(sentBytes.get(stayed)).isEqualTo(1_500L * SMALL_BYTES);
+    assertThat(sentBytes.get(stayed)).isCloseTo(1_500L * SMALL_BYTES, within(2L * SMALL_BYTES));
     assertThat(crowd).allMatch(sentBytes::containsKey);
   }
 

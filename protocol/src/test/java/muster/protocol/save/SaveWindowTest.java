@@ -97,6 +97,15 @@ class SaveWindowTest {
     assertThat(play(1_000)).isGreaterThan(0.8 * 1_000 * bytesPerMilli);
   }
 
+  @Test
+  void aRecordFarLargerThanTheWindowHoldsUpTheNextOnlyUntilItHasArrived() {
+    window.sent(1_000_000, 0);
+    nowMillis = 1_000;
+    window.arrived(1_000_000);
+
+    assertThat(play(200)).isPositive();
+  }
+
   private long queueMillis() {
     return (long) Math.max(0, linkFreeAtMillis - nowMillis);
   }
