@@ -82,6 +82,8 @@ ignores the worst `b`, and the ration goes by the most that the hub has lately t
 - **That pacing was harmless.** A record of 1 MB in a window of 4 kB ran up a debt of 40 s, and so did quiet logs that passed a full window.
   Hubs sat idle with full queues, and overload was worse than in 0.4.1. The debt now ends half a round ahead. The trace said `receipts`, which
   sent me after timers first; a log with nothing in flight now says `turn`.
+- **That the usual time of a save could be an average.** Flights that had waited out a cut of 5 s raised it to 3.6 s. Rounds and the pace went by it, so the hub
+  sent next to nothing for 8 s more. One quick save now brings it down, and the pace never goes by more than a save may take.
 - **That the least time of a save could creep up by 1% a round.** Behind a queue that nobody measures, the window crept with it. It now rises
   only while little is in flight.
 - **That timeouts could follow the time of saves.** One large record made them 80 s. Large records are not timed. A flight is lost once the

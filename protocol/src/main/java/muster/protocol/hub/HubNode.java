@@ -189,7 +189,8 @@ public final class HubNode implements Node {
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
     PullServer donations = new PullServer(monitor, logs::notPushed, turn);
     heartbeats = new OverheardHeads(intake::overhear, turn);
-    peerRecords = new PeerRecords(self, ledger, intake, heartbeats, signer, fanout, puller, donations);
+    peerRecords =
+        new PeerRecords(self, ledger, intake, heartbeats, signer, fanout, puller, donations);
     checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
     salvage = new UnrepairableDamage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);

@@ -1,8 +1,8 @@
 package muster.protocol.link;
 
 /**
- * How long pulls wait for a large record that is arriving by push. The first hub to have it lists it
- * many seconds before the last has it, and would otherwise be asked for a second copy by all.
+ * How long pulls wait for a large record that is arriving by push. The first hub to have it lists
+ * it many seconds before the last has it, and would otherwise be asked for a second copy by all.
  */
 final class LargeArrival {
   /** Chunks can be forged, so pulls wait this long in all, until a large record has been stored. */
@@ -29,7 +29,8 @@ final class LargeArrival {
       fruitlessMillis = 0;
     }
     this.pushedBytes = pushedBytes;
-    boolean waits = bytesPerSecond < THIN_BYTES_PER_SECOND && fruitlessMillis < MAX_FRUITLESS_MILLIS;
+    boolean waits =
+        bytesPerSecond < THIN_BYTES_PER_SECOND && fruitlessMillis < MAX_FRUITLESS_MILLIS;
     waitMillis = waits ? Math.min(arrivalMillis, MAX_FRUITLESS_MILLIS) : 0;
     fruitlessMillis += waitMillis > 0 ? elapsedMillis : 0;
   }

@@ -106,7 +106,8 @@ public final class LinkMonitor {
         roundTrips.length == 0 ? roundTripMillis : roundTrips[(roundTrips.length - 1) / 2];
     long elapsedMillis = now - tickedAtMillis;
     tickedAtMillis = now;
-    largeArrival.review(links.largeArrivalMillis(), liveBytes, links.arrivingBytesPerSecond(), elapsedMillis);
+    largeArrival.review(
+        links.largeArrivalMillis(), liveBytes, links.arrivingBytesPerSecond(), elapsedMillis);
     distanceMillis =
         distanceMillis == 0
             ? roundTripMillis

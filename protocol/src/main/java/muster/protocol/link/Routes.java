@@ -72,6 +72,8 @@ public final class Routes {
   }
 
   /**
+   * Gives up ways that do not work, and seeks others.
+   *
    * @param roundTripMillis the usual one to a neighbour
    * @param isSilent whether a peer's link has stopped answering
    */

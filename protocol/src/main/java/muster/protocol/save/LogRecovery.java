@@ -124,7 +124,8 @@ public final class LogRecovery {
       if (oldest != null && relaysAreBusy && mayBeRelayed(log, oldest)) {
         log.seenAtMillis = turn.millis();
       }
-      boolean overdue = turn.millis() - log.savedAtMillis > patienceMillis && !onlyAwaitsItsTurn(log);
+      boolean overdue =
+          turn.millis() - log.savedAtMillis > patienceMillis && !onlyAwaitsItsTurn(log);
       if (overdue || log.state == State.PAUSED || log.waiter() == null) {
         review(log, patienceMillis, overdue && mayAsk);
       }

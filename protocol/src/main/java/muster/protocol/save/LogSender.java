@@ -145,7 +145,9 @@ public final class LogSender {
     if (log.state == State.PAUSED) {
       return ledger.hasWritten(log.tip) ? WaitReason.PULLS : WaitReason.GAP;
     }
-    return log.hasUnsent() && (!isOpen() || log.flights.isEmpty()) ? WaitReason.TURN : WaitReason.RECEIPTS;
+    return log.hasUnsent() && (!isOpen() || log.flights.isEmpty())
+        ? WaitReason.TURN
+        : WaitReason.RECEIPTS;
   }
 
   /** Whether all that waits for the window is of units that return, or that have gone. */

@@ -243,7 +243,8 @@ public final class ReceiptSigner {
       return false;
     }
     List<Integer> before = request.missing;
-    List<Integer> except = before == null ? notHeld(request) : stillMissing(request, before, grownLogs);
+    List<Integer> except =
+        before == null ? notHeld(request) : stillMissing(request, before, grownLogs);
     request.missing = except;
     int held = request.entries.size() - except.size();
     boolean early = !except.isEmpty() && turn.millis() < request.partialAtMillis;
@@ -316,7 +317,9 @@ public final class ReceiptSigner {
 
   private boolean isNews(Entry entry, BitSet grownLogs) {
     int ordinal = UnitId.ordinal(entry.unit());
-    return ordinal >= 0 && grownLogs.get(ordinal) && entry.size() <= ledger.writtenSize(entry.unit());
+    return ordinal >= 0
+        && grownLogs.get(ordinal)
+        && entry.size() <= ledger.writtenSize(entry.unit());
   }
 
   private boolean maySignFor(Request request, int index) {

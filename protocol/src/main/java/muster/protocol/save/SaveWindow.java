@@ -77,6 +77,7 @@ final class SaveWindow {
   private int calmRounds = CALM_ROUNDS;
   private double bytesPerMilli;
   private double usualMillis = 200;
+  private double allowedMillis = SLACK_MILLIS;
   private double leastMillis = Double.MAX_VALUE;
   private Round round;
 
@@ -125,10 +126,12 @@ final class SaveWindow {
 
   /** A window is spread over most of a round, since a burst would make a queue by itself. */
   void sent(int sentBytes, long nowMillis) {
-    double fromMillis = Math.max(pacedUntilMillis, nowMillis - usualMillis * BURST_SHARE);
+    double spreadMillis = Math.min(usualMillis, allowedMillis);
+    double fromMillis = Math.max(pacedUntilMillis, nowMillis - spreadMillis * BURST_SHARE);
     // What is sent beyond the window is held to account by the window, and not twice.
     pacedUntilMillis =
-        Math.min(fromMillis + sentBytes * usualMillis / (PACE * bytes), nowMillis + usualMillis / 2);
+        Math.min(
+            fromMillis + sentBytes * spreadMillis / (PACE * bytes), nowMillis + spreadMillis / 2);
     flyingBytes += sentBytes;
     round.mostFlyingBytes = Math.max(round.mostFlyingBytes, flyingBytes);
   }
@@ -143,6 +146,8 @@ final class SaveWindow {
 
   /** Records that were sent only once took so long to arrive. */
   void timed(long millis) {
+    // One quick save shows that an outage is over.
+    usualMillis = Math.min(usualMillis, 2.0 * millis + MIN_ROUND_MILLIS);
     round.leastMillis = Math.min(round.leastMillis, millis);
     round.sumMillis += millis;
     round.samples++;
@@ -161,6 +166,7 @@ final class SaveWindow {
     }
     usualMillis = Math.max(usualMillis, (double) now.wayMillis);
     double baseMillis = Math.max((double) now.wayMillis, Math.min(leastMillis, usualMillis));
+    allowedMillis = baseMillis + SLACK_MILLIS;
     long targetMillis =
         now.backlogsOnly && bytes > now.firstBytes / 2.0
             ? Math.max(BACKLOG_TARGET_MILLIS, now.wayMillis / 20)
@@ -179,7 +185,6 @@ final class SaveWindow {
       return;
     }
     followTimes(now.firstBytes);
-    double allowedMillis = baseMillis + SLACK_MILLIS;
     bytesPerMilli =
         Math.max(
             bytesPerMilli * StrictMath.pow(RATE_MEMORY, roundMillis / allowedMillis),
@@ -198,7 +203,10 @@ final class SaveWindow {
   private void followTimes(long firstBytes) {
     if (round.samples > 0) {
       // What waited through an outage says nothing of the next save.
-      double meanMillis = Math.min((double) round.sumMillis / round.samples, 3 * usualMillis + 100);
+      double meanMillis =
+          Math.min(
+              (double) round.sumMillis / round.samples,
+              2 * Math.min(usualMillis, (double) round.leastMillis) + 200);
       usualMillis += (meanMillis - usualMillis) / 2;
       // A longer time is a longer way, unless this hub's own records may have made the queue.
       boolean filled = round.mostFlyingBytes > firstBytes * 3 / 2;

@@ -106,6 +106,15 @@ class SaveWindowTest {
     assertThat(play(200)).isPositive();
   }
 
+  @Test
+  void itFillsALinkAgainSoonAfterAnOutage() {
+    play(5_000);
+    linkFreeAtMillis = nowMillis + 6_000;
+    play(7_500);
+
+    assertThat(play(1_000)).isGreaterThan(0.8 * 1_000 * bytesPerMilli);
+  }
+
   private long queueMillis() {
     return (long) Math.max(0, linkFreeAtMillis - nowMillis);
   }

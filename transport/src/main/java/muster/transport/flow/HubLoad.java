@@ -28,7 +28,8 @@ public record HubLoad(
 
   /** The same, as a hub that pushes have outrun. */
   public HubLoad outrun() {
-    return new HubLoad(Feeding.OUTRUN, roomBytesPerSecond, sendWaitMillis, downlinkMillis, lagMillis);
+    return new HubLoad(
+        Feeding.OUTRUN, roomBytesPerSecond, sendWaitMillis, downlinkMillis, lagMillis);
   }
 
   /** The queue on its downlink, unless packets seem rather to be waiting for its processor. */

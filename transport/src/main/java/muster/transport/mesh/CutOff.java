@@ -1,8 +1,8 @@
 package muster.transport.mesh;
 
 /**
- * Whether this hub has stopped pushing to a neighbour whose path cannot keep up. All that waited for
- * it is dropped at once, so it has all records up to one point, and pulls from there.
+ * Whether this hub has stopped pushing to a neighbour whose path cannot keep up. All that waited
+ * for it is dropped at once, so it has all records up to one point, and pulls from there.
  */
 final class CutOff {
   private static final long FIRST_MICROS = 1_000_000;

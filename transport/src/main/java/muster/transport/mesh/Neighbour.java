@@ -165,7 +165,10 @@ final class Neighbour {
         && !circuit.isBlocked();
   }
 
-  /** Whether it has stopped answering or is cut off, or has missed an acknowledgment and is unusually silent. */
+  /**
+   * Whether it has stopped answering or is cut off, or has missed an acknowledgment and is
+   * unusually silent.
+   */
   boolean hasStalled(long nowMicros) {
     return !isAnswering(nowMicros)
         || cutOff.isOn()

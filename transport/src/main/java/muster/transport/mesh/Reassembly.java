@@ -33,7 +33,8 @@ final class Reassembly {
     }
   }
 
-  private record Unfinished(long begunAtMicros, long movedAtMicros, boolean large, NavigableMap<Integer, Part> parts) {}
+  private record Unfinished(
+      long begunAtMicros, long movedAtMicros, boolean large, NavigableMap<Integer, Part> parts) {}
 
   private final int maxMessageBytes;
   private final SequencedMap<Key, Unfinished> unfinished = new LinkedHashMap<>();
