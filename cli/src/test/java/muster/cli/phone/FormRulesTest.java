@@ -283,6 +283,18 @@ class FormRulesTest {
         .hasMessageContaining("too long for a key");
   }
 
+  /** A form that is sent again must not be taken for another, though it now gives another name. */
+  @Test
+  void zerosStayInANameOnlyOnceHubsCanDoubtItAndTheRulesHashSaysSo() throws IOException {
+    write(folder, FORM, WHOLE + ",{'kind': 'k', 'key': 'x', 'op': 'add', 'value': '1', 'name': '{area/name}/{end}'}");
+    FormRules rules = FormFolder.read(folder).find("survey", null).rules();
+    var filled = Xml.parse(FILLED.replace("$1 {beds}", "000").getBytes(UTF_8));
+
+    assertThat(rules.facts(filled, ReleaseLevel.V0_4).getLast().name()).isEmpty();
+    assertThat(rules.facts(filled, ReleaseLevel.V0_5).getLast().name()).startsWith("000/2027");
+    assertThat(rules.hash(ReleaseLevel.V0_5)).isNotEqualTo(rules.hash(ReleaseLevel.V0_4));
+  }
+
   private List<FormRules.Fact> facts(String records) throws IOException {
     return facts(records, FILLED);
   }
