@@ -14,6 +14,7 @@ it would have been a third layer of rules. So the rules change once, and only to
 | `hidden_report` past 16 reports | An edit that nothing replaces | A form with no time, whose old answer differs or that was sent 129 times, until the key is resolved |
 | `entered_twice` for a row that cites a waybill or a ref | A truck that `decide` took is also a minus row. A driver's form is also an unnamed row | A remark that names another load's waybill |
 | `rival_versions` compares names | Two clerks each add 100, as WB-7 and as WB-8, and one is lost | None known |
+| `entered_twice` for one stem | `WB-007`, `wb7` and `WB 7` count as three loads. A tester found this after the rest was built | Two real waybills that differ only so |
 | The query Named | No doubt. A cancellation finds receipts, and takes under other spellings | |
 
 ## Placeholders: in the gateway, or in the merge
@@ -38,6 +39,13 @@ and the index already notes a listed slot as a dependency. Searching a kind for 
 ## Citations
 
 The importer first proposed hashes of a row's cells. Every named add would then have needed one more index entry, on the path that saving pays for. A cell in the clear joins the label that names and request ids already have, so only rows that cite pay.
+
+A stem is spelt as most waybills fold, as in `wb-7`, and joins the same label. So only a name that is written in another way costs one more entry. A wider fold would have changed version 2.
+
+## A changed row, and clean work
+
+`DepotModelTest`'s clean day mended slips in the ledger at any time, and demanded no doubt. With the new rule, 78 of 400 days failed. A mended slip and a second load leave the same file, so the clean day now mends only rows that no count has had.
+The rule first took any left-out row with another amount. It now leaves aside one that was already gone at the count, which says nothing of the shelf.
 
 ## Who picks the version
 

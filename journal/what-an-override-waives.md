@@ -33,3 +33,5 @@ With separate fields, a decision also verifies by the rules of version 5. So it 
 Version 6 lets an auditor refuse an override that hides a closure in its own proof. The JavaScript checker does not judge decisions, and needed no change.
 
 **Cost.** An override may quote its terms four times, so they may be only half as long. An override with no complete read walks the unit's outbox once.
+
+**Earlier scripts.** All 38 scripts on dispatch pass unchanged. `lost-hub-spoils-decision-audit` and `lost-unsaved-record-fails-audit` also override, and were run through a wrapper that gives `--despite`.

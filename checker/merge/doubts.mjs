@@ -8,7 +8,7 @@ import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { isByAnotherFact, seriesName, unended } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
 import { notPlainlyNew, presumedCounted, secondLoads } from './unseen.mjs';
-import { changedSinceCount, disputedMove, citesAnother, labelsOf, unsureName } from './waybills.mjs';
+import { changedSinceCount, disputedMove, citesAnother, labelsOf, unsureName, writtenOtherwise } from './waybills.mjs';
 
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
@@ -309,7 +309,7 @@ const fromVersion3 = (find) => (at) => (at.records.version > 2 ? find(at) : []);
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(disputedDeliveries), fromVersion3(citesAnother))],
+  ['entered_twice', either(enteredTwice, speltOtherwise, fromVersion2(disputedDeliveries), fromVersion3(either(citesAnother, writtenOtherwise)))],
   ['rival_versions', rivalVersions],
   ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],

@@ -4,6 +4,7 @@ import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
 import { fold, foldName } from './fold.mjs';
 import { agree, byId, groupBy, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
+import { stemOf } from './waybills.mjs';
 
 const listed = (record) => ({ series: record.series, record });
 
@@ -51,8 +52,11 @@ function requestedRows(_, series, { unit, requestId }) {
   return series.standing.filter((record) => record.id.unit === unit && matches(record)).map(listed);
 }
 
-const namedRows = (_, series, query) =>
-  series.standing.filter(({ op, name, requestId }) => op === 'add' && [name, requestId].some((text) => text && foldName(text) === foldName(query.name))).map(listed);
+function namedRows(_, series, query) {
+  const stem = stemOf(query.name);
+  const matches = ({ name, requestId }) => (stem && stem === stemOf(name)) || [name, requestId].some((text) => text && foldName(text) === foldName(query.name));
+  return series.standing.filter((record) => record.op === 'add' && matches(record)).map(listed);
+}
 
 const foldsOf = ({ kind, key }) => JSON.stringify([fold(kind), fold(key)]);
 

@@ -5,6 +5,7 @@ import { fold, foldName } from './fold.mjs';
 import { groupBy } from './order.mjs';
 
 const MAX_STEPS = 64;
+const MAX_TYPED = 40;
 const MAX_CITATIONS = 4;
 const FILLER = /^(1|99?|([0-9])\2{2,}|123(4(5(6(7(8(90?)?)?)?)?)?)?)$/;
 
@@ -14,6 +15,18 @@ const liveIn = ({ standing }) => namedAdds(standing).filter(({ status, namesake 
 function isSerial(name) {
   const text = fold(name);
   return text.split('/').every((part) => /[1-9]|^[a-z]+-?0$/.test(part)) && !FILLER.test(text);
+}
+
+export function stemOf(name = '') {
+  const text = fold(name);
+  const runs = [...text].length > MAX_TYPED ? [] : text.replace(/(?<=[0-9])\.0+$/, '').match(/[0-9]+|[^0-9]+/g) ?? [];
+  return runs.map((run) => run.replace(/[!-/:-@[-`{-~]|^0+(?=[0-9])/g, '')).filter(Boolean).join('-');
+}
+
+export function writtenOtherwise({ series, sum }) {
+  const loads = (adds) => namedAdds(adds).filter(({ amount }) => amount !== 0n);
+  const byStem = groupBy([...loads(sum.added), ...loads(series.standing).filter(sum.takesIn)], ({ name }) => stemOf(name));
+  return loads(sum.added).filter((add) => byStem.get(stemOf(add.name))?.some(({ name }) => name !== add.name));
 }
 
 export function unsureName({ series, sum }) {
@@ -46,7 +59,7 @@ export function changedSinceCount({ records, series, sum }) {
   return liveIn(series).filter((add) => {
     const all = byName.get(add.name);
     return (add.row || add.supersedes.length === 0) && sum.takesIn(add) &&
-      all.some((other) => other.amount !== add.amount && records.sheets.leavesOut(other)) &&
+      all.some((other) => other.amount !== add.amount && records.sheets.leavesOut(other) && (!sum.coversItOrACopy(other) || sum.wasThereOrACopy(other))) &&
       !all.some((other) => other.amount === add.amount && sum.wasThereOrACopy(other));
   });
 }

@@ -71,7 +71,7 @@ function history(seed) {
     () => `add ${key()} ${any([0, 5, 7])} ${id()} name=WB${below(3)} time=77 ${maybe(2, () => `supersedes=${labels()}`)}`,
     () => `add ${key()} ${any([0, 5, 5, 7])} name=${any(['NA', 'NA', 'f', 'f/2'])} ${supersedes()} ` +
       `id=phone/p${below(3)}/${any(['f', 'f', 'g', `e/edit-1-of-${hex(sha256('f')).slice(0, 16)}`])}${any(['', '/rabcdef'])}/${any([1, 1, 2])}`,
-    () => `add ${any([KEYS[0], KEYS[2]])} ${any([0, 5, 5, 7])} name=${any(['WB1', 'WB1', '123', '000/7'])} supersedes=${labels()}`,
+    () => `add ${any([KEYS[0], KEYS[2]])} ${any([0, 5, 5, 7])} name=${any(['WB1', 'WB1', '#wb_01.0', '123', '000/7', '0-7', '-'])} supersedes=${labels()}`,
     () => `add ${KEYS[0]} ${any([5, -5])} ${row()} ${name()} blob=${hex(Buffer.from(`x\n#${any(['wb1', '01', ''])}\n#${any(['WB2', 'T'])}`))}`,
     () => `add ${KEYS[0]} -5 role=take id=take:${hex(sha256(any(['WB1', 'T'])))}:${hex(sha256(`k:${KEYS[0]}`)).slice(0, 16)}`,
   ];

@@ -286,7 +286,11 @@ class FormRulesTest {
   /** A form that is sent again must not be taken for another, though it now gives another name. */
   @Test
   void zerosStayInANameOnlyOnceHubsCanDoubtItAndTheRulesHashSaysSo() throws IOException {
-    write(folder, FORM, WHOLE + ",{'kind': 'k', 'key': 'x', 'op': 'add', 'value': '1', 'name': '{area/name}/{end}'}");
+    write(
+        folder,
+        FORM,
+        WHOLE
+            + ",{'kind': 'k', 'key': 'x', 'op': 'add', 'value': '1', 'name': '{area/name}/{end}'}");
     FormRules rules = FormFolder.read(folder).find("survey", null).rules();
     var filled = Xml.parse(FILLED.replace("$1 {beds}", "000").getBytes(UTF_8));
 

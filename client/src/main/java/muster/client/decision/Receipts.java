@@ -15,6 +15,7 @@ import muster.proof.merge.Comparison;
 import muster.proof.merge.Filter;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,8 @@ record Receipts(String ref, List<Report> takes) {
 
     return add.op() == Op.ADD
         && add.status() == Report.Status.COUNTED
-        && Spelling.areAlike(add.nameOrRequestId(), ref)
+        && (Spelling.areAlike(add.nameOrRequestId(), ref)
+            || SerialNumbers.shareStem(add.details().name(), ref))
         && kinds().contains(add.series().kind())
         && add.timeMillis() >= fromMillis()
         && !cameBeforeItLeft(add)

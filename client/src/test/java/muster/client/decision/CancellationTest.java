@@ -70,7 +70,7 @@ class CancellationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'name':'T1'", "'name':'t 1'", "'id':'T1'"})
+  @ValueSource(strings = {"'name':'T1'", "'name':'t 1'", "'name':'T-001'", "'id':'T1'"})
   void goodsThatHaveArrivedComeBackOnlyIfTheirKeyIsNamed(String label) throws IOException {
     depot.save(RECEIPT.formatted(100, label));
 

@@ -73,6 +73,7 @@ final class Depot {
   private final PaperLedger ledger;
   private Counting counting;
   private int serial;
+  private int uncountedSerial;
   private List<Cause> lastDoubts = List.of();
 
   Depot(Path folder, int seed, Map<String, Integer> reached) throws IOException {
@@ -153,7 +154,16 @@ final class Depot {
   }
 
   void mendLedger() {
-    ledger.mend(serial++);
+    ledger.mend(serial++, 0);
+  }
+
+  /** A change to a counted row is in doubt, since it may be goods that came or went. */
+  void mendUncountedRows(int unit) throws IOException {
+    if (!isCounting()) {
+      ledger.mend(serial++, uncountedSerial);
+      importLedger(unit, false, true);
+      unit(unit).flush();
+    }
   }
 
   void importLedger(int unit, boolean stale, boolean withHub) throws IOException {
@@ -296,6 +306,7 @@ final class Depot {
 
   /** It may find goods that are on no record. */
   private Set<Move> countShelf() {
+    uncountedSerial = serial;
     if (random.nextBoolean()) {
       truth.move("found " + serial++, 1 + random.nextInt(9));
     }

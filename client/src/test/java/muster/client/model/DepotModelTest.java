@@ -265,7 +265,7 @@ class DepotModelTest {
       case 3 -> depot.enterAgain(unit, true);
       case 4 -> depot.correct(unit);
       case 5, 6 -> depot.growLedger(random.nextInt(4) == 0);
-      case 7 -> depot.mendLedger();
+      case 7 -> depot.mendUncountedRows(unit);
       case 8, 9, 10 -> {
         if (random.nextInt(5) == 0) {
           depot.undoLedger(unit, true);

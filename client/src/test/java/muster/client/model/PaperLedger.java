@@ -44,11 +44,15 @@ final class PaperLedger {
     save(rows, row.serial());
   }
 
-  void mend(int serial) {
+  /** Mends the rows that were entered from that serial on. */
+  void mend(int serial, int fromSerial) {
     if (!editions.isEmpty()) {
       save(
           editions.getLast().stream()
-              .map(row -> new Entered(row.move(), row.move().amount(), row.serial()))
+              .map(row ->
+                  row.serial() < fromSerial
+                      ? row
+                      : new Entered(row.move(), row.move().amount(), row.serial()))
               .toList(),
           serial);
     }

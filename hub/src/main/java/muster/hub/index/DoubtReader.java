@@ -205,6 +205,9 @@ final class DoubtReader {
     if (isPossible(Cause.DISPUTED_MOVE)) {
       findFirst(Cause.DISPUTED_MOVE, new WaybillSelections.DisputedMove(onTop));
     }
+    if (isPossible(Cause.ENTERED_TWICE)) {
+      findFirst(Cause.ENTERED_TWICE, new WaybillSelections.WrittenOtherwise(onTop));
+    }
     if (series.hasBatches() && isPossible(Cause.ENTERED_TWICE)) {
       findFirst(Cause.ENTERED_TWICE, new WaybillSelections.CitesAnother(onTop));
     }

@@ -17,6 +17,7 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
@@ -130,11 +131,14 @@ final class Lookup {
         .forEach(page::add);
   }
 
-  /** It costs one look-up for each sum, and reads only the records that it finds. */
+  /** It costs a look-up or two for each sum, and reads only the records that it finds. */
   private boolean addNamed(Query.Named asked, Series sum) {
     source.pace();
     byte[] series = IndexKeys.series(sum);
-    source.verdicts().standingWith(series, FactLabel.ofFold(series, asked.name())).stream()
+    Stream.of(asked.name(), SerialNumbers.stemOf(asked.name()))
+        .map(text -> FactLabel.ofFold(series, text))
+        .distinct()
+        .flatMap(label -> source.verdicts().standingWith(series, label).stream())
         .map(Posting::address)
         .distinct()
         .filter(address -> asked.matches(source.read(address)))

@@ -23,6 +23,7 @@ import muster.proof.merge.Citations;
 import muster.proof.merge.FormLine;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
@@ -116,6 +117,11 @@ final class RunIndexer {
       if (namesakes.firstMay(
           first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
         notePossible(series, Cause.NAME_CONFLICT);
+      }
+      if (record.op() == Op.ADD
+          && joinStem(details.name(), series, own, ofId)
+          && namesakes.isEmpty()) {
+        notePossible(series, Cause.ENTERED_TWICE);
       }
       if (!namesakes.isEmpty() && record.op() == Op.ADD && !SerialNumbers.isPlain(details.name())) {
         notePossible(series, Cause.UNSURE_NAME);
@@ -242,6 +248,16 @@ final class RunIndexer {
       notePossible(series, Cause.ENTERED_TWICE);
     }
     return namesakes;
+  }
+
+  /** A name such as WB-7 folds to its stem, and needs no more. Returns whether it found others. */
+  private boolean joinStem(String name, byte[] series, RecordLink own, @Nullable FactLabel joined) {
+    String stem = SerialNumbers.stemOf(name);
+    if (stem.isEmpty() || Spelling.areAlike(stem, name)) {
+      return false;
+    }
+    FactLabel label = FactLabel.ofFold(series, stem);
+    return !label.equals(joined) && !join(label, false, series, own).isEmpty();
   }
 
   /** The record with that id stands in for the first with the label, whether or not it has come. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -103,7 +104,9 @@ final class WaybillSelections {
               verdicts,
               one ->
                   !one.amount().equals(add.amount())
-                      && verdicts.isLeftOut(add.series(), one.group()))
+                      && verdicts.isLeftOut(add.series(), one.group())
+                      && (!covers.hasItOrACopy(one, verdicts)
+                          || AddsAfterCount.wasThereOrACopy(one, covers, verdicts)))
           && isLive(add, verdicts)
           && onTop.takesIn(add, verdicts)
           && !FactsAtCount.anyOfItsFact(
@@ -150,6 +153,30 @@ final class WaybillSelections {
                       .distinct()
                       .limit(2)
                       .toList());
+    }
+  }
+
+  /** For {@link Cause#ENTERED_TWICE}: its number is also there with other punctuation. */
+  record WrittenOtherwise(AddsAfterCount onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.ZERO) ? Rule.NEVER : flaggedNames(onTop, series, all, verdicts);
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      String name = verdicts.nameOf(add);
+      Predicate<Posting> isTwin =
+          other ->
+              other.isAdd()
+                  && !other.has(Trait.ZERO)
+                  && !verdicts.nameOf(other).equals(name)
+                  && SerialNumbers.shareStem(name, verdicts.nameOf(other))
+                  && verdicts.stands(other)
+                  && (verdicts.counts(other) || onTop.takesIn(other, verdicts));
+      FactLabel stem = FactLabel.ofFold(add.series(), SerialNumbers.stemOf(name));
+      return onTop.includes(add, verdicts)
+          && verdicts.tracer().anyWith(add.series(), stem, false, isTwin);
     }
   }
 

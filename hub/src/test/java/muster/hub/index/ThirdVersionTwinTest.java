@@ -42,7 +42,8 @@ import org.junit.jupiter.api.Test;
 class ThirdVersionTwinTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 32);
   private static final String KIND = RandomDetails.KIND;
-  private static final List<String> NAMES = List.of("WB-1", "WB-1", "wb-1", "T-2", "pending", "f");
+  private static final List<String> NAMES =
+      List.of("WB-1", "WB-1", "wb-1", "WB 01", "T-2", "pending", "f");
 
   /** How often each cause was given for a row that is in no doubt by version 2. */
   private final Map<Cause, Integer> added = new EnumMap<>(Cause.class);

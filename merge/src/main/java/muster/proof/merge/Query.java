@@ -210,7 +210,8 @@ public sealed interface Query {
 
     public boolean matches(FieldRecord record) {
       return record.op() == Op.ADD
-          && Inclusions.textsOf(record).anyMatch(text -> Spelling.areAlike(text, name));
+          && (SerialNumbers.shareStem(record.details().name(), name)
+              || Inclusions.textsOf(record).anyMatch(text -> Spelling.areAlike(text, name)));
     }
 
     @Override

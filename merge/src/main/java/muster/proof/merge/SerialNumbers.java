@@ -3,6 +3,7 @@ package muster.proof.merge;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -20,7 +21,35 @@ public final class SerialNumbers {
   private static final Pattern FILLER =
       Pattern.compile("1|99?|([0-9])\\1{2,}+|123(4(5(6(7(8(90?)?)?)?)?)?)?");
 
+  /** A longer name is a program's, such as a form's id, and nobody types it again. */
+  private static final int MAX_TYPED_CHARS = 40;
+
+  private static final Pattern NO_FRACTION = Pattern.compile("(?<=[0-9])\\.0+\\z");
+  private static final Pattern RUN = Pattern.compile("[0-9]+|[^0-9]+");
+  private static final Pattern PADDING = Pattern.compile("\\p{Punct}|\\A0+(?=[0-9])");
+
   private SerialNumbers() {}
+
+  /**
+   * What the ways to write one number share, such as {@code wb-7} for {@code WB 007} and {@code
+   * #WB_7}. It is empty if the name is too long, or is only punctuation.
+   */
+  public static String stemOf(String name) {
+    String fold = Spelling.fold(name);
+    return fold.codePointCount(0, fold.length()) > MAX_TYPED_CHARS
+        ? ""
+        : RUN.matcher(NO_FRACTION.matcher(fold).replaceFirst(""))
+            .results()
+            .map(run -> PADDING.matcher(run.group()).replaceAll(""))
+            .filter(run -> !run.isEmpty())
+            .collect(Collectors.joining("-"));
+  }
+
+  /** Whether two names have one stem that is not empty. */
+  public static boolean shareStem(String one, String other) {
+    String stem = stemOf(one);
+    return !stem.isEmpty() && stem.equals(stemOf(other));
+  }
 
   /** Not so {@code pending}, {@code 000/100234}, {@code 999} or {@code 123}. */
   public static boolean isPlain(String name) {

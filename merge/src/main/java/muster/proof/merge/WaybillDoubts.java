@@ -32,7 +32,8 @@ final class WaybillDoubts implements Moves {
         .unsure()
         .filter(one -> coverage == null || !coverage.covers().has(one))
         .forEach(one -> found.accept(Cause.UNSURE_NAME, one));
-    doubts.citingOthers(merged).forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+    Stream.concat(doubts.citingOthers(merged), doubts.writtenOtherwise(merged))
+        .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     merged
         .added()
         .filter(one -> isNamedAdd(one) && one.amount().signum() != 0)
@@ -57,6 +58,23 @@ final class WaybillDoubts implements Moves {
             Citations.labelsOf(row.record()).stream()
                 .flatMapToLong(label -> byText.get(LookupKey.ofFold(label)))
                 .anyMatch(other -> !records.at(other).id().equals(row.id())));
+  }
+
+  /** The added records whose number is also in the sum, or in its count, with other punctuation. */
+  private Stream<PlacedRecord> writtenOtherwise(MergedSum merged) {
+    CountCoverage coverage = merged.coverage();
+    Predicate<PlacedRecord> isTakenIn = one -> coverage != null && coverage.takesIn(one);
+    Function<PlacedRecord, String> stem = one -> SerialNumbers.stemOf(one.details().name());
+    return differing(
+            () ->
+                Stream.concat(merged.added(), sum.standing().filter(isTakenIn))
+                    .filter(one ->
+                        isNamedAdd(one)
+                            && one.amount().signum() != 0
+                            && !stem.apply(one).isEmpty()),
+            stem,
+            one -> one.details().name())
+        .filter(isTakenIn.negate());
   }
 
   private Stream<PlacedRecord> unsure() {
@@ -104,7 +122,8 @@ final class WaybillDoubts implements Moves {
           if (coverage.wasThereOrACopy(one)) {
             counted.add(LookupKey.ofLoad(one));
           }
-          if (sum.sheets().leaveOut(one) && dropped.add(LookupKey.ofLoad(one))) {
+          boolean wasGone = coverage.coversItOrACopy(one) && !coverage.wasThereOrACopy(one);
+          if (sum.sheets().leaveOut(one) && !wasGone && dropped.add(LookupKey.ofLoad(one))) {
             dropped.put(LookupKey.ofFact(one), dropped.get(LookupKey.ofFact(one)) + 1);
           }
         });
