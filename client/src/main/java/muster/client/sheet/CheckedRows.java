@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckedRows implements Closeable {
   private static final int MAX_PROBLEMS = 10;
   private static final int PREVIEW_ROWS = 3;
+  private static final Duration CLOCK_ERROR = Duration.ofMinutes(5);
   static final int SOME_ROWS = 16;
   static final int SAMPLE_FINGERPRINTS = 256;
 
@@ -61,6 +63,7 @@ final class CheckedRows implements Closeable {
   private final RowMapping mapping;
   private final long untimedMillis;
   private final long savedByMillis;
+  private final long nowMillis;
   private final SortedRows sorted;
   private final Totals totals = new Totals();
   private final Map<Label, Fingerprint> prints = new EnumMap<>(Label.class);
@@ -106,6 +109,7 @@ final class CheckedRows implements Closeable {
     this.mapping = new RowMapping(request, nowMillis);
     this.untimedMillis = Math.min(file.savedMillis(), nowMillis) + slowMillis;
     this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis + slowMillis);
+    this.nowMillis = nowMillis;
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
   }
 
@@ -377,14 +381,29 @@ final class CheckedRows implements Closeable {
     return mapping.latestLocalMillis() != Long.MIN_VALUE;
   }
 
-  /**
-   * Whether a person must confirm that reading. A computer on UTC says nothing of where it is, and
-   * the last day's rows are those that a wrong zone would move past a count or a report.
-   */
-  boolean needsZone() {
-    return hasLocalTimes()
+  /** Lists the times that may have been misread. */
+  void listTimes(ChangeList changes) {
+    String wayOut =
+        "Check its times, and say where they are local with --zone, such as Asia/Kathmandu or UTC.";
+    // A computer on UTC says nothing of where it is, and the last day's rows are those that a wrong
+    // zone would move past a count or a report.
+    if (hasLocalTimes()
         && (request.localZone.normalized().equals(ZoneOffset.UTC)
-            || mapping.latestLocalMillis() > untimedMillis - Duration.ofDays(1).toMillis());
+            || mapping.latestLocalMillis() > untimedMillis - Duration.ofDays(1).toMillis())) {
+      String zone = request.localZone.getId().replaceFirst("^Z$", "UTC");
+      changes.add("Some of its times name no zone, and are read as " + zone + ".", wayOut);
+    }
+    long limitMillis = nowMillis + CLOCK_ERROR.toMillis();
+    if ((op == Op.SET || op == Op.ADD) && times.getMax() > limitMillis) {
+      forEach(row -> {
+        if (row.timeMillis() > limitMillis) {
+          changes.add(
+              "%s is dated %s, which has not come. Until then it outranks every report or count of \"%s\"."
+                  .formatted(listed(row), Instant.ofEpochMilli(row.timeMillis()), row.key()),
+              wayOut);
+        }
+      });
+    }
   }
 
   String path() {
@@ -554,9 +573,8 @@ final class CheckedRows implements Closeable {
       sample.add(fingerprintOf(row));
     }
     rowHashes = Fingerprint.sum(rowHashes, hashOf(row, row.value()));
-    if (row.place() != null && !row.place().cited().isEmpty()) {
-      citedHashes +=
-          Hash.of(new Encoder().text(row.key()).text(row.place().cited().toString())).w0();
+    if (!row.cited().isEmpty()) {
+      citedHashes += Hash.of(new Encoder().text(row.key()).text(row.cited().toString())).w0();
     }
     if (!request.hasAmounts()) {
       outlineHashes = Fingerprint.sum(outlineHashes, hashOf(row, ""));

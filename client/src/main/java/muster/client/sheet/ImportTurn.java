@@ -160,12 +160,7 @@ final class ImportTurn {
       new RespeltNames(rows, namedRivalsOf(plan)).requireNone(own);
     }
     try (PendingRows pending = new PendingRows(request, rows, unit, own, hub)) {
-      if (rows.needsZone()) {
-        changes.add(
-            "Some of its times name no zone, and are read as %s."
-                .formatted(request.localZone.getId().replaceFirst("^Z$", "UTC")),
-            "Say where its times are local with --zone, such as Asia/Kathmandu or UTC.");
-      }
+      rows.listTimes(changes);
       SpoiltKeys.list(request.kind, rows, own, hub, changes);
       pending.select(plan, known, notes, changes);
       changes.requireAccepted(request.accept, rows.path(), stateOf(plan, rows));

@@ -101,8 +101,13 @@ final class LedgerRows {
     SortedRows olds = sorts.by(BY_ORDER);
     SortedRows news = sorts.by(TableRow.BY_LINE);
     tagCopies(lastRows, file, olds, news);
+    // Under another waybill, it is another delivery.
     BiPredicate<TableRow, TableRow> isEdited =
-        (old, row) -> old.addsTheSameAs(row) && old.has(THINNED) && row.has(SURPLUS);
+        (old, row) ->
+            old.addsTheSameAs(row)
+                && old.has(THINNED)
+                && row.has(SURPLUS)
+                && row.cited().containsAll(old.cited());
     if (!with.request().separate && follow(olds, news, isEdited.or(LedgerRows::isCopy))) {
       return;
     }

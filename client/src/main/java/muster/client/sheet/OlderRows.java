@@ -29,6 +29,9 @@ final class OlderRows {
   /** The tag of a report by this unit, or by an earlier holder of its name. */
   private static final int OWN = 1;
 
+  /** The tag of one that this unit appended after the last version, whatever its time. */
+  private static final int APPENDED = 2;
+
   private final SheetComparison with;
   private final CheckedRows rows;
   private final @Nullable Treatment treatment;
@@ -43,6 +46,7 @@ final class OlderRows {
   private @Nullable String key;
   private @Nullable TableRow latest;
   private @Nullable TableRow latestOwn;
+  private @Nullable TableRow appended;
 
   /** The last row, if it is older than the unit's report. A later row of its key may yet come. */
   private @Nullable TableRow older;
@@ -71,6 +75,12 @@ final class OlderRows {
     ImportRequest request = with.request();
     KnownImport last = rows.description().reportsAsSaved() ? with.last() : null;
     long fromMillis = last == null ? rows.description().firstMillis() : Long.MIN_VALUE;
+    long lastEnd =
+        Stream.ofNullable(with.last())
+            .mapToLong(KnownImport::end)
+            .filter(end -> end > 0)
+            .findAny()
+            .orElse(Long.MAX_VALUE);
     RowOwners owners = new RowOwners(standing);
     List<Long> holders = OwnRecords.holdersOf(own.unit());
     List<String> sheets = with.earlier().versions().all().stream().map(KnownImport::sheet).toList();
@@ -78,8 +88,9 @@ final class OlderRows {
     KeptOpener opener = own.opener();
     OwnRecords.Visitor offer =
         (record, unit, position, superseded) -> {
+          boolean isAppended = unit == own.end().unit() && position >= lastEnd;
           if (record.op() != request.op
-              || record.timeMillis() <= fromMillis
+              || (record.timeMillis() <= fromMillis && !isAppended)
               || !record.kind().equals(request.kind)
               || superseded
               || supersededHere.has(record, unit, position)) {
@@ -100,7 +111,7 @@ final class OlderRows {
                     "",
                     owner,
                     unit,
-                    isOwn ? OWN : 0));
+                    (isOwn ? OWN : 0) | (isAppended ? APPENDED : 0)));
           }
         };
     own.visitAll(offer);
@@ -137,7 +148,12 @@ final class OlderRows {
       addUnchanged(row);
       return;
     }
-    boolean isOlder = isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
+    // To write it again would make it the unit's last word, and end the doubt on the two.
+    boolean isOverruled =
+        row.has(ReportRows.UNCHANGED) && appended != null && !appended.value().equals(row.value());
+    latestOwn = isOverruled ? appended : latestOwn;
+    boolean isOlder =
+        isOverruled || isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
     older = isOlder && treatment == null ? row : null;
     if (isOlder && treatment == Treatment.SKIP) {
       skip(row);
@@ -223,11 +239,13 @@ final class OlderRows {
     key = next;
     latest = null;
     latestOwn = null;
+    appended = null;
     unread.takeWhile(
         report -> report.key().compareTo(next) <= 0,
         report -> {
           if (report.key().equals(next)) {
             latest = latest == null ? report : latest;
+            appended = appended == null && report.has(APPENDED) ? report : appended;
             latestOwn = latestOwn == null && report.has(OWN) ? report : latestOwn;
           }
         });

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * new report. An unchanged one says nothing new, so it keeps its time.
  */
 final class ReportRows {
-  /** The tag of a report with no time that the file has had since the time that it now has. */
+  /** The tag of a report that the file has had since the time that it now has. */
   static final int UNCHANGED = 1;
 
   /** The same, but its earlier value cannot be read, so it may as well have changed. */
@@ -125,7 +125,12 @@ final class ReportRows {
     if (with.asks()) {
       listIfStale(row, past);
     }
-    if (!asSaved || (last == null && !skippedMore)) {
+    if (!asSaved) {
+      return last != null && isSame && last.timeMillis() == row.timeMillis()
+          ? row.tagged(UNCHANGED)
+          : row;
+    }
+    if (last == null && !skippedMore) {
       return row;
     }
     if (last == null) {

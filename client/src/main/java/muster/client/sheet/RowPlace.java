@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param others a hash of its cells but the amount, the key and the time. In a protected kind it is
  *     stored keyed.
  * @param othersWithKey the same with the key, which release 0.4.0 stored in its place
- * @param cited its {@link Citations}, which are not read back from a blob
+ * @param cited its {@link Citations}
  */
 record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> cited) {
   private static final Pattern BLOB =
       Pattern.compile(
-          "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) -?[0-9]{1,18}(?: mended)?(?s:\\n.*)?");
+          "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) -?[0-9]{1,18}(?: mended)?(?:\\n#((?s:.*)))?");
 
   static final int NO_OTHER_CELLS = hashOf(List.of());
 
@@ -51,7 +51,13 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
       return null;
     }
     int hash = HexFormat.fromHexDigits(form.group(2));
-    return new RowPlace(new BigDecimal(form.group(1)), hash, hash, List.of());
+    return new RowPlace(
+        new BigDecimal(form.group(1)),
+        hash,
+        hash,
+        form.group(3) == null
+            ? List.of()
+            : List.of(form.group(3).split("\n#", Citations.MAX_IN_A_ROW)));
   }
 
   /** Units of release 0.4.0 expect the row's time in it. */
@@ -62,7 +68,10 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
   }
 
   boolean isStoredAs(@Nullable RowPlace other) {
-    return other != null && order.compareTo(other.order) == 0 && others == other.others;
+    return other != null
+        && order.compareTo(other.order) == 0
+        && others == other.others
+        && cited.equals(other.cited);
   }
 
   /** As a protected kind stores it. */

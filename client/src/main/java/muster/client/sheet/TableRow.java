@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import muster.proof.codec.Decoder;
@@ -122,6 +123,10 @@ record TableRow(
 
   BigDecimal order() {
     return Objects.requireNonNull(place).order();
+  }
+
+  List<String> cited() {
+    return place == null ? List.of() : place.cited();
   }
 
   int otherCells() {

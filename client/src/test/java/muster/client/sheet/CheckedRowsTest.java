@@ -102,7 +102,7 @@ class CheckedRowsTest {
           k,w,n~#A1,#W1,100~B,W2,50 | add | line 2 could be HXL hashtags or a row
           k,n,w~A,1,n/a | add --name-by w | line 2: the name is "n/a"
           k,n,w~A,1,1.23457E+12 | add --name-by w | line 2: the name is
-          k,n,w~A,1,W1~A,2,W1              | add --name-by w | line 3: the name "W1" is repeated from line 2
+          k,n,w~A,1,W1~A,2,W1              | add --name-by w | line 3: the name "W1" is repeated from line 2 with the same key; add them up
           k,n,w,x~A,1,W1,a~A,1,W1,b        | add --name-by w | line 3: the name "W1" is repeated from line 2
           k,n,w~A,1,                       | add --name-by w | line 2: the name (w) is blank
           k,n,w~A,1,W1                     | set --name-by w | --name-by does nothing

@@ -77,4 +77,12 @@ class CitedLoadsTest extends OnAnImportSite {
     u0.load(site.table("k,v,w,line~water,100,WB-3,00"), "add --name-by w,line");
     assertThat(u0.log.getFirst().details().name()).isEqualTo("WB-3/00");
   }
+
+  @Test
+  void anEqualLoadUnderAnotherWaybillIsNotTakenForAnEditedRow() throws IOException {
+    u0.load(site.table("k,v,waybill~water,50,WB-101"), LEDGER);
+    u0.count("water", 50);
+    u0.agree(site.table("k,v,waybill~rice,50,WB-101~water,50,WB-102"), LEDGER);
+    assertThat(site.values()).isEqualTo("rice=50 water=100");
+  }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -355,6 +356,21 @@ class ImportedReportsTest extends OnAnImportSite {
         .returns(1L, Imported::skipped);
     assertThat(site.sureValues()).isEqualTo("B7=closed B8=open");
     assertThat(winnerOf("B7")).isEqualTo(fresh);
+  }
+
+  @Test
+  void aRowThatIsDatedAheadIsListedAndNeverReopensARoadUnasked() throws IOException {
+    String options = "set --time t --sheet roads";
+    String ahead = "k,v,t~R1,open,2027-02-01 05:45~R2,";
+    assertThat(u0.refusal(site.table(ahead + "open,2027-01-31"), options))
+        .contains("Line 2 is dated", "has not come");
+    u0.agree(site.table(ahead + "open,2027-01-31"), options);
+    u0.report("R1", "closed");
+    site.pass(Duration.ofDays(1));
+    TableFile edited = site.table(ahead + "closed,2027-02-01");
+    assertThat(u0.refusal(edited, options)).contains("Line 2 would hide", "\"closed\"");
+    u0.load(edited, options + " --older skip");
+    assertThat(site.sureValues()).isEqualTo("R1=closed R2=closed");
   }
 
   @Test
