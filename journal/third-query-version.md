@@ -40,6 +40,8 @@ and the index already notes a listed slot as a dependency. Searching a kind for 
 
 The importer first proposed hashes of a row's cells. Every named add would then have needed one more index entry, on the path that saving pays for. A cell in the clear joins the label that names and request ids already have, so only rows that cite pay.
 
+A tester then typed a truck's ref as the name of a minus amount, with no sheet, so any such add now cites its name. One doubt is also dropped: a row's blob is not compared with a namesake's, or its citations would conflict with the driver's form. No earlier release gave a named row a blob.
+
 A stem is spelt as most waybills fold, as in `wb-7`, and joins the same label. So only a name that is written in another way costs one more entry. A wider fold would have changed version 2.
 
 ## A changed row, and clean work
@@ -55,7 +57,7 @@ The index has new labels, and is rebuilt once.
 ## Not taken
 
 - Keys that differ only in leading zeros as look-alikes. It changes the fold of keys, on which the index's spellings and every old answer rest.
-- The needless doubts among the known issues. Each would remove a doubt, and this change only adds them.
+- The needless doubts among the known issues. Each would remove a doubt from records that are already stored.
 
 ## How it was checked
 

@@ -54,7 +54,10 @@ function nameConflict({ records, series, sum }) {
   const compared = (record) => (records.version > 1 && isAdd(record) ? { ...record, protection: undefined } : record);
   const deliveryOf = deliveriesOf(series);
   const givesWay = (record) => record.isLeftBehind && deliveryOf(record) !== deliveryOf(record.namesake);
-  return series.standing.filter((record) => record.namesake && !sameContent(compared(record), compared(record.namesake)) && !sum.takesIn(record) && !givesWay(record));
+  const filesOf = ({ attachments }) => hex(attachments?.encoded ?? Buffer.of());
+  const isSame = (one, other) =>
+    records.version > 2 && isAdd(one) && (one.row || other.row) ? one.amount === other.amount && filesOf(one) === filesOf(other) : sameContent(compared(one), compared(other));
+  return series.standing.filter((record) => record.namesake && !isSame(record, record.namesake) && !sum.takesIn(record) && !givesWay(record));
 }
 
 function enteredTwice({ records, series, sum }) {

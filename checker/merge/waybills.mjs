@@ -39,9 +39,9 @@ export function unsureName({ series, sum }) {
   ].filter((add) => !sum.isCovered(add));
 }
 
-export function labelsOf({ row, amount, protection, blob, name, kind, key }) {
-  if (!row || amount === 0n) return [];
-  const cells = protection ? [] : blob.toString().split('\n#').slice(1, 1 + MAX_CITATIONS);
+export function labelsOf({ row, role, amount, protection, blob, name, kind, key }) {
+  if (role === 'take' || amount === 0n) return [];
+  const cells = protection || !row ? [] : blob.toString().split('\n#').slice(1, 1 + MAX_CITATIONS);
   if (amount > 0n) return cells.filter(Boolean);
   const item = hex(sha256(`${kind.includes(':') ? `"${kind}"` : kind}:${key}`)).slice(0, 16);
   return [...cells, name].filter(Boolean).map((ref) => `take:${hex(sha256(fold(ref).replace(/[a-z]/g, (small) => small.toUpperCase())))}:${item}`);

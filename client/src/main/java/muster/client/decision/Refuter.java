@@ -33,7 +33,9 @@ record Refuter(Terms terms, Occasion now) {
         .filter(one -> !one.limitsAge())
         .flatMap(one ->
             reports.stream()
-                .filter(report -> one.item().keys().contains(report.series()))
+                .filter(report ->
+                    one.item().keys().contains(report.series())
+                        || one.item().keys().resembles(report.series()))
                 .flatMap(report -> Stream.ofNullable(one.refutation(valueOf(report), now)))
                 .limit(1)
                 .map(why -> new Decision.Unmet(one.text(), "by this unit's own report " + why)))

@@ -123,6 +123,14 @@ class OverrideTest {
   }
 
   @Test
+  void alsoUnderAnotherSpelling() throws Exception {
+    hub = NO_HUB;
+    desk.queue(SET.formatted("r1", "closed"));
+
+    requireStoppedBy(OPEN);
+  }
+
+  @Test
   void andOneThatTheHubHasYetToGet() throws Exception {
     desk.save(SET.formatted("R1", "open"));
     desk.queue(SET.formatted("R1", "closed"));

@@ -207,8 +207,7 @@ final class DoubtReader {
     }
     if (isPossible(Cause.ENTERED_TWICE)) {
       findFirst(Cause.ENTERED_TWICE, new WaybillSelections.WrittenOtherwise(onTop));
-    }
-    if (series.hasBatches() && isPossible(Cause.ENTERED_TWICE)) {
+
       findFirst(Cause.ENTERED_TWICE, new WaybillSelections.CitesAnother(onTop));
     }
     if (onTop.count() != null && series.hasBatches()) {
@@ -290,7 +289,7 @@ final class DoubtReader {
       findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
     }
     if (isPossible(Cause.NAME_CONFLICT)) {
-      findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
+      findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop, source.version()));
     }
     if (series.series().op() != Op.ADD || series.hasBatches()) {
       BatchDoubts batches = new BatchDoubts(series, onTop, this::note);

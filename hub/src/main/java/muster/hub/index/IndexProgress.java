@@ -14,7 +14,7 @@ import muster.proof.codec.MalformedException;
 /** How far the store goes. It is written with each epoch, so the two always agree. */
 record IndexProgress(long nextEpoch, List<BranchSegment> segments) {
   /** The version of everything in the index. An index of any other version is rebuilt. */
-  private static final int VERSION = 22;
+  private static final int VERSION = 23;
 
   static IndexProgress load(OrderedStore store) {
     byte[] stored = store.get(IndexKeys.progress());

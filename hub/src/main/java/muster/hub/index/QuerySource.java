@@ -104,7 +104,10 @@ final class QuerySource implements AutoCloseable {
     return this;
   }
 
-  /** It must come before any read. All versions that it answers judge a record alike. */
+  /**
+   * It must come before any read. Verdicts are kept for all versions, so a selection that depends
+   * on one must have it.
+   */
   QuerySource answering(Query query) {
     MalformedException.require(query.isAnswered(), "hubs no longer answer by those rules");
     version = query.version();

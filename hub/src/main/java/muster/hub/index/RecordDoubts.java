@@ -8,6 +8,7 @@ import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Content;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
@@ -72,7 +73,7 @@ final class RecordDoubts {
   }
 
   /** For {@link Cause#NAME_CONFLICT}. */
-  record NameConflict(AddsAfterCount onTop) implements Selection {
+  record NameConflict(AddsAfterCount onTop, QueryVersion version) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.NAMED)
@@ -88,7 +89,7 @@ final class RecordDoubts {
       QuerySource source = verdicts.source();
       RecordAddress holder = verdicts.holderOfNameOf(record);
       return !holder.equals(record.address())
-          && !Content.isSame(source.read(holder), source.read(record.address()), source.version())
+          && !Content.isSame(source.read(holder), source.read(record.address()), version)
           && !onTop.takesIn(record, verdicts)
           && (!verdicts.isLeftBehind(record)
               || DeliveryVersions.firstOf(record, verdicts)

@@ -122,7 +122,8 @@ final class WaybillSelections {
   record CitesAnother(AddsAfterCount onTop) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      return verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part
+      return all.group().has(Trait.NAMED)
+              || verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part
           ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
           : Rule.NEVER;
     }

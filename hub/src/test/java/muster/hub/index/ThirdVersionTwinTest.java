@@ -148,7 +148,7 @@ class ThirdVersionTwinTest {
         Op.ADD,
         id.replace("%d", "" + logs.random.nextInt(20)),
         some(logs, ids),
-        logs.pick(List.of("0", "5", "5", "7")),
+        logs.pick(List.of("0", "5", "5", "-5")),
         Details.NONE.withName(logs.pick(NAMES)));
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
 
 /**
  * The cells of a sheet's row that may be a waybill or a truck's ref. Its blob ends with them, so
@@ -30,14 +31,16 @@ public final class Citations {
 
   /**
    * The texts by which another record of a row's load may go: the citations of a delivery, or the
-   * ids of the takes that an issue cites or is named by.
+   * ids of the takes that an issue cites or is named by. An issue need not be a row.
    */
   public static List<String> labelsOf(FieldRecord row) {
-    if (row.op() != Op.ADD || row.details().row() == null || row.valueText().equals("0")) {
+    if (row.op() != Op.ADD
+        || row.details().role() == RecordRole.TAKE
+        || row.valueText().equals("0")) {
       return List.of();
     }
     Stream<String> cells =
-        row.isProtected() || row.blobLength() == 0
+        row.details().row() == null || row.isProtected() || row.blobLength() == 0
             ? Stream.empty()
             : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW);
     return row.valueText().startsWith("-")

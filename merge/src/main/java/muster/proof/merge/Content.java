@@ -59,6 +59,13 @@ public record Content(
    * on the ciphertexts of two adds tell them no further apart.
    */
   public static boolean isSame(FieldRecord one, FieldRecord other, QueryVersion version) {
+    if (version.isAtLeast(QueryVersion.V3)
+        && one.op() == Op.ADD
+        && (one.details().row() != null || other.details().row() != null)) {
+      // A row's blob only has its citations.
+      return one.valueText().equals(other.valueText())
+          && one.details().attachments().equals(other.details().attachments());
+    }
     return compared(one, version).equals(compared(other, version));
   }
 
