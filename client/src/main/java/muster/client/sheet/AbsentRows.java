@@ -287,7 +287,7 @@ final class AbsentRows {
   }
 
   private int labelOf(TableRow row) {
-    if (row.place() == null) {
+    if (row.place() == null || row.otherCells() == 0) {
       return row.name().hashCode();
     }
     return row.otherCells() == with.rows().noOtherCells() ? 0 : row.otherCells();

@@ -48,6 +48,7 @@ final class ChangeList {
 
   void addDropped(String row) {
     add("It drops " + row + ".", IF_STALE);
+    advice.add("A sum that was counted since such a row came may be put in doubt.");
   }
 
   /** Lists a row that does not count now. {@code at} names a row of the file. */

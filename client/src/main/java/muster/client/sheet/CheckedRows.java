@@ -254,8 +254,7 @@ final class CheckedRows implements Closeable {
     if (!hidesValues()) {
       // Two units that each add an equal load, under other waybills, must not pass for agreeing.
       Hash plain = versionOf(rowHashes);
-      return new Hash(
-          plain.w0() + (hidesCells() ? 0 : citedHashes), plain.w1(), plain.w2(), plain.w3());
+      return new Hash(plain.w0() + (cites() ? citedHashes : 0), plain.w1(), plain.w2(), plain.w3());
     }
     Hash outline = versionOf(outlineHashes);
     return new Hash(toStore(versionOf(rowHashes).w0()), outline.w1(), outline.w2(), outline.w3());
@@ -343,6 +342,10 @@ final class CheckedRows implements Closeable {
   /** The hash of the other cells of a row that has only a key and an amount. */
   int noOtherCells() {
     return noOtherCells;
+  }
+
+  boolean cites() {
+    return cites && hiding == null;
   }
 
   boolean hidesCells() {

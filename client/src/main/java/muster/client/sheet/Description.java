@@ -48,7 +48,7 @@ record Description(
     @Nullable String renamedTo,
     @Nullable List<SkippedRow> skipped,
     @Nullable Absences absent) {
-  static final Description UNDO = ofRows(null, "", false, 0, 0, 0);
+  static final Description UNDO = ofUndo("", null);
 
   Description {
     Stream.of(file, path, content, someRows, seed).forEach(Objects::requireNonNull);
@@ -56,35 +56,7 @@ record Description(
     skipped = skipped == null || skipped.isEmpty() ? null : List.copyOf(skipped);
   }
 
-  /** Of an import whose file is not known. */
-  static Description ofRows(
-      @Nullable Op op,
-      String content,
-      boolean timed,
-      long firstMillis,
-      long lastMillis,
-      long rows) {
-    return new Description(
-        op,
-        "",
-        "",
-        0,
-        content,
-        0,
-        List.of(),
-        timed,
-        false,
-        firstMillis,
-        lastMillis,
-        rows,
-        rows,
-        "",
-        null,
-        null,
-        null);
-  }
-
-  static Description ofRenaming(String seed, String successor) {
+  static Description ofUndo(String seed, @Nullable String successor) {
     return new Description(
         null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null, null);
   }

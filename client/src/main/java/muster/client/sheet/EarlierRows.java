@@ -98,8 +98,8 @@ final class EarlierRows implements Iterable<TableRow> {
     if (earlier.sheets.isEmpty()) {
       return earlier;
     }
-    boolean undated = request.op == Op.SET && request.time == null;
-    OwnRecords.Superseded superseded = undated ? own.superseded() : (_, _, _) -> false;
+    boolean areReports = request.op == Op.SET;
+    OwnRecords.Superseded superseded = areReports ? own.superseded() : (_, _, _) -> false;
     long self = own.end().unit();
     own.visitKept((record, position) ->
         earlier.offer(record, self, position, superseded.has(record, self, position)));
@@ -119,7 +119,7 @@ final class EarlierRows implements Iterable<TableRow> {
         };
     if (versions.areShared() || !earlier.compared().allMatch(earlier::hasWhole)) {
       hub.visitHistory(Keys.all(request.kind), offer);
-    } else if (undated) {
+    } else if (areReports) {
       hub.visitSince(request.kind, earlier.oldestMillis(), offer);
     } else {
       return earlier;

@@ -5,10 +5,17 @@ import static muster.client.sheet.EarlierRows.IN_OLDER;
 import static muster.client.sheet.EarlierRows.IN_RIVAL;
 
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import muster.proof.log.Op;
+import muster.proof.merge.SerialNumbers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * column. A new one, and a new value for a name, need no word.
  */
 final class NamedRows {
+  private static final int MAX_LOST_NAMES = 20_000;
   private static final Comparator<TableRow> BY_CONTENT =
       Comparator.comparing(TableRow::key)
           .thenComparingLong(TableRow::timeMillis)
@@ -28,6 +36,9 @@ final class NamedRows {
 
   /** Adds of one key, time and amount whose other cells are not those of their namesakes. */
   private final SortedRows relabelled;
+
+  /** Some names that the file has lost, by their rows' keys and amounts. */
+  private final Map<List<String>, Deque<List<String>>> lostNames = new HashMap<>();
 
   /** Only adds with no times have {@code absent} rows, from which they take them. */
   NamedRows(SheetComparison with, @Nullable AbsentRows absent, Consumer<TableRow> action) {
@@ -47,6 +58,10 @@ final class NamedRows {
         last != null && absent != null && !with.earlier().hasWhole(last) && with.startsWithLast()
             ? with.sorts().sorted(file, TableRow.BY_LINE).lineAt(last.about().rows() - 1)
             : 0;
+    if (with.rows().cites() && with.request().op == Op.ADD && !with.request().separate) {
+      with.forEachFact(
+          file, (row, earlier) -> noteLostName(row == null ? first(earlier, IN_LAST) : null));
+    }
     with.forEachFact(
         file,
         (row, earlier) -> {
@@ -55,13 +70,37 @@ final class NamedRows {
           } else if (last != null && row.number() <= lastLine) {
             action.accept(row.dated(last.about().lastMillis()));
           } else {
-            take(row, earlier);
+            take(withEarlierNames(row, earlier), earlier);
           }
         });
     listRelabelled();
     if (absent != null) {
       absent.date(action);
     }
+  }
+
+  private void noteLostName(@Nullable TableRow gone) {
+    if (gone != null
+        && gone.has(EarlierRows.BY_NAME)
+        && SerialNumbers.isPlain(gone.name())
+        && lostNames.size() < MAX_LOST_NAMES) {
+      List<String> load = List.of(gone.key(), gone.value());
+      List<String> names = new ArrayList<>(List.of(gone.name()));
+      names.addAll(gone.cited());
+      lostNames.computeIfAbsent(load, _ -> new ArrayDeque<>()).add(names);
+    }
+  }
+
+  /** A new name with the key and amount of a lost one may be that load still. */
+  private TableRow withEarlierNames(TableRow row, List<TableRow> earlier) {
+    TableRow last = first(earlier, IN_LAST);
+    Deque<List<String>> lost = lostNames.get(List.of(row.key(), row.value()));
+    List<String> names =
+        last != null ? last.cited() : lost == null || lost.isEmpty() ? List.of() : lost.remove();
+    return row.place() != null || names.isEmpty() || !with.rows().cites()
+        ? row
+        : row.placed(
+            RowPlace.citing(names.stream().filter(name -> !name.equals(row.name())).toList()));
   }
 
   private void drop(List<TableRow> earlier) {

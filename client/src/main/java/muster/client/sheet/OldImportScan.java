@@ -102,15 +102,24 @@ final class OldImportScan {
       String id = entry.getKey();
       Seen rows = entry.getValue();
       OldNote note = noteOf(id);
-      long first = rows.times.getMin();
-      long last = rows.times.getMax();
-      // The log does not show whether rows that all have one time took it from a column.
-      Description about =
-          Description.ofRows(rows.first.op(), contentOf(id), first != last, first, last, rows.rows);
-      known.addOld(
-          note == null || note.cells == null || note.cells.isEmpty()
-              ? KnownImport.old(id, rows.first.kind(), about, rows.end)
-              : described(id, note, rows.times, rows.end));
+      if (note == null || note.cells == null || note.cells.isEmpty()) {
+        // The log does not show whether rows that all have one time took it from a column.
+        boolean timed = rows.times.getMin() != rows.times.getMax();
+        note =
+            new OldNote(
+                "",
+                rows.first.kind(),
+                rows.first.op(),
+                timed,
+                null,
+                null,
+                null,
+                0,
+                rows.rows,
+                0,
+                null);
+      }
+      known.addOld(described(id, note, rows.times, rows.end));
     }
     for (Map.Entry<String, String> entry : successors.entrySet()) {
       OldNote note = noteOf(entry.getKey());
@@ -133,7 +142,7 @@ final class OldImportScan {
     boolean hasFile = note.cells != null && !note.cells.isEmpty();
     // 0.1 did not note its file's time, which was no later than that of the copy.
     long savedMillis =
-        note.fileMillis == 0 && Files.exists(copy)
+        note.fileMillis == 0 && note.to > 0 && Files.exists(copy)
             ? Files.getLastModifiedTime(copy).toMillis()
             : note.fileMillis;
     boolean hasTimes = times.getCount() > 0;

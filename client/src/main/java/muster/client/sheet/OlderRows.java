@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import muster.api.secret.KeptOpener;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
@@ -24,29 +25,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class OlderRows {
   private static final String WAY_OUT =
-      "Correct such rows, or give --older skip to leave them out. If accepted, they count as true now.";
+      "Correct such rows, or give --older skip to leave them out. If accepted, they are reported again.";
 
   /** The tag of a report by this unit, or by an earlier holder of its name. */
   private static final int OWN = 1;
 
-  /** The tag of one that this unit appended after the last version, whatever its time. */
-  private static final int APPENDED = 2;
-
   private final SheetComparison with;
+  private final ChangeList changes;
   private final CheckedRows rows;
   private final @Nullable Treatment treatment;
   private final Consumer<TableRow> taken;
 
-  /** By key, and the latest first. Each has the place of its import, from 1, as its number. */
+  /** By key, and the latest first. Each is named by the id of its import, if it has one. */
   private final SortedRows reports;
 
   private final List<SkippedRow> skippedRows = new ArrayList<>();
   private RowCursor unread = new RowCursor(List.of());
-  private List<KnownImport> imports = List.of();
+  private long self;
   private @Nullable String key;
   private @Nullable TableRow latest;
   private @Nullable TableRow latestOwn;
-  private @Nullable TableRow appended;
+
+  /** The one that comes last in this unit's log, whatever its time. */
+  private @Nullable TableRow lastWord;
 
   /** The last row, if it is older than the unit's report. A later row of its key may yet come. */
   private @Nullable TableRow older;
@@ -56,6 +57,7 @@ final class OlderRows {
   /** It passes on the rows that are to be written. */
   OlderRows(SheetComparison with, Consumer<TableRow> taken) {
     this.with = with;
+    this.changes = with.changes();
     this.rows = with.rows();
     this.treatment = with.request().older;
     this.taken = taken;
@@ -71,16 +73,10 @@ final class OlderRows {
    */
   void readReports(OwnRecords own, @Nullable SavedRecords hub, List<KnownImport> standing)
       throws IOException {
-    imports = standing;
+    self = own.end().unit();
     ImportRequest request = with.request();
-    KnownImport last = rows.description().reportsAsSaved() ? with.last() : null;
+    KnownImport last = request.op == Op.SET ? with.last() : null;
     long fromMillis = last == null ? rows.description().firstMillis() : Long.MIN_VALUE;
-    long lastEnd =
-        Stream.ofNullable(with.last())
-            .mapToLong(KnownImport::end)
-            .filter(end -> end > 0)
-            .findAny()
-            .orElse(Long.MAX_VALUE);
     RowOwners owners = new RowOwners(standing);
     List<Long> holders = OwnRecords.holdersOf(own.unit());
     List<String> sheets = with.earlier().versions().all().stream().map(KnownImport::sheet).toList();
@@ -88,19 +84,18 @@ final class OlderRows {
     KeptOpener opener = own.opener();
     OwnRecords.Visitor offer =
         (record, unit, position, superseded) -> {
-          boolean isAppended = unit == own.end().unit() && position >= lastEnd;
           if (record.op() != request.op
-              || (record.timeMillis() <= fromMillis && !isAppended)
+              || record.timeMillis() <= fromMillis
               || !record.kind().equals(request.kind)
               || superseded
               || supersededHere.has(record, unit, position)) {
             return;
           }
           SheetRow row = record.details().row();
-          int owner = owners.indexOf(record) + 1;
+          int owner = owners.indexOf(record);
           boolean isOwn = holders.contains(unit);
           if (isOwn
-              ? owner > 0 || !RowOwners.isRow(record)
+              ? owner >= 0 || !RowOwners.isRow(record)
               : row == null || !sheets.contains(row.sheet())) {
             FieldRecord plain = opener.open(record);
             reports.add(
@@ -108,10 +103,10 @@ final class OlderRows {
                     record.key(),
                     plain == null ? "" : plain.valueText(),
                     record.timeMillis(),
-                    "",
-                    owner,
+                    owner < 0 ? "" : standing.get(owner).id(),
+                    position,
                     unit,
-                    (isOwn ? OWN : 0) | (isAppended ? APPENDED : 0)));
+                    isOwn ? OWN : 0));
           }
         };
     own.visitAll(offer);
@@ -148,12 +143,22 @@ final class OlderRows {
       addUnchanged(row);
       return;
     }
-    // To write it again would make it the unit's last word, and end the doubt on the two.
-    boolean isOverruled =
-        row.has(ReportRows.UNCHANGED) && appended != null && !appended.value().equals(row.value());
-    latestOwn = isOverruled ? appended : latestOwn;
-    boolean isOlder =
-        isOverruled || isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
+    if (row.has(ReportRows.ENDED) && (latest == null || !latest.value().equals(row.value()))) {
+      addStale(row, null);
+      return;
+    }
+    // To write it again would make it the unit's last word.
+    TableRow word = lastWord;
+    if (row.has(ReportRows.UNCHANGED)
+        && word != null
+        && !word.value().equals(row.value())
+        && (row.cells() < 0
+            ? word.timeMillis() >= row.timeMillis()
+            : word.number() > row.cells())) {
+      addStale(row, word);
+      return;
+    }
+    boolean isOlder = isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
     older = isOlder && treatment == null ? row : null;
     if (isOlder && treatment == Treatment.SKIP) {
       skip(row);
@@ -165,18 +170,15 @@ final class OlderRows {
   /** Call it once all rows are added. */
   void finish() {
     if (older != null && latestOwn != null) {
-      int owner = (int) latestOwn.number();
+      String owner = latestOwn.name();
       String ifCorrection =
-          owner == 0
+          owner.isEmpty()
               ? ""
-              : " If this file corrects that import, give --replaces "
-                  + imports.get(owner - 1).id()
-                  + ".";
-      with.changes()
-          .add(
-              "%s would hide a later report: %s.%s"
-                  .formatted(with.at(older), textOf(latestOwn), ifCorrection),
-              WAY_OUT);
+              : " If this file corrects that import, give --replaces " + owner + ".";
+      changes.add(
+          "%s would hide a later report: %s.%s"
+              .formatted(with.at(older), changes.textOf(latestOwn), ifCorrection),
+          WAY_OUT);
     }
     older = null;
   }
@@ -204,23 +206,33 @@ final class OlderRows {
     } else if (!isStale) {
       taken.accept(
           latestOwn != null && isLater(latestOwn, row) ? row.dated(latestOwn.timeMillis()) : row);
-    } else if (treatment == Treatment.SKIP && isSure) {
-      skip(row);
     } else {
-      with.changes()
-          .add(
-              "%s %s, and %s."
-                  .formatted(
-                      with.at(row),
-                      isSure ? "has not changed" : "may not have changed",
-                      otherwise == null
-                          ? "its report of \"" + row.key() + "\" was withdrawn or left out"
-                          : "would contradict a later report: " + textOf(otherwise)),
-              isSure
-                  ? WAY_OUT
-                  : "A row that may have changed is never left out. If it is not true now, correct it or take it out.");
-      taken.accept(row.dated(0));
+      addStale(row, otherwise);
     }
+  }
+
+  /** Takes a row that contradicts a later report or, if there is none, was withdrawn. */
+  private void addStale(TableRow row, @Nullable TableRow later) {
+    boolean isSure = row.has(ReportRows.UNCHANGED);
+    older = null;
+    if (treatment == Treatment.SKIP && isSure) {
+      skip(row);
+      return;
+    }
+    if (treatment != Treatment.KEEP) {
+      changes.add(
+          "%s %s, and %s."
+              .formatted(
+                  with.at(row),
+                  isSure ? "has not changed" : "may not have changed",
+                  later == null
+                      ? "its report of \"" + row.key() + "\" was withdrawn or left out"
+                      : "would contradict a later report: " + changes.textOf(later)),
+          isSure
+              ? WAY_OUT
+              : "A row that may have changed is never left out. If it is not true now, correct it or take it out.");
+    }
+    taken.accept(rows.description().timed() ? row : row.dated(0));
   }
 
   private void skip(TableRow row) {
@@ -239,13 +251,16 @@ final class OlderRows {
     key = next;
     latest = null;
     latestOwn = null;
-    appended = null;
+    lastWord = null;
     unread.takeWhile(
         report -> report.key().compareTo(next) <= 0,
         report -> {
           if (report.key().equals(next)) {
             latest = latest == null ? report : latest;
-            appended = appended == null && report.has(APPENDED) ? report : appended;
+            if (report.writer() == self
+                && (lastWord == null || report.number() > lastWord.number())) {
+              lastWord = report;
+            }
             latestOwn = latestOwn == null && report.has(OWN) ? report : latestOwn;
           }
         });
@@ -253,9 +268,5 @@ final class OlderRows {
 
   private boolean isLater(@Nullable TableRow report, TableRow row) {
     return report != null && report.timeMillis() > rows.timeOf(row);
-  }
-
-  private String textOf(TableRow report) {
-    return with.changes().textOf(report);
   }
 }

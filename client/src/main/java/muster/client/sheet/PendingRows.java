@@ -166,6 +166,7 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
       throws IOException {
     EarlierVersions versions = with.earlier().versions();
     KnownImport last = versions.last();
+    ChangeList changes = with.changes();
     boolean asSaved = rows.description().reportsAsSaved();
     boolean restored = notes.mayLackImports();
     String cause = restored ? "was restored or copied" : "has a new key";
@@ -177,10 +178,9 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
     }
     long unseenMillis = Long.MAX_VALUE;
     if (restored ? request.sheet != null : asSaved && notes.mayLackInheritedImports()) {
-      with.changes()
-          .add(
-              "This unit %s, so it may not know the latest version of this list.".formatted(cause),
-              GIVE_HUB);
+      changes.add(
+          "This unit %s, so it may not know the latest version of this list.".formatted(cause),
+          GIVE_HUB);
       unseenMillis = last == null ? unseenMillis : last.about().lastMillis();
     }
     for (KnownImport one :
@@ -189,11 +189,10 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
           && !(one.equals(last) && !versions.undone() && with.startsWithLast())) {
         unseenMillis = versions.oldestMillis();
         if (with.asks() || (asSaved && request.older != Treatment.KEEP)) {
-          with.changes()
-              .add(
-                  "It replaces import %s by %s, whose %,d rows this unit cannot compare with it."
-                      .formatted(one.id(), with.changes().nameOf(one.writer()), one.about().rows()),
-                  hub == null ? GIVE_HUB : ChangeList.IF_STALE);
+          changes.add(
+              "It replaces import %s by %s, whose %,d rows this unit cannot compare with it."
+                  .formatted(one.id(), changes.nameOf(one.writer()), one.about().rows()),
+              hub == null ? GIVE_HUB : ChangeList.IF_STALE);
         }
       }
     }
@@ -202,10 +201,9 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
         && hub == null
         && request.older != Treatment.KEEP
         && !own.keepsAllFrom(last.end())) {
-      with.changes()
-          .add(
-              "This unit's outbox lacks some of its records, so a row may hide a later report.",
-              GIVE_HUB);
+      changes.add(
+          "This unit's outbox lacks some of its records, so a row may hide a later report.",
+          GIVE_HUB);
     }
     return unseenMillis;
   }

@@ -126,9 +126,11 @@ final class ReportRows {
       listIfStale(row, past);
     }
     if (!asSaved) {
-      return last != null && isSame && last.timeMillis() == row.timeMillis()
-          ? row.tagged(UNCHANGED)
-          : row;
+      TableRow same = past.same;
+      return same == null || same.timeMillis() != row.timeMillis()
+          ? row
+          : row.writtenAt(same.writer() == holders.getLast() ? same.number() : -1)
+              .tagged(UNCHANGED | (past.supersededMillis >= row.timeMillis() ? ENDED : 0));
     }
     if (last == null && !skippedMore) {
       return row;

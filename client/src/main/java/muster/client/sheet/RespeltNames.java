@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Spelling;
 
 /**
@@ -14,7 +15,7 @@ import muster.proof.merge.Spelling;
 final class RespeltNames {
   private static final int NEW_ROW = -1;
 
-  /** A fingerprint's value stands for the row's value and the fold of its name. */
+  /** A fingerprint's value stands for the row's value and the stem of its name. */
   private static final Comparator<TableRow> ORDER =
       Comparator.comparing(TableRow::value)
           .thenComparing(TableRow::key)
@@ -81,7 +82,8 @@ final class RespeltNames {
   }
 
   private static TableRow fingerprintOf(TableRow row, int source) {
-    String name = Spelling.foldName(row.name());
+    String stem = SerialNumbers.stemOf(row.name());
+    String name = stem.isEmpty() ? Spelling.foldName(row.name()) : stem;
     return new TableRow(
         row.key(), row.value() + "\n" + name, 0, row.name(), row.number(), 0, source);
   }

@@ -44,6 +44,14 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
         BigDecimal.valueOf(ordered ? row.number() : 0), hashOf(cells), withKey, cited);
   }
 
+  /**
+   * A named row has no place, but cites its earlier names, which a driver's form may still have.
+   */
+  static RowPlace citing(List<String> names) {
+    return new RowPlace(
+        BigDecimal.ZERO, 0, 0, names.subList(0, Math.min(names.size(), Citations.MAX_IN_A_ROW)));
+  }
+
   /** Null for any other blob. */
   static @Nullable RowPlace decode(byte[] blob) {
     Matcher form = BLOB.matcher(new String(blob, UTF_8));

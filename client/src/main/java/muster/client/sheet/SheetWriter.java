@@ -89,7 +89,7 @@ final class SheetWriter {
         && !(replaced.kind().equals(kind) && replaced.sheet().equals(plan.sheet()))) {
       // Or an earlier version that another unit imported would count again under the old name.
       Description moved =
-          Description.ofRenaming(
+          Description.ofUndo(
               replaced.about().seed(), KnownImport.idOf(kind, plan.sheet(), version));
       last.add(undo(replaced.kind(), replaced.sheet(), null, moved));
     }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis 0 if it is as old as a file that has no times
  * @param name what it counts once under, or ""
  * @param number its line or feature
- * @param cells a hash of all its cells or, for a row from a log, the unit that wrote it
+ * @param cells a hash of all its cells or, for a row from a log, the unit that wrote it. An
+ *     unchanged report with a time has its last position in this unit's log, or -1.
  * @param tag what the step that sorts it needs to know of it
  * @param place null unless it is an add with no name from a column
  */
@@ -99,6 +100,10 @@ record TableRow(
   TableRow namedByHash(Encoder message) {
     return named(
         Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(message).toArray(), 15)));
+  }
+
+  TableRow writtenAt(long position) {
+    return new TableRow(key, value, timeMillis, name, number, position, tag, place);
   }
 
   TableRow tagged(int other) {

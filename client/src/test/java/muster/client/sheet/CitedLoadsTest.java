@@ -85,4 +85,30 @@ class CitedLoadsTest extends OnAnImportSite {
     u0.agree(site.table("k,v,waybill~rice,50,WB-101~water,50,WB-102"), LEDGER);
     assertThat(site.values()).isEqualTo("rice=50 water=100");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"waybill", "waybill --time t", "waybill,truck"})
+  void aRenamedRowIsInDoubtWhileAFormHasItsOldName(String naming) throws IOException {
+    String rows = "k,v,t,truck,waybill~rice,5,2027-01-05,K1,WB-700~water,60,2027-01-05,K1,";
+    u1.write(
+        FieldRecord.of(
+            ImportSite.KIND,
+            "water",
+            Op.ADD,
+            site.tick(),
+            "",
+            List.of(),
+            "60".getBytes(UTF_8),
+            new byte[0],
+            Details.NONE.withName("WB-806")));
+    u0.load(site.table(rows + "WB-806"), LEDGER + " --name-by " + naming.replace(",truck", ""));
+    assertThat(site.sureValues()).isEqualTo("rice=5 water=60");
+    String renamed = rows + (naming.contains("truck") ? "WB-806" : "WB-860");
+    u0.agree(site.table(renamed), LEDGER + " --name-by " + naming);
+    assertThat(site.doubts()).containsExactly("water");
+    u0.trim();
+    u0.load(
+        site.table(renamed + "~oil,1,2027-01-05,K1,WB-900"), LEDGER + " --hub --name-by " + naming);
+    assertThat(site.doubts()).containsExactly("water");
+  }
 }

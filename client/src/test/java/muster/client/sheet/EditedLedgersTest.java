@@ -90,8 +90,27 @@ class EditedLedgersTest extends OnAnImportSite {
     assertThat(site.sureValues()).endsWith("w=1100");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "w,100~w,70 > w,100~w,70~w,100",
+        "w,100~w,70 > w,30~w,100~w,70 > w,70~w,30~w,100~w,70",
+        "r,5~w,100 > w,100~r,5~w,100",
+        "w,100,Mon~w,70,Tue > w,100,Wed~w,70,Tue~w,100,Mon",
+        "r,50,WFP~w,170,Oxfam > w,170,Oxfam~r,50,WFP~w,100,Oxfam",
+        "w,70~r,5~w,30 > r,5~w,30~w,70~w,100"
+      })
+  void aLedgerThatIsOnlyGrownOrSortedPassesUnasked(String versions) throws IOException {
+    String[] files = versions.split(" > ", -1);
+    play(Route.SAME_UNIT, files[0]);
+    for (String rows : files) {
+      u0.load(table(rows), LEDGER);
+    }
+    assertThat(site.sureValues()).endsWith("w=1100");
+  }
+
   @Test
-  void norDoesOneBesideAMendIfTheUserSaysThatItIsNew() throws IOException {
+  void aNewRowBesideAMendRaisesNoDoubtIfTheUserSaysThatItIsNew() throws IOException {
     play(Route.SAME_UNIT, "w,100~r,5~w,70");
     String rows = "w,100~r,6~w,70~w,100";
     assertThat(u0.refusal(rows, LEDGER)).contains("Line 5, \"w\" 100, may be", "--separate");

@@ -127,7 +127,7 @@ class ImportedReportsTest extends OnAnImportSite {
 
   @ParameterizedTest
   @ValueSource(strings = {"set --older skip", "set --sheet roads --older skip"})
-  void aRoadClosesASecondTimeThoughAnotherRowIsSkipped(String options) throws IOException {
+  void aFileThatIsOnlySavedAgainIsNewsOnlyIfAccepted(String options) throws IOException {
     u0.load(site.table("roads.csv", "k,v~R12,open~R20,open"), options);
     u0.report("R20", "closed");
     TableFile edited = site.table("roads.csv", "k,v~R12,closed~R20,open");
@@ -136,9 +136,10 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile resaved = site.resaved(edited);
     assertThat(u0.refusal(resaved, options.replace(" --older skip", "")))
         .contains("Line 2 has not changed", "Line 3 has not changed");
-    u0.agree(
-        site.table("roads.csv", "k,v~R12,closed~R20,closed"), options.replace(" --older skip", ""));
-    assertThat(site.sureValues()).isEqualTo("R12=closed R20=closed");
+    u0.load(resaved, options);
+    assertThat(site.sureValues()).isEqualTo("R12=open R20=closed");
+    u0.agree(site.resaved(edited), options.replace(" --older skip", ""));
+    assertThat(site.sureValues()).isEqualTo("R12=closed R20=open");
   }
 
   @Test
@@ -368,9 +369,31 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R1", "closed");
     site.pass(Duration.ofDays(1));
     TableFile edited = site.table(ahead + "closed,2027-02-01");
-    assertThat(u0.refusal(edited, options)).contains("Line 2 would hide", "\"closed\"");
+    assertThat(u0.refusal(edited, options)).contains("Line 2 has not changed", "\"closed\"");
     u0.load(edited, options + " --older skip");
     assertThat(site.sureValues()).isEqualTo("R1=closed R2=closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesADatedRowThatIsOnlyWrittenAgain(boolean resolvedElsewhere) throws IOException {
+    String options = "set --time t --hub --sheet roads";
+    String rows = "k,v,t~R1,open,2027-01-31~R3,open,2027-01-31~R2,%s,2027-01-31";
+    u0.load(site.table(rows.formatted("open")), options);
+    if (resolvedElsewhere) {
+      u1.report("R1", "closed", u0.idAt(0));
+    } else {
+      u0.load(site.table("k,v,t~R1,closed,2027-01-31"), "set --time t --sheet patrol");
+    }
+    u0.load(site.table(rows.formatted("open") + "~R4,open,2027-01-31"), options);
+    for (String state : List.of("slow", "mud")) {
+      TableFile edited = site.table(rows.formatted(state) + "~R4,open,2027-01-31");
+      assertThat(u0.refusal(edited, options))
+          .containsOnlyOnce("has not changed")
+          .contains("Line 2");
+      u0.load(edited, options + " --older skip");
+      assertThat(site.sureValues()).startsWith("R1=closed R2=" + state);
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sheets and rows that the user names. */
 class NamedSheetsTest extends OnAnImportSite {
@@ -113,7 +114,7 @@ class NamedSheetsTest extends OnAnImportSite {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"soup,10,W9", "soap,10,w9", "soap,10,W 9"})
+      value = {"soup,10,W9", "soap,10,w9", "soap,10,W 9", "soap,10,w-009"})
   void aNamedRowWithAnotherKeyOrSpellingNeedsAWord(String first) throws IOException {
     String id = u0.load(site.table("k,v,w~" + first), "add --name-by w").id();
     TableFile mended = site.table("k,v,w~rice,3,W8~soap,10,W9");
@@ -171,6 +172,16 @@ class NamedSheetsTest extends OnAnImportSite {
     String id = u0.load("water,100", "add").id();
     u1.report("note", "wrong", u0.idAt(1));
     assertThat(u0.refusal("water,100~rice,7", "add --hub")).contains("--replaces " + id);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/brought-forward-counts-twice.md",
+      withExceptions = AssertionError.class)
+  void aBalanceThatIsBroughtForwardNeedsAWord() throws IOException {
+    u0.load(site.table("k,v,note~water,70,port"), "add --sheet january");
+    TableFile february = site.table("k,v,note~water,70,Balance brought forward~water,5,port");
+    assertThat(u0.refusal(february, "add --sheet february")).contains("ine 2");
   }
 
   @Test
