@@ -309,7 +309,8 @@ final class Failover {
         deadlines.wasTooShort(late, nowMillis - leftWaitSinceMillis, nowMillis);
       }
     }
-    if (late == Awaited.DELIVERY || left.isInMidRecord()) {
+    // What is still queued on the old link would compete with the new one.
+    if (late == Awaited.DELIVERY || left.isInMidRecord() || left.window.isCrowded()) {
       others.hangUp(left);
     } else {
       left.leave(nowMillis);

@@ -128,7 +128,8 @@ final class SendWindow {
 
   boolean hasRoom(long nowMillis) {
     return sentBytes - answeredBytes < credit.bytes()
-        && sentBytes - deliveredBytes < queueBytes(QUEUE_MILLIS + 2 * roundTripMillis, nowMillis)
+        && sentBytes - (isCrowded() ? answeredBytes : deliveredBytes)
+            < queueBytes(QUEUE_MILLIS + 2 * roundTripMillis, nowMillis)
         && unanswered.size() < MAX_BATCHES;
   }
 
@@ -352,11 +353,18 @@ final class SendWindow {
         slowestMillis = Math.min(resendMillis(), MAX_RESEND_MILLIS);
         slowestSize = batch.kind == Kind.FILL ? sentSize : batch.end;
       }
-      answers.owe(batch.offset - batch.bytes, batch.offset, 1, nowMillis);
-      if (batch.kind == Kind.NEXT) {
-        saves.owe(batch.start, batch.end, batch.bytes / (batch.end - batch.start), nowMillis);
+      // A thin link loses much, and later bytes may be acknowledged long before a hole is mended.
+      if (!isCrowded() || undelivered.isEmpty()) {
+        answers.owe(answeredBytes, batch.offset, 1, nowMillis);
+        oweSave(batch, nowMillis);
       }
       oldest = new Transfer(nowMillis, undelivered.isEmpty() ? 0 : undelivered.getFirst().bytes);
+    }
+  }
+
+  private void oweSave(Batch batch, long nowMillis) {
+    if (batch.kind == Kind.NEXT) {
+      saves.owe(batch.start, batch.end, batch.bytes / (batch.end - batch.start), nowMillis);
     }
   }
 
@@ -368,6 +376,7 @@ final class SendWindow {
       if (batch.timed) {
         answeredIn(nowMillis - batch.sentAtMillis, nowMillis);
       }
+      oweSave(batch, nowMillis);
       filledAtMillis = batch.kind == Kind.FILL ? nowMillis : filledAtMillis;
     }
     if (answers.reach(offset, nowMillis)) {

@@ -65,6 +65,24 @@ class SendWindowTest {
   }
 
   @Test
+  void onAThinLinkNoAnswerIsOwedWhileLaterBytesMayHaveOvertakenALostPacket() {
+    window.credit(new Credit(Credit.MAX_BYTES, 0, 0, 0));
+    long millis = 0;
+    for (int packets = 0; packets < 30; packets++) {
+      while (window.hasRoom(millis)) {
+        send(8_000, millis);
+      }
+      millis += 1_000;
+      window.moved(1_200, 600, millis);
+    }
+    assertThat(window.sinceMillis(Awaited.ANSWER)).isGreaterThan(millis);
+
+    window.moved(30_000, 600, millis);
+
+    assertThat(window.sinceMillis(Awaited.ANSWER)).isLessThan(millis + 10_000);
+  }
+
+  @Test
   void theAnswerToNewRecordsSaysNothingOfOlderOnesThatFollowThem() {
     window.sent(Kind.AHEAD, 90, 100, 1_000, 0);
     window.sent(Kind.NEXT, 0, 10, 1_000, 0);
