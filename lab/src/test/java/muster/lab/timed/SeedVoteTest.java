@@ -2,7 +2,6 @@ package muster.lab.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,27 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SeedVoteTest {
   private static final int VOTES = 20_000;
 
-  /** The median of nine seeds fails 2, 10, 73 and 90% of the last four rows. */
-  @ParameterizedTest
-  @CsvSource(
-      textBlock =
-          """
-          # lead, share of runs within the bound, least and most share of votes that fail
-          2, 0.9, 0, 0.001
-          2, 0.1, 0.98, 1
-          4, 0.8, 0, 0.0002
-          4, 0.7, 0, 0.002
-          4, 0.4, 0.78, 1
-          4, 0.3, 0.96, 1
-          """)
-  void aVoteSeldomErrs(int lead, double within, double least, double most) {
+  @ParameterizedTest(name = "where {0} of the runs pass, from {1} to {2} of the votes fail")
+  @CsvSource({"0.9, 0, 0.001", "0.8, 0, 0.006", "0.2, 0.92, 1", "0.1, 0.98, 1"})
+  void aVoteSeldomErrs(double passing, double least, double most) {
     Random random = new Random(1);
-    SeedVote vote = new SeedVote(lead);
 
     long failed =
         IntStream.range(0, VOTES)
-            .filter(_ ->
-                !vote.missed(_ -> random.nextDouble(), Map.of("it", run -> run < within)).isEmpty())
+            .filter(_ -> !SeedVote.mostPass(_ -> random.nextDouble() < passing))
             .count();
 
     assertThat((double) failed / VOTES).isBetween(least, most);

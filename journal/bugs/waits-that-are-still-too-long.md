@@ -1,0 +1,13 @@
+# Waits that are still too long
+
+Status: open
+
+**Found by** `muster sim waits`, on the new flow control. 0.4.1 fails the same draws. No record is lost, and no answer is wrong.
+
+| Draw | How it shows | What the trace shows |
+|---|---|---|
+| `overload-59` | All downlinks are offered three times what they carry. Units within their fair share wait 4 to 10 s, for a limit of 2.4 | A hub with only light units takes its peers' full downlinks for its own uplink. Its pacer falls to 17 kB/s of 8 MB/s, and its window to the floor, while the busiest hub keeps seven times that window |
+| `fade-72` | All downlinks fade to 68 kbit/s for 12 s. A record waits up to 13 s to be accepted, for a limit of about 2 | Hubs send each other about as many repeated packets as the links carry, so a unit's own get no room |
+| `nat-83` | The downlink of a hub behind NAT fades. A unit at it waits 17 s | Not traced |
+
+**Test.** `WaitGateTest` has each, and expects it to fail.
