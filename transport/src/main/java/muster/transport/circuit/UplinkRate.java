@@ -1,6 +1,7 @@
 package muster.transport.circuit;
 
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import muster.transport.circuit.UplinkRound.Sample;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,7 @@ final class UplinkRate {
   final Lateness lateness = new Lateness();
   private final Start start;
   private final Runnable lengthened;
+  private final IntSupplier inwardMillis;
   private final RateMeter answers;
 
   /** Whether the rate has never been cut. */
@@ -121,8 +123,10 @@ final class UplinkRate {
 
   /**
    * @param lengthened is told that the paths have grown longer
+   * @param inwardMillis the queue that the paths towards this node share
    */
-  UplinkRate(Start start, Runnable lengthened, long nowMicros) {
+  UplinkRate(Start start, Runnable lengthened, IntSupplier inwardMillis, long nowMicros) {
+    this.inwardMillis = inwardMillis;
     this.start = start;
     this.linkBytesPerSecond = start.bytesPerSecond();
     this.lengthened = lengthened;
@@ -290,7 +294,12 @@ final class UplinkRate {
     if (cut == null) {
       boolean appLimited = isAppLimited(sample);
       if (appLimited && sample.queueMillis() <= LONG_QUEUE_MILLIS && !sample.lostOver(HEAVY_LOSS)) {
-        return true;
+        // Other hubs' traffic would hardly hold a queue at one length.
+        boolean level = Math.abs(riseMillis) <= SharedQueue.NOISE_MILLIS;
+        if (level) {
+          lengthened.run();
+        }
+        return !level;
       }
       cut = new Cut(linkBytesPerSecond, growth);
       cut.confirmed = !appLimited || sample.lostOver(HEAVY_LOSS);
@@ -309,7 +318,7 @@ final class UplinkRate {
       linkBytesPerSecond =
           Math.max(
               linkBytesPerSecond, Math.min(cut.fromBytesPerSecond, sample.deliveredPerSecond()));
-    } else if (!wasLevel) {
+    } else if (!wasLevel && !isLevelBothWays(sample)) {
       cut.level = true;
       cutTo(delivered / (1 - drain));
       drain = Math.max(drain, TESTING_DRAIN);
@@ -320,6 +329,12 @@ final class UplinkRate {
       return false;
     }
     return true;
+  }
+
+  /** Two queues would hardly stand still at one length. */
+  private boolean isLevelBothWays(Sample sample) {
+    return Math.abs(sample.queueMillis() - last.queueMillis()) <= SharedQueue.NOISE_MILLIS
+        && Math.abs(sample.queueMillis() - inwardMillis.getAsInt()) <= SharedQueue.NOISE_MILLIS;
   }
 
   /** Whether the node is sending less than it might, and hardly more than the link has carried. */

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class IdleUplinkTest {
   private static final long ROUND_TRIP_MICROS = 80_000;
 
-  private final UplinkRate rate = new UplinkRate(UplinkRate.Start.ofHub(4e6), () -> {}, 0);
+  private final UplinkRate rate = new UplinkRate(UplinkRate.Start.ofHub(4e6), () -> {}, () -> 0, 0);
   private final UplinkRound.Path path = new UplinkRound.Path();
   private long nowMicros;
 
