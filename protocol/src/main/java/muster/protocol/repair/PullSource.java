@@ -16,7 +16,6 @@ final class PullSource {
   private static final long MAX_REST_MILLIS = 30_000;
   private static final long MIN_REST_MILLIS = 500;
 
-  private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final long FLOW_MEMORY_MILLIS = 1_000;
   private static final int FIRST_PULLS = 3;
   private static final long BOOKED_MILLIS = 200;
@@ -45,9 +44,6 @@ final class PullSource {
 
   /** Whether, in this round, it is asked only for what no other donor offers. */
   boolean reserve;
-
-  /** How long its last answer in bulk took. A donor that every hub needs is slow, yet working. */
-  long answerMillis;
 
   /** The id of the newest pull in bulk for which it has given records. */
   long answeredId;
@@ -116,7 +112,6 @@ final class PullSource {
 
   /** It has given records in bulk. */
   void answered(long pullId, long bytes, long tookMillis, long nowMillis) {
-    answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
     answeredId = Math.max(answeredId, pullId);
     answeredAtMillis = nowMillis;
     unfinishedBytes = Math.max(0, unfinishedBytes - bytes);

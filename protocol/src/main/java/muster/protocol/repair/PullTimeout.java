@@ -5,9 +5,7 @@ import muster.proof.log.UnitId;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.node.Turn;
 import muster.protocol.view.ReceivedInventory;
-import muster.protocol.wire.Lane;
 import muster.transport.flow.PullWindow;
-import muster.transport.flow.RateMeter;
 
 /**
  * Decides how long to wait for an answer. One that is given up still crosses the link, so a pull is
@@ -26,11 +24,6 @@ final class PullTimeout {
   private static final long LEAST_CRAWL_MILLIS = 15_000;
 
   private static final long MAX_TURN_MILLIS = 120_000;
-
-  private static final long PEAK_MEMORY_MILLIS = 5_000;
-
-  /** On a thinner link, to fetch an answer twice costs more than to wait for it. */
-  private static final double WIDE_BYTES_PER_SECOND = 200e3;
 
   private static final int MAX_DOUBLINGS = 5;
 
@@ -57,17 +50,11 @@ final class PullTimeout {
   /** How long an answer that is arriving is waited for. It grows each time that was too short. */
   private long crawlMillis = LEAST_CRAWL_MILLIS;
 
-  private long cutOffAtMillis = Long.MIN_VALUE / 2;
-  private long cutOffMillis;
-
   /** When the last answer came, or patience last doubled. */
   private long settledAtMillis = Long.MIN_VALUE / 2;
 
   private int doublings;
-  private final RateMeter peak;
   private double tickedBytesPerSecond;
-  private long busyAtMillis;
-  private long tickedAtMillis;
 
   /**
    * @param sources a live view
@@ -77,32 +64,14 @@ final class PullTimeout {
     this.window = window;
     this.witnesses = witnesses;
     this.turn = turn;
-    this.tickedAtMillis = turn.millis();
-    this.peak = new RateMeter(PEAK_MEMORY_MILLIS, turn.millis());
-    this.busyAtMillis = turn.millis();
   }
 
-  void tick(boolean queued) {
-    double perSecond = bytesPerSecond();
-    tickedBytesPerSecond = perSecond;
-    peak.set(Math.max(perSecond, peak.perSecond(turn.millis())), turn.millis());
-    boolean idle =
-        !queued && peak.perSecond(turn.millis()) > 2 * Math.max(perSecond, WIDE_BYTES_PER_SECOND);
-    busyAtMillis = idle ? busyAtMillis : turn.millis();
-    if (sources.stream().noneMatch(PullSource::isAnswering)) {
-      cutOffMillis += turn.millis() - tickedAtMillis;
-      cutOffAtMillis = turn.millis();
-    }
-    tickedAtMillis = turn.millis();
-  }
-
-  /** A clock that stands still while no donor can be heard. */
-  long heardMillis() {
-    return turn.millis() - cutOffMillis;
+  void tick() {
+    tickedBytesPerSecond = bytesPerSecond();
   }
 
   long waitedMillis(OpenPull asked) {
-    return Math.max(0, heardMillis() - asked.heardMillis());
+    return turn.millis() - asked.atMillis();
   }
 
   /** Some donor has answered, late or not. */
@@ -140,10 +109,9 @@ final class PullTimeout {
     if (waitedMillis > LEAST_MILLIS && sources.stream().anyMatch(other -> outruns(other, asked))) {
       return Verdict.OUTRUN;
     }
-    long usualMillis = asked.pull().lane() == Lane.BULK ? source.answerMillis : 0;
     long patienceMillis =
         (LEAST_MILLIS << doublings) + 3 * (source.peer.roundTripMillis() + window.answerMillis());
-    if (waitedMillis <= Math.max(patienceMillis, 2 * usualMillis)) {
+    if (waitedMillis <= patienceMillis) {
       return Verdict.AWAITED;
     }
     if (waitsItsTurn(asked)) {
@@ -169,21 +137,9 @@ final class PullTimeout {
     }
     double needsMillis =
         asked.source().peer.roundTripMillis() + 1000.0 * asked.bytes() / other.answerBytesPerSecond;
-    boolean quicker =
-        other.answeredAtMillis >= asked.atMillis()
+    return other.answeredAtMillis >= asked.atMillis()
             && waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
-            && other.answerBytesPerSecond > MUCH_FASTER * tickedBytesPerSecond;
-    return (quicker || isStraggling(asked)) && offers(other, asked);
-  }
-
-  /** Whether its donor has far to go, while a link that has just carried much more stands empty. */
-  private boolean isStraggling(OpenPull asked) {
-    PullSource source = asked.source();
-    long againMillis = LEAST_MILLIS + 2 * source.peer.roundTripMillis();
-    double leftBytes = (double) source.askedBytes - source.arrivedBytes();
-    return Math.min(waitedMillis(asked), turn.millis() - busyAtMillis) > againMillis
-        && asked.pull().lane() == Lane.BULK
-        && leftBytes > MUCH_FASTER * source.bytesPerSecond(turn.millis()) * againMillis / 1000;
+            && other.answerBytesPerSecond > MUCH_FASTER * tickedBytesPerSecond && offers(other, asked);
   }
 
   private boolean offers(PullSource source, OpenPull asked) {
@@ -208,7 +164,7 @@ final class PullTimeout {
   /** A donor answers in turn, so this answer is on its way unless a later one has come. */
   private boolean isArriving(OpenPull asked) {
     PullSource source = asked.source();
-    long movedAtMillis = Math.max(source.flowedAtMillis(), cutOffAtMillis);
+    long movedAtMillis = source.flowedAtMillis();
     return movedAtMillis > asked.atMillis()
         && turn.millis() - movedAtMillis < PAUSE_MILLIS + 3 * source.peer.roundTripMillis()
         && source.answeredId < asked.pull().id();

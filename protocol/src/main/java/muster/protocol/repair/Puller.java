@@ -151,15 +151,13 @@ public final class Puller {
     for (PullSource source : sources.values()) {
       source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
     }
-    patience.tick(monitor.links().own().pullQueueMillis() > PullWindow.QUEUE_MILLIS);
+    patience.tick();
     monitor.pulling(isPullingInBulk(), patience.bytesPerSecond());
     if (monitor.isDownlinkThin()) {
       window.fitThinLink(patience.bytesPerSecond());
     }
     crawledAtMillis = isThinFlow() || monitor.isDownlinkThin() ? turn.millis() : crawledAtMillis;
-    if (monitor.takesPushes() && !tookPushes) {
-      window.giveWay();
-    } else if (tookPushes && !monitor.takesPushes()) {
+    if (tookPushes && !monitor.takesPushes()) {
       double perSecond =
           Math.max(2 * monitor.clusterBytesPerSecond(), monitor.links().arrivingBytesPerSecond());
       window.takeOver(perSecond * monitor.roundTripMillis() / 1000);
@@ -211,11 +209,9 @@ public final class Puller {
       patience.answeredInBulk(tookMillis);
       crawledAtMillis = tookMillis > PullTimeout.LEAST_MILLIS ? turn.millis() : crawledAtMillis;
     }
-    if (late) {
-      window.late(tookMillis);
-    } else if (bytes == 0) {
+    if (!late && bytes == 0) {
       window.abandoned(asked.bytes());
-    } else {
+    } else if (!late) {
       window.answered(
           asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
     }
@@ -415,7 +411,7 @@ public final class Puller {
             lane,
             Math.clamp(2L * bytes, PullServer.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES),
             wants);
-    open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis(), patience.heardMillis()));
+    open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis()));
     source.pulls++;
     source.askedBytes += bytes;
     window.asked(bytes);

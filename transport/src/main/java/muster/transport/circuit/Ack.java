@@ -9,8 +9,7 @@ import muster.proof.codec.MalformedException;
  * @param gaps bit {@code i} is set if packet {@code newest - i} has not
  * @param delayMillis the least one-way delay since the last acknowledgment. It includes the
  *     difference between the two clocks, which cancels over a round trip.
- * @param mends counts the packets that parity has mended, which leave no gap. It takes the byte
- *     above the delay, which release 0.3 ignores, and fills with the delay's sign.
+ * @param mends counts the packets that parity has mended, which leave no gap.
  */
 record Ack(long newest, long gaps, int delayMillis, int mends) {
   private static final int MENDS_MASK = 0x7f;

@@ -89,7 +89,6 @@ public final class Circuit {
     if (pulling && queueMillis > PullWindow.QUEUE_MILLIS) {
       sender.pulledFullAtMicros = nowMicros;
     }
-    sender.bulk.follow(queueMillis, roundTripMicros() / 1000);
   }
 
   public void close() {

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
  * receiver's, are two equations, which give any two packets that are missing.
  *
  * <p>A parity packet has the count of the packets just before it that it stands for, and the plain
- * sum. A second may follow, with that count negated, and the weighted sum. Release 0.3 ignores it.
+ * sum. A second may follow, with that count negated, and the weighted sum.
  */
 final class ParityGroup {
   /** What the first parity packet carries beyond the longest pieces, and the second at most. */

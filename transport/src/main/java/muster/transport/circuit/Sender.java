@@ -45,7 +45,6 @@ final class Sender {
   private static final long MAX_ANSWER_WAIT_MICROS = 500_000;
 
   final RttEstimator rtt = new RttEstimator();
-  final BulkWindow bulk = new BulkWindow();
   final QueueDelay outward = new QueueDelay();
   final QueueDelay bothWays = new QueueDelay();
   final Arrivals arrivals = new Arrivals();
@@ -124,8 +123,7 @@ final class Sender {
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
-          && !(turn == TrafficClass.LIVE && isHolding())
-          && (turn != TrafficClass.BULK || bulk.isOpen());
+          && !(turn == TrafficClass.LIVE && isHolding());
     }
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
@@ -173,9 +171,6 @@ final class Sender {
           last.next = piece;
         }
         last = piece;
-        if (each == TrafficClass.BULK) {
-          bulk.sent(piece.length);
-        }
         endpoint.tally.add(again ? Tally.RESENT_BYTES : each.rank, piece.length);
         // A second loss would cost every proof at the other hub one more round trip.
         guarded |= piece.message.guarded || (again && each != TrafficClass.BULK);
@@ -412,9 +407,6 @@ final class Sender {
       endpoint.uplink.round.delivered(bytes + Packet.WIRE_HEADER_BYTES);
     }
     for (Piece piece = pieces; piece != null; piece = piece.next) {
-      if (piece.message.trafficClass == TrafficClass.BULK) {
-        bulk.settled(piece.length);
-      }
       if (fate == Flight.Fate.ARRIVED) {
         piece.message.acknowledgedBytes += piece.length;
         deliveredBytes += piece.length;

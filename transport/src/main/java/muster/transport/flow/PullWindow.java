@@ -11,7 +11,7 @@ public final class PullWindow {
   /** Above what jitter leaves in the measure of the downlink. */
   public static final int QUEUE_MILLIS = 25;
 
-  /** Above the queue at which donors hold their answers back. */
+  /** About half of what a link can queue. */
   private static final int LONG_QUEUE_MILLIS = 130;
 
   /** For each window answered. It doubles with each round that meets no queue, up to 1. */
@@ -81,7 +81,7 @@ public final class PullWindow {
 
   /**
    * On a long path, what one round of pulls brings varies by more than the link can queue. A hub
-   * with no live records to spare then asks ahead, and leaves the pace to its donors.
+   * with no live records to spare then keeps a longer queue.
    */
   public void askAhead(boolean ahead) {
     targetMillis = ahead ? LONG_QUEUE_MILLIS : QUEUE_MILLIS;
@@ -101,11 +101,6 @@ public final class PullWindow {
   public void takeOver(double bytes) {
     windowBytes = Math.clamp(bytes, windowBytes, MAX_BYTES);
     growth = 1;
-  }
-
-  /** Pushes begin again, and will take much of what pulls have had. */
-  public void giveWay() {
-    shrink(0.5, MIN_BYTES);
   }
 
   public void asked(int bytes) {
@@ -161,11 +156,6 @@ public final class PullWindow {
   /** A link has ended with that much under way. Smaller answers may fit before it ends again. */
   public void brokenOff(int bytes) {
     shrink(1 - Math.min(0.5, bytes / windowBytes / 2), MIN_PULL_BYTES);
-  }
-
-  /** An answer that came after it was given up shows that the hub is too impatient. */
-  public void late(long tookMillis) {
-    answerMillis = Math.max(answerMillis, tookMillis / 3.0);
   }
 
   private void shrink(double share, double leastBytes) {
