@@ -89,6 +89,7 @@ public final class Circuit {
     if (pulling && queueMillis > PullWindow.QUEUE_MILLIS) {
       sender.pulledFullAtMicros = nowMicros;
     }
+    sender.window.followDownlink(queueMillis);
   }
 
   public void close() {
