@@ -138,8 +138,9 @@ final class PullTimeout {
     double needsMillis =
         asked.source().peer.roundTripMillis() + 1000.0 * asked.bytes() / other.answerBytesPerSecond;
     return other.answeredAtMillis >= asked.atMillis()
-            && waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
-            && other.answerBytesPerSecond > MUCH_FASTER * tickedBytesPerSecond && offers(other, asked);
+        && waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
+        && other.answerBytesPerSecond > MUCH_FASTER * tickedBytesPerSecond
+        && offers(other, asked);
   }
 
   private boolean offers(PullSource source, OpenPull asked) {

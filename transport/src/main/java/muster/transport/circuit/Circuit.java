@@ -89,7 +89,6 @@ public final class Circuit {
     if (pulling && queueMillis > PullWindow.QUEUE_MILLIS) {
       sender.pulledFullAtMicros = nowMicros;
     }
-    sender.window.followDownlink(queueMillis);
   }
 
   public void close() {

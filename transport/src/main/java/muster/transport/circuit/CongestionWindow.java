@@ -32,9 +32,6 @@ final class CongestionWindow {
 
   private static final int SHORT_QUEUE_MILLIS = 100;
 
-  /** The share of the way to that queue that a crowded path goes in a round, as in FAST TCP. */
-  private static final double GAIN = 0.7;
-
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** A damaged link loses up to a tenth for good, and up to half for moments. */
@@ -51,8 +48,6 @@ final class CongestionWindow {
   private int leastQueueMillis = Integer.MAX_VALUE;
   private long fullAtMicros = NEVER;
   private long queuedAtMicros;
-  private int downlinkMillis;
-  private int mostFlyingBytes;
   private boolean crowded;
   private double loss;
 
@@ -80,15 +75,6 @@ final class CongestionWindow {
     }
   }
 
-  void sent(int flyingBytes) {
-    mostFlyingBytes = Math.max(mostFlyingBytes, flyingBytes);
-  }
-
-  /** The other hub has said how long the queue on its downlink is. */
-  void followDownlink(int queueMillis) {
-    downlinkMillis = queueMillis;
-  }
-
   void lost(int packetBytes) {
     roundLostBytes += packetBytes;
   }
@@ -107,24 +93,23 @@ final class CongestionWindow {
     double lostShare = (double) roundLostBytes / (roundArrivedBytes + roundLostBytes);
     loss += (lostShare - loss) * roundMicros / (roundMicros + LOSS_MEMORY_MICROS);
     double bytesPerMicro = (double) roundArrivedBytes / elapsedMicros;
-    boolean reported = Math.min(leastQueueMillis, downlinkMillis) > SHORT_QUEUE_MILLIS;
-    boolean full = reported || (leastQueueMillis > FULL_QUEUE_MILLIS && loss > FULL_LOSS);
-    fullAtMicros = uplinkFull && !reported ? NEVER : full ? nowMicros : fullAtMicros;
+    boolean full = leastQueueMillis > FULL_QUEUE_MILLIS && loss > FULL_LOSS;
+    fullAtMicros = uplinkFull ? NEVER : full ? nowMicros : fullAtMicros;
     crowded = full || nowMicros - fullAtMicros < CROWDED_MICROS;
     queuedAtMicros =
         leastQueueMillis > SHORT_QUEUE_MILLIS / 4 || loss > FULL_LOSS ? nowMicros : queuedAtMicros;
     long next;
     if (isLossHeavy() && lostShare > HEAVY_LOSS) {
       next = Math.min(bytes, (long) (bytesPerMicro * emptyRoundTripMicros));
-    } else if (crowded && nowMicros - queuedAtMicros > EMPTY_MICROS) {
-      // With no queue for a while, the other senders have finished.
-      fullAtMicros = NEVER;
-      next = Math.max(bytes, 2L * mostFlyingBytes);
+    } else if (crowded && leastQueueMillis > FULL_QUEUE_MILLIS) {
+      next = (long) bytes - bytes / 8;
     } else if (crowded) {
-      double wayMillis = Math.max(SHORT_QUEUE_MILLIS, emptyRoundTripMicros / 1000.0) + leastQueueMillis;
-      double growth = GAIN * (SHORT_QUEUE_MILLIS - leastQueueMillis) / wayMillis;
-      next = (long) (Math.min(bytes, mostFlyingBytes) * (1 + growth)) + Packet.USUAL_BYTES / 2;
-      next = growth < 0 ? next : Math.max(next, bytes);
+      // With no queue for a while, the other senders have finished.
+      int growth =
+          nowMicros - queuedAtMicros > EMPTY_MICROS && roundArrivedBytes > bytes / 2
+              ? bytes / 2
+              : bytes / 8;
+      next = leastQueueMillis > SHORT_QUEUE_MILLIS ? bytes : (long) bytes + growth;
     } else {
       next =
           Math.max(
@@ -136,6 +121,5 @@ final class CongestionWindow {
     roundSinceMicros = nowMicros;
     roundArrivedBytes = 0;
     roundLostBytes = 0;
-    mostFlyingBytes = 0;
   }
 }

@@ -77,7 +77,8 @@ public final class Endpoint {
     this.isUnit = isUnit;
     this.tally = tally;
     this.random = random;
-    this.uplink = new UplinkRate(start, this::lengthenOutward, this::downlinkQueueMillis, nowMicros);
+    this.uplink =
+        new UplinkRate(start, this::lengthenOutward, this::downlinkQueueMillis, nowMicros);
     this.downlink = new DownlinkQueue(this::lengthenInward, nowMicros);
     this.nowMicros = nowMicros;
     this.pacer = new Pacer(start.bytesPerSecond(), nowMicros);

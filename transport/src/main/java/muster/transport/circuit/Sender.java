@@ -54,7 +54,7 @@ final class Sender {
   private final SendQueue[] queues =
       TrafficClass.ALL.stream().map(SendQueue::new).toArray(SendQueue[]::new);
   private final Flight flight;
-  final CongestionWindow window;
+  private final CongestionWindow window;
   private final ParityPlan parity;
   private final UplinkRound.Path uplinkPath = new UplinkRound.Path();
   long deliveredBytes;
@@ -182,7 +182,6 @@ final class Sender {
     }
     int bytes = finish(out, turn, late ? Charge.LATE_ANSWER : Charge.PACED);
     flight.add(lastNumber, bytes, first, nowMicros);
-    window.sent(flight.bytes());
     path.choice.follow(isBacklogged(), nowMicros);
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
