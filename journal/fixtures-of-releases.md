@@ -18,7 +18,9 @@ and passwords, is kept in the archive as `memo.json`. The story of one hub is no
 
 ## Assertions that went
 
-All of them had a program older than 0.4.1 talk to a new one, which is now refused in the handshake.
+Most of them had a program older than 0.4.1 talk to a new one, which is now refused in the handshake. A review of the changed tests found four others, which held a fence of level 0.4 that 0.5 does not have.
+Level 0.5 adds no version of record. So 0.4.1 can open a hub's folder at that level, where it is then only cut off, and can ingest its exports. A unit that has the level first need not wait.
+And an authority's program of 0.4.1 can resolve a fork without carrying the level, which must then be turned on again.
 
 | Test | What went | What stands for it |
 |---|---|---|

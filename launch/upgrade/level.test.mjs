@@ -34,6 +34,20 @@ test('a hub that stays behind is never complete without a new record, and counts
 
   await site.upgrade('hub', hub(2));
   assert.equal(waterAt(site, NEW, hub(2)), 321);
+
+  await site.stop(hub(1), 'SIGKILL');
+  await site.start(OLD, 'hub', hub(1));
+  site.run(OLD, `query ${hub(1)} --kind=supply --fresh=5s`, NOT_YET);
+});
+
+test('a unit that has the level before any hub goes on saving, at hubs of both releases', async (t) => {
+  const site = await threeHubs(t);
+  for (const i of [0, 1]) await site.upgrade('hub', hub(i));
+  site.run(NEW, `roster ${TURN_ON} -o change`);
+  site.run(NEW, `join ${unit(1)} ${TRUST} --roster=change`);
+
+  for (const via of ['h0', 'h2']) site.run(NEW, `append ${unit(1)} --via=${via} --wait=60s`, { records: [water(20)] });
+  assert.equal(waterAt(site, OLD, hub(2)), 41);
 });
 
 test('a level on the branch of the roster that is given up stays on', async (t) => {

@@ -34,7 +34,9 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   };
 
   await restart(NEW, hubs[0], 'SIGTERM');
-  for (const at of [0, 1]) site.run(OLD, `decide ${unit(4)} --hub=${hubs[at]} --fresh=60s --require=road:R12:state=open --ref=MIXED-${at}`);
+  for (const [i, release] of [OLD, NEW].entries()) {
+    for (const at of [0, 1]) site.run(release, `decide ${unit(4)} --hub=${hubs[at]} --fresh=60s --require=road:R12:state=open --ref=MIXED-${i}-${at}`);
+  }
   await restart(NEW, hubs[1], 'SIGKILL');
   await restart(OLD, hubs[1], 'SIGKILL');
   await restart(NEW, hubs[1], 'SIGTERM');
