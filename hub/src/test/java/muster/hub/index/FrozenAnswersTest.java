@@ -58,7 +58,7 @@ class FrozenAnswersTest {
 
           Query query = latest.with(latest.page().in(version));
           Answer answer = at.merge(query);
-          if (version != QueryVersion.V1 && seed % 5 == 0) {
+          if (version != QueryVersion.V1) {
             // What the index keeps of this must not serve the next.
             assertThat(index.answer(latest, at.frontier(), at.roster())).isNotNull();
             assertThat(index.answer(query, at.frontier(), at.roster()))
