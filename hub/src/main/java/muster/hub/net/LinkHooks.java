@@ -22,7 +22,7 @@ public interface LinkHooks extends DatagramHooks {
 
   /**
    * What to send in place of a message of the node's or an answer to a pull; null for nothing. It
-   * is called on any thread, and for a bundle only once.
+   * is called on any thread, and for a bundle only until one of its hubs is to get something.
    */
   default @Nullable Message outgoing(Remote remote, Message message) {
     return message;

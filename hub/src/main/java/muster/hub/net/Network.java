@@ -144,10 +144,18 @@ public final class Network {
   }
 
   public void broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) {
-    Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.getFirst()), bundle);
-    if (outgoing != null) {
-      links.hubTraffic().messagesOut.increment();
-      links.port().broadcast(bundle.origin(), hubs, signers, Frames.encode(outgoing));
+    pass(hubs, bundle, (to, frame) -> links.port().broadcast(bundle.origin(), to, Math.min(signers, to.size()), frame));
+  }
+
+  /** A bundle is encoded once, as the hooks have it for the first hub that they let it go to. */
+  private void pass(List<Integer> hubs, PeerMessage.Bundle bundle, BiConsumer<List<Integer>, byte[]> send) {
+    for (int first = 0; first < hubs.size(); first++) {
+      Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.get(first)), bundle);
+      if (outgoing != null) {
+        links.hubTraffic().messagesOut.increment();
+        send.accept(hubs.subList(first, hubs.size()), Frames.encode(outgoing));
+        return;
+      }
     }
   }
 
@@ -169,11 +177,7 @@ public final class Network {
   }
 
   public void forward(List<Integer> hubs, PeerMessage.Bundle bundle) {
-    Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.getFirst()), bundle);
-    if (outgoing != null) {
-      links.hubTraffic().messagesOut.increment();
-      links.port().forward(bundle.origin(), hubs, Frames.encode(outgoing));
-    }
+    pass(hubs, bundle, (to, frame) -> links.port().forward(bundle.origin(), to, frame));
   }
 
   public void serve(int hub, PeerMessage.Pull pull) {
