@@ -99,4 +99,7 @@ The busy unit's pace did, and is the product's fault. Credit covers 0.8 s of a u
 One fix was tried, and not kept. The unit scaled its credit by the time that its connection took to open. With answers after 3 s it reached 350 records a second, but only after about a minute, so the check still failed.
 On the side that cannot save it gained nothing at 1.2 s. A connection that opens late because of a cut would also multiply the credit for as long as it lasts.
 
-**Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds` is expected to fail, and `aBusyUnitKeepsUpInAPartition` is its control. The quiet unit's wait has no test.
+**Since then** the hub's intake, the pacer and the [unit's rules](../when-a-unit-leaves.md) have been replaced. A unit now fills a link whose answers take 3 s, and `starved-partition` had no violation in four simulated seeds.
+The three scenarios have yet to be run again on real processes.
+
+**Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds`, which now passes. The quiet unit's wait has no test.

@@ -115,6 +115,20 @@ class BadHubsTest {
   }
 
   @Test
+  void aHubThatPleadsForEverHoldsAReturningUnitForSecondsOnly() {
+    rig.handle(new UnitEvent.UseHubs(List.of()));
+    rig.append(Records.of("old", 10, 100));
+    rig.runFor(20_000);
+    rig.scripts.get(0).patienceMillis = Long.MAX_VALUE;
+    rig.scripts.get(0).candid = true;
+    Fault.DISCARDS.begin.accept(rig.scripts.get(0));
+
+    rig.handle(new UnitEvent.UseHubs(List.of(0, 1, 2)));
+
+    assertThat(rig.runUntilSaved()).isLessThan(10_000);
+  }
+
+  @Test
   void aSecondLiarCannotVouchForTheFirst() {
     rig.scripts.subList(0, 2).forEach(Fault.PLEADS_AND_DISCARDS.begin);
     rig.scripts.get(1).candid = true;

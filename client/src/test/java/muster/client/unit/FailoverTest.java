@@ -333,6 +333,7 @@ class FailoverTest {
     rig.runFor(600_000);
 
     assertThat(rig.dials).hasSizeLessThan(40);
+    assertThat(rig.sent).hasSizeLessThan(150);
   }
 
   @Test

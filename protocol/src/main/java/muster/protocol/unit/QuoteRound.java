@@ -1,7 +1,6 @@
 package muster.protocol.unit;
 
 import java.util.SplittableRandom;
-import muster.transport.flow.RateMeter;
 
 /**
  * When a unit with a working hub asks the others in reach for their quotes. The slower its own hub
@@ -25,14 +24,7 @@ final class QuoteRound {
 
   private static final long BUSY_CONTENT_MILLIS = 250;
 
-  /**
-   * In an overload quotes swing, and units would chase them. So each recent round makes a unit four
-   * times as patient.
-   */
-  private static final long ROUNDS_MEMORY_MILLIS = 10_000;
-
   private final SplittableRandom jitter;
-  private final RateMeter rounds = new RateMeter(ROUNDS_MEMORY_MILLIS, -SendWindow.NEVER);
 
   /** What a save took when the unit last asked, or 0 if it has not asked since it came here. */
   private long askedSaveMillis;
@@ -41,7 +33,6 @@ final class QuoteRound {
   private long againAtMillis = SendWindow.NEVER;
   private long busyAgainAtMillis = SendWindow.NEVER;
   private long checkedAtMillis;
-  private boolean wasIdle;
   private double borneMillis;
 
   /** Units of one hub differ in this, so that they do not all move at once. */
@@ -76,15 +67,10 @@ final class QuoteRound {
    */
   boolean isDue(long saveMillis, boolean busy, long nowMillis) {
     if (saveMillis > CONTENT_MILLIS && isWorthMoving(saveMillis, askedSaveMillis)) {
-      // Only saves that are far too slow are worth a handshake at a quiet unit's first record.
-      long elapsedMillis =
-          wasIdle && saveMillis < 2 * CONTENT_MILLIS ? 0 : nowMillis - checkedAtMillis;
-      borneMillis += (saveMillis - askedSaveMillis) * elapsedMillis / 1000.0;
+      borneMillis += (saveMillis - askedSaveMillis) * (nowMillis - checkedAtMillis) / 1000.0;
     }
     checkedAtMillis = nowMillis;
-    wasIdle = saveMillis == 0;
-    double recentRounds = rounds.perSecond(nowMillis) * ROUNDS_MEMORY_MILLIS / 1000;
-    if (borneMillis > temper * PATIENCE_MILLIS * StrictMath.pow(4, recentRounds)) {
+    if (borneMillis > temper * PATIENCE_MILLIS) {
       settledAtMillis = nowMillis;
     } else if (saveMillis <= CONTENT_MILLIS
         || nowMillis
@@ -93,7 +79,6 @@ final class QuoteRound {
                 busy && saveMillis > BUSY_CONTENT_MILLIS ? busyAgainAtMillis : SendWindow.NEVER)) {
       return false;
     }
-    rounds.add(1, nowMillis);
     asked(saveMillis, nowMillis);
     return true;
   }
