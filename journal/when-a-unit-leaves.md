@@ -27,6 +27,7 @@ waited behind that backlog, unless the old hub still answered. Its credit was 0.
 | Batches were counted by their estimated size | It is a byte a record too high. After 14,000 records, 14 kB seemed never to arrive, and starved hubs passed for silent: 4 `refused_in_partition` in four seeds of `starved-partition` | Exact frame sizes: none in four |
 | Acknowledged bytes say which batches have arrived | Not on a [thin, lossy link](bugs/thin-unit-late-on-busy-machine.md) | It drains first |
 | Quiet units ask for quotes | 10,000 units on cold hubs made 2,600 handshakes for 4,700 records* | Only after five batches: 78* |
+| A round of asking ends when no hello is unanswered | Where hubs took 3 s, the next hello always left first: 220 messages in ten minutes | Only earlier hellos count: 60 |
 | The first window covers the write rate | A burst went as hundreds of small batches | All links share one meter of what was delivered |
 
 **A wrong guess.** The small peak's p99 went from 232 to 311, and I looked for it in the moves. It is where units start. Simulated hubs listen only after the units' first dials,
@@ -55,6 +56,6 @@ and staying for a fill that the other hub would need too.
 
 ## Costs
 
-- Where no hub saves and all take 9 s over a dial, the old rules made no dial in a minute. The new ones believe no offer past 30 s, and made 34 dials and sent 138 messages in ten minutes.
+- Where no hub saves and all take 9 s over a dial, a unit makes no further dial, as before. But it sends 60 messages in ten minutes, twice as many as it did, since it says hello on two spare links every 30 s.
 - A liar that saves 64 KiB in each half second keeps a unit, however fast that writes. Telling it from a fair share in an overload would take a trial of that size.
 - The package is longer than it was. Trials, parts and the order of sending are new, and little of the choice among working hubs could go.

@@ -322,7 +322,7 @@ class FailoverTest {
   }
 
   @Test
-  void hubsThatAreTooFarBehindToAnswerADialPromptlyAreSeldomDialled() {
+  void hubsThatAreTooFarBehindToAnswerADialPromptlyAreSeldomDialledOrAskedAgain() {
     rig.scripts.forEach(script -> script.signers = List.of());
     rig.scripts.subList(1, 5).forEach(script -> script.lateMillis = 3_000);
     rig.append(Records.of("a", 1, 0));
@@ -332,8 +332,8 @@ class FailoverTest {
 
     rig.runFor(600_000);
 
-    assertThat(rig.dials).hasSizeLessThan(40);
-    assertThat(rig.sent).hasSizeLessThan(150);
+    assertThat(rig.dials).isEmpty();
+    assertThat(rig.sent).hasSizeLessThanOrEqualTo(60);
   }
 
   @Test

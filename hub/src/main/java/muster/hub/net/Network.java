@@ -144,11 +144,16 @@ public final class Network {
   }
 
   public void broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) {
-    pass(hubs, bundle, (to, frame) -> links.port().broadcast(bundle.origin(), to, Math.min(signers, to.size()), frame));
+    pass(
+        hubs,
+        bundle,
+        (to, frame) ->
+            links.port().broadcast(bundle.origin(), to, Math.min(signers, to.size()), frame));
   }
 
   /** A bundle is encoded once, as the hooks have it for the first hub that they let it go to. */
-  private void pass(List<Integer> hubs, PeerMessage.Bundle bundle, BiConsumer<List<Integer>, byte[]> send) {
+  private void pass(
+      List<Integer> hubs, PeerMessage.Bundle bundle, BiConsumer<List<Integer>, byte[]> send) {
     for (int first = 0; first < hubs.size(); first++) {
       Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.get(first)), bundle);
       if (outgoing != null) {

@@ -271,7 +271,8 @@ final class Failover {
     }
     others.spare(other, other.askedWhileLate || writing.isBusy(nowMillis));
     leastOfferMillis = Math.min(leastOfferMillis, other.window.offerMillis());
-    if (++offers >= Math.min(ENOUGH_OFFERS, others.hubs().size() - 1) && others.handshakes() == 0) {
+    if (++offers >= Math.min(ENOUGH_OFFERS, others.hubs().size() - 1)
+        && !others.awaitsWelcomeSince(other.greetedAtMillis)) {
       deadlines.offered(leastOfferMillis, inUse, nowMillis);
       if (leastOfferMillis > Deadlines.SLOW_MILLIS) {
         choice.restFor(2 * leastOfferMillis, nowMillis);

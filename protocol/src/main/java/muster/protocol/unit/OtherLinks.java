@@ -115,6 +115,13 @@ final class OtherLinks {
     return open.stream().filter(session -> session.awaitsWelcome() && session.isReached()).count();
   }
 
+  /** Whether a hub that was asked by then, and has been reached, has yet to answer. */
+  boolean awaitsWelcomeSince(long millis) {
+    return open.stream()
+        .anyMatch(
+            each -> each.awaitsWelcome() && each.isReached() && each.greetedAtMillis <= millis);
+  }
+
   /** The one that has been idle for longest. */
   @Nullable HubSession spare() {
     return spares().min(Comparator.comparingLong(spare -> spare.greetedAtMillis)).orElse(null);
