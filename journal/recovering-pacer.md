@@ -44,7 +44,7 @@ So at the lowest rates nearly all of the gain is from short rounds. What is left
 | One burst does not widen the link | Thin hubs relayed 3.1 MB, where 2.4 is allowed | Yes |
 | Undo the cut of an app-limited node | 9.3 s unused and not 1.8, on a path of 600 ms | Yes |
 | Faster growth after a cut that was disproved | No test changed | No |
-| A delay that is level both ways is distance at once | No test changed | No |
+| A delay that is level both ways is distance at once | No test of the transport changed, but see below | Yes |
 | Take back a step that went unused; slow the step while it is | No test changed | No |
 | Three rules for pauses and idle senders | One rule for app-limited senders passes the same tests | No |
 
@@ -61,7 +61,7 @@ So at the lowest rates nearly all of the gain is from short rounds. What is left
 
 **A rate from deliveries alone,** as in BBR, [had lost before](pacer-on-a-busy-machine.md#the-two-races-that-were-owed), and was not built again.
 
-**Doubling in a hub's slow start.** The hub's overshoot delays the others' receipts, so it keeps 60%. Units double.
+**Doubling in a hub's slow start.** It made no clear difference. A hub's overshoot delays the others' receipts, so it keeps 60%. Units double.
 
 ## What went wrong on the way
 
@@ -69,4 +69,9 @@ So at the lowest rates nearly all of the gain is from short rounds. What is left
 - **One packet's time on the link passed for a queue.** It is 39 ms at 300 kbit/s, and the rate fell to half the link.
 - **A link with a buffer of 10 ms never showed a queue,** and the faster step reached five times its size before the loss had lasted long enough. Unusual loss just after a step now takes that step back.
 - **A downlink measured by one path** took a thin spare route for the hub's own link. It takes two paths now, where it took three.
+- **A longer path passed for a queue, and that landed.** The rule for app-limited nodes let a delay of 110 ms stand, and the rule for a delay that is level both ways had been deleted on the word of the transport's tests alone. The `longer-path` gate went from a p99 of 768 ms to 1,787. Taking an app-limited node's level delay for distance gave 940, and the other rule 653. Two seeds of seven still have over 1.3 s.
 - **The old flow control relied on false cuts.** With a truer rate it admitted more beyond a hole, and stalled more often behind thin downlinks. So this landed after its replacement.
+
+## What is left
+
+While the downlinks of all its peers are full, a hub's rate follows those. Its answers to units share that rate, so they wait although its uplink is idle.
