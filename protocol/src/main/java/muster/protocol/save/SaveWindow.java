@@ -32,7 +32,7 @@ final class SaveWindow {
   private static final double WARY_GROWTH = 0.2;
 
   /** Added in each round for each log that waits, which evens out the logs of different hubs. */
-  private static final int STEP_BYTES = 64;
+  private static final int STEP_BYTES = 256;
 
   /** A cut starts from no more than this multiple of what was under way. */
   private static final double USE = 1.25;
@@ -40,7 +40,7 @@ final class SaveWindow {
   /** The part of a queue's excess that one round takes away. Its news is a round old. */
   private static final double CUT = 0.5;
 
-  private static final int MAX_STEPS = 16;
+  private static final int MAX_STEPS = 32;
 
   /** What is left of the best rate of saves after the time that a save may take. */
   private static final double RATE_MEMORY = 0.7;
@@ -195,7 +195,7 @@ final class SaveWindow {
             2 * bytesPerMilli * allowedMillis,
             Math.max((double) now.firstBytes, floorBytes),
             MAX_BYTES);
-    followQueue(targetMillis, floorBytes, now.backlogsOnly ? 1 : now.waitingLogs);
+    followQueue(targetMillis, floorBytes, now);
     bytes = Math.min(bytes, boundBytes);
     round = new Round(nowMillis, flyingBytes);
   }
@@ -221,7 +221,7 @@ final class SaveWindow {
   /**
    * Only the least lag of a round counts, since pauses pass. A link that is full in bursts drops.
    */
-  private void followQueue(long targetMillis, double floorBytes, int waitingLogs) {
+  private void followQueue(long targetMillis, double floorBytes, Measures now) {
     long queueMillis = Math.max(round.linkMillis(), round.leastLagMillis);
     double excess = (queueMillis - targetMillis) / Math.max(100, usualMillis);
     calmRounds = 3 * queueMillis < targetMillis ? calmRounds + 1 : 0;
@@ -231,8 +231,9 @@ final class SaveWindow {
               * Math.max(0.5, 1 - excess * (targetMillis < TARGET_MILLIS ? 3 * CUT : CUT));
       bytes = Math.max(cutBytes, Math.min(bytes, floorBytes));
     }
-    bytes +=
-        Math.min(round.arrivedBytes, (long) STEP_BYTES * Math.clamp(waitingLogs, 1, MAX_STEPS));
+    long stepBytes =
+        now.backlogsOnly ? STEP_BYTES / 4 : STEP_BYTES * Math.clamp(now.waitingLogs, 1, MAX_STEPS);
+    bytes += Math.min(round.arrivedBytes, stepBytes);
     growth = calmRounds >= CALM_ROUNDS ? 1 : Math.clamp(-excess / 2, 0, WARY_GROWTH);
   }
 }
