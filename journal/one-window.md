@@ -18,7 +18,7 @@ are from the timed simulator, and most are single runs, so a difference of under
 | `Admission`, `BacklogRation` | Accept by the hub's own disk, cores and downlink |
 | `LogCursor`, `LogCursors` | How far each branch has been sent |
 | `LogTurns` | Whose turn it is |
-| `SaveWindow` | How much may be under way |
+| `SaveWindow`, `WindowGauge` | How much may be under way |
 | `LogSender` | The next runs, from memory or from the disk |
 | `LogRecovery`, `PeerListings` | The one rule for overdue receipts |
 
@@ -74,6 +74,36 @@ The cleaner way is to leave a fork's tail unlisted, as other tails are. It does 
 **Skipping what peers hold** takes the word of `b + 1` peers. The hub's own listing follows any one peer's claim, so a liar that inflated
 its sizes could otherwise have turned most pushes into pulls. The window opens on the quickest `W - 1` peers, the queue that shrinks it
 ignores the worst `b`, and the ration goes by the most that the hub has lately taken in. So peers that save a trickle cannot slow accepting.
+
+**The ration's share.** At twice the capacity of the downlinks, a half saved 582 records a second and a fifth 598. On the uplinks it was 767 and 780.
+The share is not what limits goodput, so it stayed at a half, which accepts sooner. Its absence was not measured.
+
+**The step that evens out hubs.** 64 bytes a round for each of up to 16 waiting logs saved 582 and 767, and 256 for each of up to 32 saved 637 and 797. Backlogs
+keep the small step. Sparing them their lower target on starved cores gained nothing: 13 s against 14 to recover from a power cut.
+
+## Where it stands
+
+With the new pacer and the new rules for units too, which 0.4.1's runs lack, as they lack the simulator's later charges for units and handshakes.
+
+| Case | 0.4.1 | Now |
+|---|---|---|
+| A copy of the peak with 15 hubs and 12,000 records a second: report to proof; CPU for each record | 175 / 227 ms; 62.1 µs | 177 / 228 ms; 62.1 µs |
+| 1,200 of 1,500 units return: those that stayed; the backlogs | 94 / 159 ms; 7.3 / 11.3 s | 95 / 132 ms; 0.9 / 2.1 s |
+| All hubs lose power for 5 s, on slowed cores: longest stall; until normal | 17.8; 16 s | 8.8; 14 s |
+| Uplinks at twice their capacity: saved a second; longest stall; light units | 773; 7.1 s; 3.2 / 11 s | 797; 1.9 s; 1.5 / 4.1 s |
+| Downlinks, the same | 699; 9.3 s; 4.5 / 23 s | 637; 1.6 s; 1.8 / 5.7 s |
+
+## What remains
+
+- **Overload still fails the judge of waits,** in five draws of five, by `fair_share` and `accepting`. Where downlinks are full, units take 60 to 90% of each with what they
+  send, whatever the ration says, since each may always have 32 KiB unanswered. That queue is not the windows' doing, yet they shrink to 4 to 10 kB for it, and the pacers to
+  30 to 60 kB/s. The next things to try are a credit below 32 KiB, and a floor for the window while units cause the queue.
+- Goodput at full downlinks is 91% of 0.4.1's, and about 80% of what the links carry. Light units are well over their target of 1 s.
+- [A hub that alone holds a backlog spreads it a second or two late](bugs/backlogs-beside-units-that-stayed.md).
+- Four times the capacity, the CPU's curve, `blackout-20`, and the power cut and the crowd on real processes were not run with this design. So neither was the gain of
+  `ReceiptSigner` looking only at logs that have grown, for which the simulator charges nothing.
+- A cursor's state is checked by scripted tests, and not by the fault simulator in every run.
+- The loops that remain have not been switched off one by one. `FeedingChoice` and `CutOff` overlap most.
 
 ## Wrong guesses
 

@@ -1,8 +1,16 @@
-# The window is too bold for a returning crowd, and too slow for a sole holder
+# A hub that alone holds a backlog spreads it a second or two late
 
 Status: open
 
-**Found by** two tests in virtual time, when the window replaced the intake rates.
+**Found by** `CatchUpTest.bothWaysGoAtOnceAndCostOthersLittle`, in virtual time, when [the window](../one-window.md) replaced the intake rates. That test is expected to fail.
 
-- `ReturningCrowdTest`: the units that stayed have a p99 of 640 to 930 ms, where 700 is allowed. Most of the load in the worst second is a second wave of handshakes, from units whose saves took over 750 ms. It passes with the [unit's new rules](../when-a-unit-leaves.md).
-- `CatchUpTest.bothWaysGoAtOnceAndCostOthersLittle`: a hub that alone holds 6,000 records spreads them one to two seconds later than before.
+**How it shows.** A hub returns with 6,000 records that no other has, on an uplink of 5 Mbit/s. The test wants them everywhere 11 s after its links are up, which needs a full uplink from
+the first second. By then 0.4.1 had spread them all, and the window has spread 4,700 to 5,500. Other units' proofs are as quick as before.
+
+**Causes,** from traces.
+
+- The window starts at 16 kB. Those small bundles go to each peer first-hand, since the pacer still has its first guess, and the uplink overflows. The window is then cut.
+- With its units gone, only inventories open the window, and they come late while the hub's own catch-up fills its downlink.
+- Once the hub has units again, a backlog gives way to the queue that the pacer keeps in a full uplink. Without that rule it reached 5,450.
+
+A returning crowd failed `ReturningCrowdTest` at first too, with a p99 of 640 to 930 ms against 700. It passes with the new pacer.

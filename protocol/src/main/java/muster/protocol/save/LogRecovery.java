@@ -5,7 +5,6 @@ import muster.proof.log.Entry;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Listing;
-import muster.protocol.intake.SyncWait;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
@@ -13,7 +12,6 @@ import muster.protocol.save.LogCursor.Flight;
 import muster.protocol.save.LogCursor.State;
 import muster.protocol.view.Holdings;
 import muster.transport.flow.HubLoad;
-import muster.transport.flow.LinkState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +23,9 @@ public final class LogRecovery {
   /** Beyond the usual time of a save and the queues that are known. */
   private static final long MARGIN_MILLIS = 300;
 
+  /** What the transport says of its queues is up to this old. */
+  private static final long MEASURE_AGE_MILLIS = 50;
+
   private static final int MAX_DOUBLINGS = 1;
   private static final int THIN_BYTES_PER_MILLI = 16;
   private static final long ADOPT_EVERY_MILLIS = 1_000;
@@ -32,34 +33,15 @@ public final class LogRecovery {
   /** Links come up about together, and a peer that missed the first pushes must pull them. */
   private static final long GATHER_MILLIS = 400;
 
-  /** A longer wait for the processor counts as a queue of a part of its length. */
-  private static final int LAG_FOR_EACH_QUEUE_MILLI = 2;
-
-  /** What all hubs together start with, and the bounds on the part of each. */
-  private static final long FIRST_BYTES = 128 << 10;
-
-  private static final long LEAST_FIRST_BYTES = 16 << 10;
-  private static final long MOST_FIRST_BYTES = 64 << 10;
-
-  /** A longer way starts with as much for each such time. */
-  private static final long FIRST_MILLIS = 400;
-
-  /** What all hubs together may have on its way to one whose cores are full. */
-  private static final long STRAINED_BYTES = 2 << 20;
-
-  private static final int STRAINED_LAG_MILLIS = 40;
-  private static final long STRAINED_MEMORY_MILLIS = 5_000;
-
   private final Ledger ledger;
   private final Listing listing;
-  private final SyncWait syncWait;
+  private final WindowGauge gauge;
   private final LogSender sender;
   private final PeerListings listings;
   private final Bundler bundler;
   private final LinkMonitor monitor;
   private final Turn turn;
   private long adoptAtMillis = Long.MIN_VALUE;
-  private long strainedAtMillis = Long.MIN_VALUE / 2;
   private int heardPeers;
   private boolean couldSave;
 
@@ -75,7 +57,7 @@ public final class LogRecovery {
       Turn turn) {
     this.ledger = ledger;
     this.listing = intake.listing();
-    this.syncWait = intake.room().syncWait();
+    this.gauge = new WindowGauge(ledger, intake.room().syncWait(), sender, monitor, turn);
     this.sender = sender;
     this.listings = sender.listings;
     this.bundler = bundler;
@@ -107,18 +89,18 @@ public final class LogRecovery {
     }
     heardPeers = listings.heardPeers();
     couldSave = listings.canSave();
-    sender.window.review(measures(), turn.millis());
+    sender.window.review(gauge.measures(), turn.millis());
     if (turn.millis() >= adoptAtMillis) {
       adoptAtMillis = turn.millis() + ADOPT_EVERY_MILLIS;
       adoptUnlistedLogs();
     }
     long patienceMillis = patienceMillis();
-    long unsentSinceMillis = turn.millis() - monitor.links().longestLiveWaitMillis();
+    long unsentSinceMillis = turn.millis() - monitor.links().longestLiveWaitMillis() - MEASURE_AGE_MILLIS;
     boolean relaysAreBusy = monitor.links().worst(0, HubLoad::sendWaitMillis) > MARGIN_MILLIS;
     boolean mayAsk = turn.millis() >= asksAtMillis;
     for (LogCursor log : List.copyOf(sender.cursors.all())) {
       Flight oldest = log.flights.peekFirst();
-      if (oldest != null && oldest.sentAtMillis() >= unsentSinceMillis - 50) {
+      if (oldest != null && oldest.sentAtMillis() >= unsentSinceMillis) {
         log.leftAtMillis = turn.millis();
       }
       if (oldest != null && relaysAreBusy && mayBeRelayed(log, oldest)) {
@@ -142,50 +124,10 @@ public final class LogRecovery {
         && listing.listedOf(log.unit) <= doneSize;
   }
 
-  private SaveWindow.Measures measures() {
-    LinkState links = monitor.links();
-    int hubs = ledger.roster().quorum().hubs().size();
-    int rank = links.paceRank(monitor.spareHubs());
-    // A disk's syncs take as long however little is sent, so as far as this one's go, lag is no
-    // queue.
-    long lagMillis =
-        Math.max(links.worst(rank, HubLoad::lagMillis), links.own().lagMillis() / 2)
-            - 2 * syncWait.lagMillis();
-    long linkMillis =
-        Math.max(
-            links.worst(rank, HubLoad::linkMillis),
-            Math.max(links.median(HubLoad::sendWaitMillis), links.own().sendWaitMillis() / 2));
-    boolean backlogsOnly = sender.waitsWithBacklogsOnly();
-    // The hub's own units wait in that queue. A longer route looks like one, so only backlogs heed
-    // it.
-    linkMillis =
-        Math.max(linkMillis, backlogsOnly && sender.isSaving() ? links.uplinkQueueMillis() / 2 : 0);
-    strainedAtMillis = lagMillis > STRAINED_LAG_MILLIS ? turn.millis() : strainedAtMillis;
-    // Where cores are short, a smaller window would only make smaller and dearer bundles.
-    boolean strained = turn.millis() - strainedAtMillis < STRAINED_MEMORY_MILLIS;
-    return new SaveWindow.Measures(
-        linkMillis,
-        lagMillis / LAG_FOR_EACH_QUEUE_MILLI,
-        Math.clamp(FIRST_BYTES / hubs, LEAST_FIRST_BYTES, MOST_FIRST_BYTES)
-            * Math.max(1, wayMillis() / FIRST_MILLIS),
-        strained ? STRAINED_BYTES / hubs : 0,
-        wayMillis(),
-        sender.waitingLogs(),
-        backlogsOnly);
-  }
-
   private long patienceMillis() {
+    long queuedMillis = monitor.roundTripMillis() + monitor.links().median(HubLoad::intakeMillis);
     return MARGIN_MILLIS
-        + Math.max(
-            2 * sender.window.usualMillis(),
-            4
-                * Math.max(
-                    wayMillis(),
-                    monitor.roundTripMillis() + monitor.links().median(HubLoad::intakeMillis)));
-  }
-
-  private long wayMillis() {
-    return monitor.distanceMillis() + 2 * syncWait.lagMillis();
+        + Math.max(2 * sender.window.usualMillis(), 4 * Math.max(gauge.wayMillis(), queuedMillis));
   }
 
   /**
