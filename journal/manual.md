@@ -33,7 +33,7 @@ and the hub's user was told to read it.
 | What | Bound | When it is reached |
 |---|---|---|
 | Unsynced writes | 64 MiB | Units wait from half of it; pushes are dropped, and pulled later |
-| A unit's batches that wait to be taken | Its credit, of at most 2 MiB | The unit [waits](../docs/flow-control.md#in-overload). One that sends far more is refused |
+| A unit's batches that wait to be taken | Its credit, of at most 2 MiB | The unit [waits](../docs/flow-control.md#the-rules). One that sends far more is refused |
 | Bundles that are put off | 2 MiB, 250 ms | They are checked at once |
 | Runs from peers waiting for `head-check` | 4,000 | `node` checks them itself |
 | Runs waiting to be sent | What the uplink carries in a fraction of a second | Units wait |

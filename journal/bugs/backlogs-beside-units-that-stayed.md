@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** `CatchUpTest.bothWaysGoAtOnceAndCostOthersLittle`, in virtual time, when [the window](../one-window.md) replaced the intake rates. That test is expected to fail.
+**Found by** `CatchUpTest.whatOneHubAloneHoldsFillsItsUplinkFromTheStart`, in virtual time, when [the window](../one-window.md) replaced the intake rates. That test is expected to fail.
 
 **How it shows.** A hub returns with 6,000 records that no other has, on an uplink of 5 Mbit/s. The test wants them everywhere 11 s after its links are up, which needs a full uplink from
 the first second. By then 0.4.1 had spread them all, and the window has spread 4,700 to 5,500. Other units' proofs are as quick as before.

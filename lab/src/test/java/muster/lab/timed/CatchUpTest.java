@@ -24,9 +24,6 @@ class CatchUpTest {
    * 7.3 s, and its program runs from 3.8 s.
    */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backlogs-beside-units-that-stayed.md",
-      withExceptions = AssertionError.class)
   void bothWaysGoAtOnceAndCostOthersLittle() throws IOException {
     RunReport report = Plays.play(Plays.scenario("thin-holder"), Hardware.MEASURED, 2, out);
 
@@ -35,6 +32,15 @@ class CatchUpTest {
     assertThat(rejoins.hubs().getFirst().seconds()).isLessThan(6.5);
     assertThat(rejoins.hubs().getFirst().timesMissing()).isLessThan(1.2);
     assertThat(rejoins.othersDuringMs().p99()).isLessThan(260);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backlogs-beside-units-that-stayed.md",
+      withExceptions = AssertionError.class)
+  void whatOneHubAloneHoldsFillsItsUplinkFromTheStart() throws IOException {
+    RunReport report = Plays.play(Plays.scenario("thin-holder"), Hardware.MEASURED, 2, out);
+
     long made = report.records().made();
     // Records of the last moments are still on their way.
     assertThat(heldInSecond(15)).hasSize(8).allMatch(held -> held > PRELOADED_RECORDS + made - 400);

@@ -43,6 +43,9 @@ final class CopyBudget {
 
   private static final long HOLD_MILLIS = 2_000;
 
+  /** A queue in the uplink delays receipts and inventories too, which a wait to send does not. */
+  private static final int QUEUE_WEIGHT = 5;
+
   private final TokenBucket bursts;
   private final RateMeter own;
   private double usualBytesPerSecond;
@@ -72,7 +75,9 @@ final class CopyBudget {
     double uplink = links.uplinkBytesPerSecond();
     // Beside far wider hubs, a thin one does better to keep its link clear.
     double usable = uplink * Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond());
-    double discount = Mesh.discount(links.own().sendWaitMillis() / 2 + strainMillis);
+    // An uplink that has never been full is overrated, and a queue in it is the first sign of that.
+    long queueMillis = (long) QUEUE_WEIGHT * links.uplinkQueueMillis();
+    double discount = Mesh.discount(links.own().sendWaitMillis() / 2 + strainMillis + queueMillis);
     double usual =
         Math.min(
             OWN_SHARE * usable,

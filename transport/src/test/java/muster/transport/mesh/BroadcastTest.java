@@ -146,6 +146,8 @@ class BroadcastTest {
       prompt +=
           hub.arrivals.stream()
               .filter(arrival -> arrival.trafficClass() == TrafficClass.LIVE)
+              // Nothing is dropped for a hub that is needed, so the warm-up's may still arrive.
+              .filter(arrival -> sentAtMicros.containsKey(arrival.message()))
               .filter(arrival -> arrival.atMicros() - sentAtMicros.get(arrival.message()) <= micros)
               .map(Cluster.Arrival::message)
               .distinct()
