@@ -7,13 +7,15 @@ filled its link and saved nothing. That happened even to peers that every save n
 
 With [a window](one-window.md), a needed peer can never have more than the origins' windows waiting, so nothing need be dropped for it.
 For the others, `Mesh` drops all that waits at once, when the oldest has waited 2 s and enough other neighbours keep up. It then counts that peer as
-outrun, so neither this hub nor its relaying sends it more. The cut lasts 1 s, and four times as long each time that it soon recurs.
+outrun, so neither this hub nor its relaying sends it more. The cut lasts 1 s, and until the path is clear.
 
 A limit in bytes, with a cumulative acknowledgment for each origin, was the plan. It needs a new message, and with 60 origins even 256 kB each
 is a minute of stale records on a link of 2 Mbit/s. It was not built.
 
 **What failed.** A relay cannot tell from its own queues who is needed, since its queues to the others may just be empty. With records of
 1 MB on downlinks of 1 Mbit/s it cut everybody off in turn, and 1,369 chunks were dropped. A large record on its way now explains any wait, up to 3 MB.
+
+A cut that grew fourfold each time kept the hubs beyond a full link between two regions unserved long after one copy across it had ended the queue. Half of their messages were late.
 
 **Left.** When a cut ends, the first pushes lie beyond what the peer has pulled, and wait in its memory for a round trip or two.
 

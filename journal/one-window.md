@@ -81,6 +81,10 @@ The share is not what limits goodput, so it stayed at a half, which accepts soon
 **The step that evens out hubs.** 64 bytes a round for each of up to 16 waiting logs saved 582 and 767, and 256 for each of up to 32 saved 637 and 797. Backlogs
 keep the small step. Sparing them their lower target on starved cores gained nothing: 13 s against 14 to recover from a power cut.
 
+**Copies at the peak.** In the eight-hub copy of the peak the median p99 of eight seeds had risen to 340 ms. I blamed the first window, but 512 kB in place of 16 changed nothing.
+With the new rules the units start at their homes, so one hub takes 40% of the load, and its pacer overrates an uplink that has never been full. `CopyBudget` now heeds the queue
+in the uplink itself: 290 ms with a weight of 2, and 282 with 5. With 5, a hub near its limit stopped saving in one hop, so it is 3.
+
 ## Where it stands
 
 With the new pacer and the new rules for units too, which 0.4.1's runs lack, as they lack the simulator's later charges for units and handshakes.

@@ -95,7 +95,8 @@ public final class LogRecovery {
       adoptUnlistedLogs();
     }
     long patienceMillis = patienceMillis();
-    long unsentSinceMillis = turn.millis() - monitor.links().longestLiveWaitMillis() - MEASURE_AGE_MILLIS;
+    long unsentSinceMillis =
+        turn.millis() - monitor.links().longestLiveWaitMillis() - MEASURE_AGE_MILLIS;
     boolean relaysAreBusy = monitor.links().worst(0, HubLoad::sendWaitMillis) > MARGIN_MILLIS;
     boolean mayAsk = turn.millis() >= asksAtMillis;
     for (LogCursor log : List.copyOf(sender.cursors.all())) {

@@ -7,7 +7,9 @@ import muster.protocol.node.Turn;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
 
-/** Turns what hubs say of their load, and this hub's own, into what its {@link SaveWindow} goes by. */
+/**
+ * Turns what hubs say of their load, and this hub's own, into what its {@link SaveWindow} goes by.
+ */
 final class WindowGauge {
   /** A longer wait for the processor counts as a queue of a part of its length. */
   private static final int LAG_FOR_EACH_QUEUE_MILLI = 2;

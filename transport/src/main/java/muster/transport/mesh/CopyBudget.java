@@ -44,7 +44,7 @@ final class CopyBudget {
   private static final long HOLD_MILLIS = 2_000;
 
   /** A queue in the uplink delays receipts and inventories too, which a wait to send does not. */
-  private static final int QUEUE_WEIGHT = 5;
+  private static final int QUEUE_WEIGHT = 3;
 
   private final TokenBucket bursts;
   private final RateMeter own;

@@ -89,8 +89,12 @@ class BroadcastTest {
     cluster.run(500, 50, this::chatter);
     cluster.hubs.forEach(hub -> hub.arrivals.clear());
     sentAtMicros.clear();
-    cluster.hub(0).frozen = true;
-    cluster.hub(1).frozen = true;
+    // Relays are drawn by lot, so the first message's is frozen once it has been chosen.
+    byte[] first = cluster.bytes(MESSAGE_BYTES);
+    sentAtMicros.put(ByteBuffer.wrap(first), cluster.nowMicros);
+    origin.broadcast(first);
+    origin.circuits.forEach(
+        (hub, circuit) -> cluster.hub(hub).frozen = circuit.queuedBytes(TrafficClass.LIVE) > 0);
     write(1_000);
     cluster.run(1_000);
 
