@@ -1,5 +1,7 @@
 # Rows with no name and no time
 
+This is the design of 0.4.1. Its names and places remain, but [a list of changes](accepting-changes.md) has replaced its comparisons.
+
 ## The problem
 
 A count takes rows in by name. A row with no waybill was named by its amount and its number among equal rows, so a new 100 took the name of a counted

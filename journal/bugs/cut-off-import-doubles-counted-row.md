@@ -1,6 +1,6 @@
 # The edited file of an import that was cut off adds a counted row again
 
-Status: fixed in part
+Status: fixed
 
 **Found by** an independent test of imports, once, as a lead.
 
@@ -13,3 +13,8 @@ Status: fixed in part
 **Test.** `ImportMishapsTest.aCountedRowThatACutOffHasTakenIsInDoubtInTheEditedFile`. `soIsItWithNoHub` is expected to fail.
 
 **Cost.** A successor reads the old logs once more for a new file of adds with no times. With no `--hub` it knows none of the old unit's imports, as the manual says, and the row counts with no doubt.
+
+## Since 0.5
+
+A successor refuses a new file of adds with no times until it has imported that kind with `--hub`, or is told `--separate`. That import takes over the rows that were cut off as [absent rows](../accepting-changes.md#absent-rows), so later ones need no hub.
+The test is `ImportMishapsTest.withNoHubTheSuccessorAsksUntilItHasSeenOne`.

@@ -16,3 +16,7 @@ A sheet under a new name is compared with an undone one if they share a row, and
 **Left.** A row that waits for a later version and has both its key and its amount mended looks like a new one, as the manual's limits say.
 
 **Cost.** Each version of a ledger reads the outbox once more for each undone import from its path.
+
+## Since 0.5
+
+The cost is gone. An undone import is read once, by the unit's next import, and what has not come back is passed on in the sheet record. A row that waits for a later version is known by its other cells, even if both its key and its amount were mended.

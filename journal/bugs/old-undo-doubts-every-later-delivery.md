@@ -13,3 +13,8 @@ Status: fixed, before any release
 **Test.** `UnnamedImportsTest.anUndoneFileDoubtsNoneAfterTheNextFromItsPathButItsOwnWaybills`.
 
 **Cost.** A row whose waybill and key were both mended, in a file that comes after such an import and has nothing else in common, counts as new.
+
+## Since 0.5
+
+That cost is gone: a row with an undone row's amount is listed, whatever its waybill, key and file. `--separate` answers that it is new, which raises no doubt, and each likeness is asked about once.
+What is left is a row whose waybill, key and amount were all mended, or that comes after another with its amount has been asked about.

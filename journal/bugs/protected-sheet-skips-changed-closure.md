@@ -20,3 +20,7 @@ A keyed hash in each row's name would do just that, also after an erasure, and a
 `alsoAtAUnitThatMayNotReadTheKind` is expected to fail.
 
 **Cost.** An import of a protected `set` sheet decrypts its earlier rows.
+
+## Since 0.5
+
+The question is now a line in the list of changes, and `--accept` answers it. The proof above still holds, so this is a limit and no fault.

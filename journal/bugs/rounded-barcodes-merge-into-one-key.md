@@ -11,3 +11,8 @@
 **Test.** `ResavedSheetsTest`.
 
 **Cost.** One more pass over the outbox for each new version. Plausible damage is not seen in a first version, in a file with no `--sheet`, or if the outbox lacks the last version.
+
+## Since 0.5
+
+Every file is checked, against each key of its kind that the outbox or `--hub` has. A key that shows its damage, such as `4-Mar` or `cafÃ©`, is listed with no other in sight.
+What is left is a plain `7` at a unit that has no hub and never wrote `007`. It has the bytes of a new item 7, and a ledger that only grows must not be refused. A signed rule that makes `7` and `007` look alike was weighed, and would doubt two true items for good.

@@ -13,3 +13,8 @@ Status: fixed, before any release
 **Test.** `ImportedReportsTest.aSuccessorsNewFileReplacesItsOwnImportUnasked`.
 
 **Cost.** An unchanged row of the old key's file can replace a row that the successor imported from another file.
+
+## Since 0.5
+
+That cost reopened a closed road, as the later script of this name shows. The exception is gone. Until a successor has read its earlier key's log at a hub, each file of reports with no times is listed with that cause.
+The tests are `ImportedReportsTest.aSuccessorAsksOnceBeforeARowReplacesAReport` and `aSuccessorThatHasSeenAHubReplacesItsOwnImportUnasked`.

@@ -15,3 +15,7 @@ A refusal that offers `--replaces` was the other choice. It would have refused t
 **Test.** `UnnamedImportsTest.aFileThatIsTakenBackAndMendedKeepsTheTimesOfItsRows`.
 
 **Cost.** New deliveries that reuse the path of an undone file can put a key that was counted meanwhile in doubt. `--separate` avoids that.
+
+## Since 0.5
+
+The path no longer matters. The rows of any undone import are [absent rows](../accepting-changes.md#absent-rows), and a new row is like one if it has its amount, its name or its other cells.

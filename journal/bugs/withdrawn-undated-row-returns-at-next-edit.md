@@ -1,6 +1,6 @@
 # A withdrawn row of a sheet with no times comes back at the next edit
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of imports. Release 0.4.0 has it too.
 
@@ -24,3 +24,10 @@ Status: open
 **Test.** `ImportedReportsTest.theNewerOfARowAndAReportWinsWhateverWasSkipped` now withdraws rows, and failed in 28 of its 60 new stories. `andOneWhoseWithdrawalTheImporterCannotSeeIsInDoubt` is expected to fail.
 
 **Cost.** With `--hub`, such an import asks for the records of its kind that have the last version's time, and for the history of each superseded row's key.
+
+## Since 0.5
+
+An unchanged row keeps its time, which is the first option above. So `revived` pairs it with the withdrawn one, with no hub. The price is the one foreseen: `@age` no longer sees a saving that did not change a row, unless it has `--older keep`.
+`WithdrawnRows` is gone. With `--hub`, a row is listed if it is superseded and no later report agrees with it. `andOneWhoseWithdrawalTheImporterCannotSeeIsInDoubt` passes.
+
+A unit that may not read a sealed kind cannot tell that a row is unchanged, [and must not](protected-sheet-skips-changed-closure.md). There it still takes `--hub` or `--time`.
