@@ -75,3 +75,5 @@ So at the lowest rates nearly all of the gain is from short rounds. What is left
 ## What is left
 
 While the downlinks of all its peers are full, a hub's rate follows those. Its answers to units share that rate, so they wait although its uplink is idle.
+
+`satellite-units.json` was played once on real processes, on four shared cores that were too loaded, with the new flow control and the unit's new rules too. Every record was saved, the longest stall was 4.6 s, and no unit fell to 1 kB/s. The busiest still waited up to 17 s to be accepted while its load rose, and we did not trace that. `satellite-whole.json` was not played.
