@@ -17,12 +17,14 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The roster, lost disks and forks
 
+[release-level-0.5](release-level-0.5.md),
 [administration](administration.md), [hand-over](hand-over.md), [hand-over-of-shares](hand-over-of-shares.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
 [late-loss-notices](late-loss-notices.md), [forked-logs](forked-logs.md), [lost-cut-offs](lost-cut-offs.md), [beyond-a-gap](beyond-a-gap.md),
 [upgrading](upgrading.md), [rolling-upgrade](rolling-upgrade.md), [what-earlier-releases-left](what-earlier-releases-left.md)
 
 ## Values and doubts
 
+[third-query-version](third-query-version.md),
 [record-version-2](record-version-2.md), [record-versions-at-units](record-versions-at-units.md), [doubts](doubts.md),
 [second-rules-of-doubt](second-rules-of-doubt.md), [doubts-for-old-readers](doubts-for-old-readers.md), [query-version-2](query-version-2.md), [pending-records](pending-records.md), [counts](counts.md), [unseen-adds](unseen-adds.md),
 [time-of-a-count](time-of-a-count.md), [age-of-a-sum](age-of-a-sum.md), [what-a-correction-saw](what-a-correction-saw.md), [copies](copies.md),
@@ -30,23 +32,27 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Importing
 
+[accepting-changes](accepting-changes.md),
 [sheets](sheets.md), [imports-and-the-log](imports-and-the-log.md), [repeated-imports](repeated-imports.md), [rows-with-no-name](rows-with-no-name.md),
 [asking-about-files](asking-about-files.md), [quotes-and-totals](quotes-and-totals.md), [import-speed](import-speed.md)
 
 ## Units and decisions
 
+[what-an-override-waives](what-an-override-waives.md),
 [outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
 [other-copies](other-copies.md), [a-unit-reads-its-own-log](a-unit-reads-its-own-log.md), [what-a-writer-is-told](what-a-writer-is-told.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
 [requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md), [notes-from-the-log](notes-from-the-log.md)
 
 ## Reading
 
+[console-and-decide](console-and-decide.md), [reading-by-one-release](reading-by-one-release.md),
 [query-index](query-index.md), [bounded-reads](bounded-reads.md), [bounds-on-readers](bounds-on-readers.md), [questions](questions.md),
 [question-speed](question-speed.md), [following-changes](following-changes.md), [what-followers-cost](what-followers-cost.md), [whole-tables](whole-tables.md),
 [reading-from-exports](reading-from-exports.md), [moving-readers](moving-readers.md), [console](console.md)
 
 ## Access and privacy
 
+[masking-origins](masking-origins.md),
 [cluster-tokens](cluster-tokens.md), [tokens-for-kinds](tokens-for-kinds.md), [strangers](strangers.md), [grants](grants.md),
 [telling-of-denied-records](telling-of-denied-records.md), [sealing](sealing.md), [erasure](erasure.md), [privacy-limits](privacy-limits.md)
 
@@ -58,6 +64,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Links
 
+[recovering-pacer](recovering-pacer.md), [when-a-unit-leaves](when-a-unit-leaves.md),
 [one-transport](one-transport.md), [datagrams](datagrams.md), [transport-and-the-rfcs](transport-and-the-rfcs.md), [broadcast](broadcast.md),
 [mending-losses](mending-losses.md), [longer-paths](longer-paths.md), [thin-links](thin-links.md), [names-and-addresses](names-and-addresses.md),
 [cost-of-mending-links](cost-of-mending-links.md), [pacer-on-a-busy-machine](pacer-on-a-busy-machine.md), [unit-link](unit-link.md),
@@ -65,6 +72,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Overload and uneven hubs
 
+[one-window](one-window.md), [cutting-off-a-slow-peer](cutting-off-a-slow-peer.md),
 [collapse](collapse.md), [overload](overload.md), [pushing-back](pushing-back.md), [sharing-a-full-uplink](sharing-a-full-uplink.md), [intake-in-overload](intake-in-overload.md),
 [feedback-in-overload](feedback-in-overload.md),
 [returning-crowds](returning-crowds.md), [busiest-hub](busiest-hub.md), [spreading-units](spreading-units.md), [who-sends-the-copies](who-sends-the-copies.md),
@@ -72,6 +80,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Catching up
 
+[one-window-for-catching-up](one-window-for-catching-up.md),
 [rejoin](rejoin.md), [catch-up-on-the-new-transport](catch-up-on-the-new-transport.md), [catch-up-speed](catch-up-speed.md), [giving-way](giving-way.md),
 [narrow-downlinks](narrow-downlinks.md), [index-after-a-catch-up](index-after-a-catch-up.md),
 [planning-pulls](planning-pulls.md)
@@ -105,6 +114,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Tools for testing
 
+[judge-of-waits](judge-of-waits.md), [mending-the-simulator](mending-the-simulator.md), [fixtures-of-releases](fixtures-of-releases.md),
 [simulator](simulator.md), [timed-simulator](timed-simulator.md), [history-checker](history-checker.md), [link-emulation](link-emulation.md),
 [one-machine](one-machine.md), [slow-motion](slow-motion.md), [lean-units](lean-units.md), [one-hub-among-stand-ins](one-hub-among-stand-ins.md),
 [depot-model](depot-model.md), [merge-from-its-page](merge-from-its-page.md), [quick-ci](quick-ci.md)

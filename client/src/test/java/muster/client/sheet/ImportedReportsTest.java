@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
@@ -54,6 +55,18 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "closed");
     u0.load(site.table("k,v,remark~R12,open,~R13,open,ruts"), "set --sheet roads --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=open");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-column-reopens-road.md",
+      withExceptions = AssertionError.class)
+  void norDoesANewColumnOfAValue() throws IOException {
+    String options = "set --sheet roads --whole-row";
+    u0.load(site.table("k,v~R12,open~R13,open"), options);
+    u0.report("R12", "closed");
+    TableFile wider = site.table("k,v,district~R12,open,north~R13,open,north");
+    assertThat(u0.refusal(wider, options)).contains("R12");
   }
 
   @Test
