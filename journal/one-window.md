@@ -103,7 +103,7 @@ With the new pacer and the new rules for units too, which 0.4.1's runs lack, as 
   send, whatever the ration says, since each may always have 32 KiB unanswered. That queue is not the windows' doing, yet they shrink to 4 to 10 kB for it, and the pacers to
   30 to 60 kB/s. The next things to try are a credit below 32 KiB, and a floor for the window while units cause the queue.
 - Goodput at full downlinks is 91% of 0.4.1's, and about 80% of what the links carry. Light units are well over their target of 1 s.
-- [A hub that alone holds a backlog spreads it a second or two late](bugs/backlogs-beside-units-that-stayed.md).
+- A hub that alone holds a backlog [starts slowly](bugs/backlogs-beside-units-that-stayed.md).
 - Four times the capacity, the CPU's curve, `blackout-20`, and the power cut and the crowd on real processes were not run with this design. So neither was the gain of
   `ReceiptSigner` looking only at logs that have grown, for which the simulator charges nothing.
 - A cursor's state is checked by scripted tests, and not by the fault simulator in every run.

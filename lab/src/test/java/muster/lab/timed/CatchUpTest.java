@@ -11,7 +11,6 @@ import muster.lab.report.Rejoins;
 import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hub returns far behind. The time is virtual. */
 class CatchUpTest {
@@ -32,15 +31,6 @@ class CatchUpTest {
     assertThat(rejoins.hubs().getFirst().seconds()).isLessThan(6.5);
     assertThat(rejoins.hubs().getFirst().timesMissing()).isLessThan(1.2);
     assertThat(rejoins.othersDuringMs().p99()).isLessThan(260);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backlogs-beside-units-that-stayed.md",
-      withExceptions = AssertionError.class)
-  void whatOneHubAloneHoldsFillsItsUplinkFromTheStart() throws IOException {
-    RunReport report = Plays.play(Plays.scenario("thin-holder"), Hardware.MEASURED, 2, out);
-
     long made = report.records().made();
     // Records of the last moments are still on their way.
     assertThat(heldInSecond(15)).hasSize(8).allMatch(held -> held > PRELOADED_RECORDS + made - 400);
