@@ -63,6 +63,7 @@ final class CircuitLink implements Connector.Link {
   }
 
   private final TlsLink tls;
+  private final boolean toPreviousRelease;
   private final DatagramSocket socket;
   private final Endpoint endpoint;
   private final Circuit circuit;
@@ -85,8 +86,10 @@ final class CircuitLink implements Connector.Link {
   private volatile Consumer<ProgressWatch.Totals> onProgress = _ -> {};
   private volatile @Nullable Exception failure;
 
-  private CircuitLink(TlsLink tls, DatagramSocket socket, Protection protection) {
+  private CircuitLink(
+      TlsLink tls, DatagramSocket socket, Protection protection, boolean toPreviousRelease) {
     this.tls = tls;
+    this.toPreviousRelease = toPreviousRelease;
     this.socket = socket;
     this.endpoint = Endpoint.forUnit(new Tally(), TOKENS, nowMicros());
     Circuit.Listener listener =
@@ -112,6 +115,7 @@ final class CircuitLink implements Connector.Link {
 
   static Connector.Link over(TlsLink tls, SocketAddress hub, Protection protection)
       throws IOException {
+    boolean toPreviousRelease = PreviousRelease.hasVersion(Tls.peerVersion(tls.session()));
     DatagramSocket socket = new DatagramSocket();
     try {
       if (socket.supportedOptions().contains(ExtendedSocketOptions.IP_DONTFRAGMENT)) {
@@ -122,7 +126,7 @@ final class CircuitLink implements Connector.Link {
       socket.close();
       throw e;
     }
-    CircuitLink link = new CircuitLink(tls, socket, protection);
+    CircuitLink link = new CircuitLink(tls, socket, protection, toPreviousRelease);
     for (Job job : List.<Job>of(link::readTls, link::writeTls, link::readSocket, link::keepTime)) {
       link.threads.add(Thread.ofVirtual().name("unit-link").start(() -> link.run(job)));
     }
@@ -133,7 +137,8 @@ final class CircuitLink implements Connector.Link {
   public void send(List<byte[]> frames) throws IOException {
     lock.lock();
     try {
-      for (byte[] frame : frames) {
+      for (byte[] given : frames) {
+        byte[] frame = toPreviousRelease ? PreviousRelease.fromUnit(given) : given;
         while (circuit.queuedBytes(TrafficClass.CONTROL) > MAX_UNSENT_BYTES && !socket.isClosed()) {
           poll();
           room.await();

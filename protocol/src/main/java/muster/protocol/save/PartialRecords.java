@@ -67,9 +67,10 @@ final class PartialRecords {
   private void resume(UnitSession session) {
     Partial partial = byUnit.getOrDefault(session.unit, session.partial);
     session.partial = partial;
-    if (partial != null) {
-      session.send(new HubMessage.PartsHeld(partial.id, partial.bytes.size()));
-    }
+    session.send(
+        partial == null
+            ? HubMessage.PartsHeld.NONE
+            : new HubMessage.PartsHeld(partial.id, partial.bytes.size()));
   }
 
   /** The unit's last link may still be bringing the same parts. */

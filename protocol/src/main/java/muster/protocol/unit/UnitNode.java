@@ -324,7 +324,10 @@ public final class UnitNode {
       }
       case Fill fill -> fill(session, fill, now);
       case HubMessage.Reserved(long bytes) -> session.reserved(bytes, now);
-      case HubMessage.PartsHeld held -> session.partsHeld = held;
+      case HubMessage.PartsHeld held -> {
+        session.partsHeld = held;
+        session.takesParts = true;
+      }
       case Refused refused -> {
         if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
           lackOrder.put(session.hub.id(), session.sharedRosterSize);

@@ -59,9 +59,11 @@ class PartialRecordsTest {
   void aUnitOfTheLastReleaseIsToldNothing() {
     partials.join(connect(1, ReleaseLevel.V0_5), part(0, 1_000));
 
+    turn.end();
+
     connect(1, ReleaseLevel.V0_4);
 
-    assertThat(told()).isEmpty();
+    assertThat(turn.end()).isEmpty();
   }
 
   @Test
@@ -102,7 +104,10 @@ class PartialRecordsTest {
   }
 
   private List<Message> told() {
-    return turn.end().stream().map(effect -> ((Effect.ToUnit) effect).message()).toList();
+    return turn.end().stream()
+        .map(effect -> ((Effect.ToUnit) effect).message())
+        .filter(message -> !message.equals(PartsHeld.NONE))
+        .toList();
   }
 
   private Part part(int from, int to) {
