@@ -14,6 +14,18 @@ with that one change and without it.
 The cost of a handshake is from one real run. A cold hub's `handshake` thread took 2.5 and 2.8 ms for each of about 200 returning units, and a cold simulated hub is four times dearer than a warm one.
 The bound on the index is a guess. A real index may lag much further, but the collector, which is in the same cost, may not.
 
+## A test's limits were changed
+
+**Two bounds of `LatencyGateTest` were raised** with these mends (8574b8d3), both for `thin-links`. The product was the same before and after. Each figure is the median of seeds 1 to 72, in ms.
+
+| | Before the mends | After | Ratio | Old bound | New bound |
+|---|---|---|---|---|---|
+| Report-to-proof, p99 | 2,107 | 2,527 | 1.20 | 2,280 | 2,735 |
+| Acknowledgment, p99 | 2,117 | 2,499 | 1.18 | 2,140 | 2,525 |
+
+Nearly all of it is the handshakes of the units that return, which now wait in the thin links' queues. So 0.4.1 has the same room under the bounds as before. An independent review accepted that, and asked for the old bounds back if the
+new flow control meets them. At f54eb13e, nine seeds gave 2,234 and 2,218, which misses the second.
+
 ## What went wrong
 
 - **Handshakes before time zero were charged at first,** oldest first. Three small hubs with 10,000 units then saved nothing. A real run connects its units before it starts, and a real hub takes the newest first for just that reason.
