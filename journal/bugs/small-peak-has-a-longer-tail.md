@@ -1,6 +1,6 @@
-# The simulator's small peak has a longer tail than in 0.4.1
+# The simulator's small peak had a longer tail than its bound
 
-Status: open
+Status: fixed
 
 **Found by** `LatencyGateTest`, once the [units' new rules](../when-a-unit-leaves.md) were in.
 
@@ -10,6 +10,6 @@ For acknowledgments it is 355, against 345. The median p50 is 187 ms, within its
 **Cause, as far as it is known.** It depends on where units start. In this scenario, 0.4.1's back-off between dials happens to leave the busiest hub nearly empty, and the new rules start units at their homes.
 With both builds' units started at their homes, over 16 seeds, 0.4.1 had 370 ms and this build 395, with a spread of 20%. So that comparison shows no difference, and neither build meets the bound from that start.
 
-**Left to try.** Move busy units off a hub that takes far more than its share within the first seconds, and profile what waits at that hub.
+**Fix.** That was only half of the cause. The busiest hub sent more copies than its uplink carried, since an uplink that has never been full is overrated. It now sends fewer once that uplink has a queue.
 
-**Test.** `LatencyGateTest.thePeakHasAShortTail` has the two bounds unchanged, and is expected to fail. The row in that test's table keeps its other bounds, and has 400 ms for these two, so that they get no worse unseen.
+**Test.** `LatencyGateTest` meets its bounds of 300 and 345 ms again. For ten minutes of the history they were expected to fail, beside a guard of 400.

@@ -5,16 +5,12 @@ import static muster.lab.timed.Plays.median;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import muster.lab.report.RunReport;
 import muster.lab.report.Summary;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Bounds on time and bytes. The time is virtual, so a run gives the same figures on any machine.
@@ -22,8 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * seeds, and of more where it lies close to that median.
  */
 class LatencyGateTest {
-  private static final Map<String, List<RunReport>> PLAYED = new HashMap<>();
-
   @TempDir Path out;
 
   @ParameterizedTest(name = "{0}")
@@ -32,7 +26,7 @@ class LatencyGateTest {
       textBlock =
           """
           # scenario  | seeds | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
-          peak        |    81 |    205 |    400 |        400 |       1.56 |          0
+          peak        |    81 |    205 |    300 |        345 |       1.56 |          0
           thin-links  |     9 |    900 |   2735 |       2525 |        2.3 |          0
           overload    |     9 |   5300 |  17800 |      17850 |       1.85 |          0
           rejoin      |     9 |    187 |    265 |        270 |       2.65 |        8.3
@@ -48,7 +42,7 @@ class LatencyGateTest {
       double ackP99,
       double wire,
       double catchUpSeconds) {
-    List<RunReport> runs = runs(name, seeds);
+    List<RunReport> runs = Plays.playSeeds(name, seeds, out);
 
     String figures = runs.stream().map(Summary::line).collect(joining("\n"));
     assertThat(runs).as(figures).allMatch(run -> run.violations().isEmpty());
@@ -65,22 +59,6 @@ class LatencyGateTest {
     assertThat(median(runs, LatencyGateTest::catchUpSeconds))
         .as(figures)
         .isLessThanOrEqualTo(catchUpSeconds);
-  }
-
-  /** The table's bounds on this tail only keep it from getting worse still. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/small-peak-has-a-longer-tail.md",
-      withExceptions = AssertionError.class)
-  void thePeakHasAShortTail() {
-    List<RunReport> runs = runs("peak", 81);
-
-    assertThat(median(runs, run -> run.reportToProofMs().p99())).isLessThanOrEqualTo(300);
-    assertThat(median(runs, run -> run.ackMs().p99())).isLessThanOrEqualTo(345);
-  }
-
-  private List<RunReport> runs(String name, int seeds) {
-    return PLAYED.computeIfAbsent(name, _ -> Plays.playSeeds(name, seeds, out));
   }
 
   private static double catchUpSeconds(RunReport run) {
