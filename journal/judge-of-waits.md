@@ -115,21 +115,21 @@ The cursors alone ended every failure of `crowd`, and made `overload` worse than
 
 **Seeds 100001 to 100300 were kept from all tuning.** Each cell is the runs that failed, and in brackets those that failed by stall or hangover. No run broke a promise. Seeds from 100301 on have never been played.
 
-| Family, 30 runs each | 0.4.1 | b8dfc841 |
-|---|---|---|
-| `basic` | 11 (6) | 6 (3) |
-| `cpu` | 17 (12) | 15 (14) |
-| `crowd` | 27 (26) | 7 (4) |
-| `fade` | 21 (8) | 11 (5) |
-| `fork` | 12 (6) | 6 (3) |
-| `liar` | 0 (0) | 2 (2) |
-| `nat` | 21 (21) | 5 (3) |
-| `overload` | 30 (23) | 30 (11) |
-| `power_cut` | 22 (21) | 12 (11) |
-| `sync` | 2 (0) | 2 (0) |
-| **All 300** | 163 (123) | 96 (56) |
+| Family, 30 runs each | 0.4.1 | b8dfc841 | b6249c49 |
+|---|---|---|---|
+| `basic` | 11 (6) | 6 (3) | 8 (3) |
+| `cpu` | 17 (12) | 15 (14) | 14 (12) |
+| `crowd` | 27 (26) | 7 (4) | 6 (4) |
+| `fade` | 21 (8) | 11 (5) | 14 (6) |
+| `fork` | 12 (6) | 6 (3) | 5 (3) |
+| `liar` | 0 (0) | 2 (2) | 0 (0) |
+| `nat` | 21 (21) | 5 (3) | 6 (4) |
+| `overload` | 30 (23) | 30 (11) | 30 (15) |
+| `power_cut` | 22 (21) | 12 (11) | 9 (8) |
+| `sync` | 2 (0) | 2 (0) | 2 (0) |
+| **All 300** | 163 (123) | 96 (56) | 94 (55) |
 
-**The target, no stall or late recovery in 3,000 draws, is missed,** and 3,000 were not played. Nor were 50 on real processes. By the script's own bounds and files, failures fell from 22 of 180 to 1 at b8dfc841. Those bounds look only at the time after the fault.
+**The target, no stall or late recovery in 3,000 draws, is missed,** and 3,000 were not played. Nor were 50 on real processes. By the script's own bounds and files, failures fell from 22 of 180 to 1, both at b8dfc841 and at b6249c49. The judge fails 49 of those 180 runs of b6249c49, and 19 by stall or hangover. The script's bounds look only at the time after the fault.
 
 The review's scenarios at b8dfc841, one run each:
 
