@@ -50,7 +50,7 @@ We did not trace why. In a deep fade, the least window of four packets is alread
 
 `rejoin-12.json` takes 1.9 times its least time with or without these rules, and 1.11 times the bytes. Since the simulator charges for the index, the returning hub's two cores are the limit. Its lag reaches 3.7 s while it is cold. Later each lag of 600 ms cuts the window, and the link falls to a quarter for three seconds. That needs cheaper records, and a window that comes back sooner after a lag. The cost of a pulled record against a pushed one was not measured.
 
-## One rule came back
+## One rule was missed
 
-`SampleTimeTest.aHubWhosePullsCrawl…` was not among the trials, and failed once these rules were gone. Its answers take 800 ms, so the hub gave pulls up and asked again, and began to look for stripes.
-Either of two rules mends it by itself: that a late answer lengthens the timeout, or that each donor's last answer does. The first is back, since it needs no state of its own.
+`SampleTimeTest.aHubWhosePullsCrawl…` was not among the trials, and fails without these rules. Either of two mends it by itself: that a late answer lengthens the timeout, or that each donor's last answer does.
+The first was [put back and taken out again](bugs/two-fixes-taken-back.md).

@@ -11,6 +11,3 @@ Status: open
 | `nat-83` | The downlink of a hub behind NAT fades. A unit at it waits 17 s | Not traced |
 
 **Test.** `WaitGateTest` has each, and expects it to fail.
-
-One more is not traced. In `ManyUnitsTest`, three cold hubs serve 10,000 units, and one record of 4,718 was unsaved five seconds after the load in some builds of the new flow control, and not in others.
-It passes now, after a change to a unit's hello that was not meant to mend it. The slowest record then takes 4.6 s.

@@ -209,11 +209,9 @@ public final class Puller {
       patience.answeredInBulk(tookMillis);
       crawledAtMillis = tookMillis > PullTimeout.LEAST_MILLIS ? turn.millis() : crawledAtMillis;
     }
-    if (late) {
-      window.late(tookMillis);
-    } else if (bytes == 0) {
+    if (!late && bytes == 0) {
       window.abandoned(asked.bytes());
-    } else {
+    } else if (!late) {
       window.answered(
           asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
     }

@@ -67,10 +67,9 @@ final class PartialRecords {
   private void resume(UnitSession session) {
     Partial partial = byUnit.getOrDefault(session.unit, session.partial);
     session.partial = partial;
-    session.send(
-        partial == null
-            ? HubMessage.PartsHeld.NONE
-            : new HubMessage.PartsHeld(partial.id, partial.bytes.size()));
+    if (partial != null) {
+      session.send(new HubMessage.PartsHeld(partial.id, partial.bytes.size()));
+    }
   }
 
   /** The unit's last link may still be bringing the same parts. */

@@ -16,6 +16,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.unit.SendWindow.Kind;
@@ -92,8 +93,7 @@ final class HubSession {
   /** How much of that it had at its welcome. */
   long resumedBytes;
 
-  /** Whether the hub has said what it holds of parts. One of 0.4.1 knows none. */
-  boolean takesParts;
+  private boolean takesParts;
 
   /** Where the last record that went in parts ends. */
   private long partsEnd;
@@ -156,6 +156,7 @@ final class HubSession {
     savedWhenGreeted = log.saved();
     roundTripsToGreet = welcomed ? 1 : ROUND_TRIPS_TO_DIAL;
     unansweredHellos++;
+    takesParts = hello.level().includes(ReleaseLevel.V0_5);
     send(hello);
   }
 

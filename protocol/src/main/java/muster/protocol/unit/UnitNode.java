@@ -324,10 +324,7 @@ public final class UnitNode {
       }
       case Fill fill -> fill(session, fill, now);
       case HubMessage.Reserved(long bytes) -> session.reserved(bytes, now);
-      case HubMessage.PartsHeld held -> {
-        session.partsHeld = held;
-        session.takesParts = true;
-      }
+      case HubMessage.PartsHeld held -> session.partsHeld = held;
       case Refused refused -> {
         if (refused.equals(Refused.LACKS_ORDER) && !roster().orders().isEmpty()) {
           lackOrder.put(session.hub.id(), session.sharedRosterSize);

@@ -59,11 +59,9 @@ class PartialRecordsTest {
   void aUnitOfTheLastReleaseIsToldNothing() {
     partials.join(connect(1, ReleaseLevel.V0_5), part(0, 1_000));
 
-    turn.end();
-
     connect(1, ReleaseLevel.V0_4);
 
-    assertThat(turn.end()).isEmpty();
+    assertThat(told()).isEmpty();
   }
 
   @Test
@@ -104,10 +102,7 @@ class PartialRecordsTest {
   }
 
   private List<Message> told() {
-    return turn.end().stream()
-        .map(effect -> ((Effect.ToUnit) effect).message())
-        .filter(message -> !message.equals(PartsHeld.NONE))
-        .toList();
+    return turn.end().stream().map(effect -> ((Effect.ToUnit) effect).message()).toList();
   }
 
   private Part part(int from, int to) {
