@@ -16,6 +16,7 @@
     <module>testkit</module>
     <module>api</module>
     <module>client</module>
+    <module>depot</module>
     <module>hub</module>
     <module>cli</module>
     <module>lab</module>

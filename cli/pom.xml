@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>muster</groupId>
-      <artifactId>client</artifactId>
+      <artifactId>depot</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -8,7 +8,7 @@
   </parent>
   <artifactId>client</artifactId>
   <name>muster-client</name>
-  <description>The unit's outbox and the dispatcher's client</description>
+  <description>The unit: its outbox, and its link to a hub</description>
 
   <dependencies>
     <dependency>

@@ -19,10 +19,10 @@
   </repositories>
 
   <dependencies>
-    <!-- To check proofs and nothing else, name the artifact `proof`. -->
+    <!-- To write and read only, name the artifact `client`. To check proofs only, name `proof`. -->
     <dependency>
       <groupId>muster</groupId>
-      <artifactId>client</artifactId>
+      <artifactId>depot</artifactId>
       <version>0.5.0</version>
     </dependency>
   </dependencies>

@@ -33,6 +33,7 @@ class ArchitectureTest {
           "io",
           "api",
           "client",
+          "depot",
           "hub",
           "cli",
           "testkit",
@@ -57,6 +58,7 @@ class ArchitectureTest {
   @Test
   void aHubUsesNoCodeOfUnits() {
     forbidDependency("hub", "client");
+    forbidDependency("hub", "depot");
   }
 
   @Test
@@ -188,16 +190,19 @@ class ArchitectureTest {
     noClasses().that(inModule(from)).should().dependOnClassesThat(inModule(to)).check(SOURCE);
   }
 
-  /** The merge and the reader are in packages of the names that users' programs import. */
+  /** The merge, the reader and much of the depot keep the names that users' programs import. */
   private static DescribedPredicate<JavaClass> inModule(String name) {
     DescribedPredicate<JavaClass> named = resideInAPackage("muster." + name + "..");
     DescribedPredicate<JavaClass> reader = resideInAPackage("muster.client.read");
     DescribedPredicate<JavaClass> merge =
         resideInAPackage("muster.proof.[merge|field|scratch|legacy|audit]");
+    DescribedPredicate<JavaClass> depot =
+        resideInAPackage("muster.client.[sheet|table|count|decision|carry]");
     return switch (name) {
       case "merge" -> merge;
       case "api" -> named.or(reader);
-      default -> named.and(DescribedPredicate.not(reader.or(merge)));
+      case "depot" -> named.or(depot);
+      default -> named.and(DescribedPredicate.not(reader.or(merge).or(depot)));
     };
   }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import muster.api.Times;
-import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -142,7 +141,7 @@ public final class RecordJson {
 
   /** As an import reads it from a cell, so that both give one fact the same name. */
   private String factName() throws IOException {
-    String tidy = Table.tidy(isInteger() ? parser.getText() : text("name"));
+    String tidy = TypedText.tidy(isInteger() ? parser.getText() : text("name"));
     require(!tidy.isEmpty(), "\"name\" cannot be blank");
     return tidy;
   }

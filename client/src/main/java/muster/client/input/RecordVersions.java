@@ -1,7 +1,6 @@
 package muster.client.input;
 
 import java.util.regex.Pattern;
-import muster.client.table.Table;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordRole;
 import muster.proof.roster.ReleaseLevel;
@@ -39,7 +38,7 @@ public final class RecordVersions {
 
   private static FieldRecord withTidyName(FieldRecord record) {
     String name = record.details().name();
-    String tidy = name.isEmpty() ? name : Table.tidy(name);
+    String tidy = name.isEmpty() ? name : TypedText.tidy(name);
     if (tidy.equals(name)) {
       return record;
     }

@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
 import muster.api.secret.Exposure;
 import muster.client.attach.StagedFiles;
-import muster.client.decision.DecisionProtection;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
@@ -73,12 +72,12 @@ final class Protector {
         || Exposure.ruleSinceDrop(roster, record) != null
         || Exposure.showsHashesOfRows(roster, record)
         || Exposure.showsCells(roster, record)
-        || !DecisionProtection.rulesLackedBy(record, key, roster).isEmpty()
+        || !QueuedDecisions.rulesLackedBy(record, key, roster).isEmpty()
         || (!otherBranches.isEmpty()
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
-                        || DecisionProtection.rulesLackedBy(record, key, branch).stream()
+                        || QueuedDecisions.rulesLackedBy(record, key, branch).stream()
                             .anyMatch(rule -> isStricter(branch, roster, rule.kind()))
                         || ((Exposure.showsHiddenField(branch, record)
                                 || Exposure.ruleSinceDrop(branch, record) != null
@@ -122,11 +121,11 @@ final class Protector {
 
   private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
     for (Roster branch : otherBranches) {
-      DecisionProtection.rulesLackedBy(copy, key, branch)
+      QueuedDecisions.rulesLackedBy(copy, key, branch)
           .forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
     }
     try {
-      return DecisionProtection.protect(copy, key, roster, with);
+      return QueuedDecisions.protect(copy, key, roster, with);
     } catch (MalformedException tooLarge) {
       return copy;
     }

@@ -2,10 +2,10 @@ package muster.client.table;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.text.Normalizer;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
+import muster.client.input.TypedText;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +47,7 @@ public interface Table extends Closeable {
 
   /** Removes the differences between two spellings of a cell that nobody can see. */
   static String tidy(String cell) {
-    if (cell.chars().allMatch(c -> c >= ' ' && c <= '~')) {
-      return cell.strip();
-    }
-    String spaced =
-        cell.replace('\u00a0', ' ').replace('\u202f', ' ').replace("\r\n", "\n").strip();
-    return Normalizer.normalize(spaced, Normalizer.Form.NFC);
+    return TypedText.tidy(cell);
   }
 
   /** One row. Its methods throw {@link MalformedException} if that row alone is bad. */

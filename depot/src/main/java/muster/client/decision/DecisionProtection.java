@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.api.secret.KeptOpener;
+import muster.client.unit.QueuedDecisions;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
@@ -22,14 +23,12 @@ import muster.proof.roster.RosterChange.ProtectKind;
 import org.jspecify.annotations.Nullable;
 
 /** Protects a decision as the kinds that it judges are, when it is made and while it is queued. */
-public final class DecisionProtection {
+public final class DecisionProtection implements QueuedDecisions.Rules {
   /**
    * A clear field of a sealed decision, which its writer may be unable to open. It has each kind
    * that the decision could give away, and the id of the key that the seal has allowed for.
    */
   private static final String SEALED_FOR = "sealed_for";
-
-  private DecisionProtection() {}
 
   /** Encrypts a new decision by the strictest rule of the kinds that it judges. */
   static FieldRecord encrypt(
@@ -45,10 +44,10 @@ public final class DecisionProtection {
   }
 
   /** It gets a seal for each kind that lacks one, so that only a reader of them all can open it. */
-  public static FieldRecord protect(
-      FieldRecord record, SigningKey writer, Roster roster, Encrypter with) {
+  @Override
+  public FieldRecord protect(FieldRecord record, SigningKey writer, Roster roster, Encrypter with) {
     FieldRecord ready = record;
-    for (ProtectKind rule : rulesLackedBy(record, writer, roster)) {
+    for (ProtectKind rule : lackedBy(record, writer, roster)) {
       if (!ready.isProtected()) {
         ready = encrypt(ready, rule, roster, groundsOf(ready, roster), with);
       } else if (rule.key() != null && isSealed(ready)) {
@@ -71,12 +70,8 @@ public final class DecisionProtection {
         Decision.KIND, Decision.CLEAR_FIELDS, rule.key(), rule.readers(), List.of());
   }
 
-  /** The rules of the kinds that a decision would give away. Any other record has none. */
-  public static List<ProtectKind> rulesLackedBy(
-      FieldRecord record, SigningKey writer, Roster roster) {
-    if (!mayLackRules(record, roster)) {
-      return List.of();
-    }
+  @Override
+  public List<ProtectKind> lackedBy(FieldRecord record, SigningKey writer, Roster roster) {
     if (isSealed(record) && !hasNote(record)) {
       return kindsOfUnnoted(record, writer, roster).stream()
           .flatMap(kind -> Stream.ofNullable(roster.protection(kind)))
@@ -94,14 +89,6 @@ public final class DecisionProtection {
           .toList();
     }
     return rulesLackedByUnsealed(record, roster);
-  }
-
-  private static boolean mayLackRules(FieldRecord record, Roster roster) {
-    return record.kind().equals(Decision.KIND)
-        && record.blobLength() > 0
-        && record.details().attachments().isEmpty()
-        && !roster.protections().isEmpty()
-        && (!record.isProtected() || record.recordKey() != null);
   }
 
   private static List<ProtectKind> rulesLackedByUnsealed(FieldRecord record, Roster roster) {
