@@ -51,7 +51,7 @@ import muster.proof.roster.UnitInfo;
 import muster.protocol.hub.HubNode;
 import muster.protocol.node.Effect;
 import muster.protocol.node.HubSetup;
-import muster.protocol.replica.Donor;
+import muster.protocol.repair.Donor;
 import muster.protocol.save.RoomRule;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;

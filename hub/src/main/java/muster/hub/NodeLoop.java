@@ -16,11 +16,11 @@ import muster.hub.net.Threads;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
-import muster.protocol.confirm.Gathered;
-import muster.protocol.confirm.Wanted;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.node.Gathered;
 import muster.protocol.node.Node;
+import muster.protocol.node.Wanted;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 

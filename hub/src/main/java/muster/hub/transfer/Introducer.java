@@ -11,11 +11,11 @@ import muster.protocol.inventory.Witnesses;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.HubView;
 import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.Statement;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Greeting;
-import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a joining node the roster and, if it is a hub, the last inventory that it signed. */

@@ -3,9 +3,9 @@ package muster.hub.transfer;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import muster.proof.log.Run;
+import muster.protocol.repair.Donor;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
-import muster.protocol.replica.Donor;
 
 /** Reads a branch in order. A read that meets rot has the hub mend it, and this waits for that. */
 final class PatientReader {

@@ -21,7 +21,7 @@ import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.NewestHeads;
 import muster.protocol.intake.Outcome;
 import muster.protocol.node.Turn;
@@ -36,15 +36,15 @@ class IntakeTest {
   private static final FieldRecord SMALL = record(10);
 
   private final Turn turn = new Turn(new Moment(0, 0));
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
 
   IntakeTest() throws IOException {
     Store store = Store.open(new MemoryDisk(1), StoreLimits.SMALL);
     Run roster = PLAN.signedRoster();
     store.append(null, 0, roster.records(), roster.seal(), roster.head().root());
-    ledger = new Ledger(store, store.mark(), null, _ -> {});
-    intake = new Intake(store, ledger, turn);
+    onDisk = new LogsOnDisk(store, store.mark(), null, _ -> {});
+    intake = new Intake(store, onDisk, turn);
   }
 
   @Test
@@ -52,11 +52,11 @@ class IntakeTest {
     for (int start : new int[] {5, 2, 1, 2, 3}) {
       intake.push(run(0, start, SMALL));
     }
-    assertThat(ledger.writtenSize(id(0))).isZero();
+    assertThat(onDisk.writtenSize(id(0))).isZero();
 
     intake.push(run(0, 0, SMALL));
 
-    assertThat(ledger.writtenSize(id(0))).isEqualTo(4);
+    assertThat(onDisk.writtenSize(id(0))).isEqualTo(4);
     assertThat(intake.parked(id(0))).containsExactly(new Intake.Span(5, 6));
   }
 
@@ -71,7 +71,7 @@ class IntakeTest {
 
     assertThat(intake.parked(id(0))).isEmpty();
     intake.take(good);
-    assertThat(ledger.writtenSize(id(0))).isEqualTo(3);
+    assertThat(onDisk.writtenSize(id(0))).isEqualTo(3);
   }
 
   @Test
@@ -113,7 +113,7 @@ class IntakeTest {
     assertThat(runs.stream().map(run -> run.records().size())).containsExactly(0, 1, 0, 1, 3, 1);
     assertThat(joined.stream().map(Bundle::entries))
         .isEqualTo(waiting.stream().map(Bundle::entries).toList());
-    assertThat(ledger.writtenSize(id(0))).isEqualTo(4);
+    assertThat(onDisk.writtenSize(id(0))).isEqualTo(4);
     assertThat(intake.parked(id(0))).isEmpty();
   }
 
@@ -131,7 +131,7 @@ class IntakeTest {
 
   @Test
   void aChangeThatComesAsManyRunsSharesTheUnitsBeforeIt() {
-    Roster before = ledger.roster();
+    Roster before = onDisk.roster();
     Roster longer = before;
     List<Run> runs = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
@@ -142,17 +142,17 @@ class IntakeTest {
     }
 
     runs.forEach(intake::take);
-    ledger.synced(intake.mark());
+    onDisk.synced(intake.mark());
 
-    assertThat(ledger.roster()).isEqualTo(longer);
-    assertThat(ledger.roster().units().getFirst()).isSameAs(before.units().getFirst());
+    assertThat(onDisk.roster()).isEqualTo(longer);
+    assertThat(onDisk.roster().units().getFirst()).isSameAs(before.units().getFirst());
   }
 
   /** One more record of a log that has nothing but copies of it. */
   private Run run(int unit, int start, FieldRecord record) {
     Peaks before = Peaks.EMPTY.appendAll(Collections.nCopies(start, record.leafHash()));
     Entry entry = Entry.of(id(unit), before.append(record.leafHash()));
-    Head head = Head.sign(ledger.roster().cluster(), PLAN.keyOf("u" + unit), entry, 0);
+    Head head = Head.sign(onDisk.roster().cluster(), PLAN.keyOf("u" + unit), entry, 0);
     return new Run(start, before, List.of(record), Seal.of(head));
   }
 
@@ -161,7 +161,7 @@ class IntakeTest {
   }
 
   private long id(int unit) {
-    return ledger.roster().units().get(unit).id();
+    return onDisk.roster().units().get(unit).id();
   }
 
   private static FieldRecord record(int blobBytes) {

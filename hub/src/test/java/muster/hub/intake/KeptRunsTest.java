@@ -22,7 +22,7 @@ import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.Outcome;
 import muster.protocol.node.Turn;
 import muster.testkit.MemoryDisk;
@@ -38,7 +38,7 @@ class KeptRunsTest {
   private final List<Peaks> peaks = new ArrayList<>(List.of(Peaks.EMPTY));
   private MemoryDisk disk = new MemoryDisk(1);
   private Store store = Store.open(disk, StoreLimits.DEFAULT);
-  private Ledger ledger;
+  private LogsOnDisk onDisk;
   private Intake intake;
 
   KeptRunsTest() throws IOException {
@@ -60,11 +60,11 @@ class KeptRunsTest {
     restart();
 
     intake.push(run(0, 1));
-    assertThat(ledger.writtenSize(unit())).isBetween(2L, 500L);
+    assertThat(onDisk.writtenSize(unit())).isBetween(2L, 500L);
     restart();
     joinAll();
 
-    assertThat(Ledger.readAll(ledger.written(unit()).getFirst()).equals(log)).isTrue();
+    assertThat(LogsOnDisk.readAll(onDisk.written(unit()).getFirst()).equals(log)).isTrue();
     assertThat(store.notes()).isEmpty();
   }
 
@@ -78,7 +78,7 @@ class KeptRunsTest {
 
     intake.push(run(0, 1));
 
-    assertThat(ledger.writtenSize(unit())).isEqualTo(4);
+    assertThat(onDisk.writtenSize(unit())).isEqualTo(4);
     assertThat(intake.keptBytes()).isZero();
   }
 
@@ -109,7 +109,7 @@ class KeptRunsTest {
 
     intake.push(run(0, 1));
 
-    assertThat(ledger.writtenSize(unit())).isEqualTo(2);
+    assertThat(onDisk.writtenSize(unit())).isEqualTo(2);
     assertThat(intake.gapBefore(run(3, 4).head().entry())).isEqualTo(new Intake.Span(2, 4));
     assertThat(intake.accept(run(2, 4))).isEqualTo(Outcome.ADDED);
   }
@@ -132,7 +132,7 @@ class KeptRunsTest {
       intake.push(run(from, from + 1));
     }
 
-    assertThat(ledger.writtenSize(unit())).isEqualTo(60);
+    assertThat(onDisk.writtenSize(unit())).isEqualTo(60);
   }
 
   private void accept(int from, int to) {
@@ -156,8 +156,8 @@ class KeptRunsTest {
     sync();
     disk = disk.afterPowerCut();
     store = Store.open(disk, StoreLimits.DEFAULT);
-    ledger = new Ledger(store, store.mark(), null, _ -> {});
-    intake = new Intake(store, ledger, new Turn(new Moment(0, 0)));
+    onDisk = new LogsOnDisk(store, store.mark(), null, _ -> {});
+    intake = new Intake(store, onDisk, new Turn(new Moment(0, 0)));
   }
 
   private void write(int records, int blobBytes) {
@@ -171,11 +171,11 @@ class KeptRunsTest {
 
   private Run run(int from, int to) {
     Entry entry = Entry.of(unit(), peaks.get(to));
-    Head head = Head.sign(ledger.roster().cluster(), PLAN.keyOf("u0"), entry, 0);
+    Head head = Head.sign(onDisk.roster().cluster(), PLAN.keyOf("u0"), entry, 0);
     return new Run(from, peaks.get(from), log.subList(from, to), Seal.of(head));
   }
 
   private long unit() {
-    return ledger.roster().units().getFirst().id();
+    return onDisk.roster().units().getFirst().id();
   }
 }

@@ -33,15 +33,15 @@ import muster.protocol.Moment;
 import muster.protocol.intake.CheckPlan;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
+import muster.protocol.view.Echo;
 import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.Statement;
 import muster.protocol.view.WitnessLog;
-import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage.Bundle;
-import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import muster.testkit.MemoryDisk;
 import org.assertj.core.api.Assertions;
@@ -71,10 +71,10 @@ class LivePathTest {
         case 5 -> pushed.checks.finish();
         default -> {}
       }
-      assertThat(pushed.ledger.stored().frontier()).isEqualTo(spliced.ledger.stored().frontier());
+      assertThat(pushed.onDisk.stored().frontier()).isEqualTo(spliced.onDisk.stored().frontier());
     }
     assertThat(pushed.closeAndHashFiles()).isEqualTo(spliced.closeAndHashFiles());
-    assertThat(pushed.ledger.holdings().frontier()).isEqualTo(spliced.ledger.holdings().frontier());
+    assertThat(pushed.onDisk.holdings().frontier()).isEqualTo(spliced.onDisk.holdings().frontier());
   }
 
   /** The digest is what the intake and the store of 41d5450c gave for these same steps. */
@@ -103,15 +103,15 @@ class LivePathTest {
     hub.checks.begin();
     hub.checks.finish();
     hub.pushMany(authors);
-    Entry asked = hub.ledger.stored().entriesAt(1).getFirst();
-    Entry other = hub.ledger.stored().entriesAt(2).getFirst();
+    Entry asked = hub.onDisk.stored().entriesAt(1).getFirst();
+    Entry other = hub.onDisk.stored().entriesAt(2).getFirst();
 
     hub.checks.arrived(
         new Bundle(0, 1, List.of(), List.of(asked), List.of()), new WorkShare(1, hub.turn));
     assertThat(List.of(hub.shownAt(0), hub.shownAt(5))).containsOnly(asked.size());
 
     assertThat(List.of(asked, other))
-        .map(hub.ledger.holdings()::holds)
+        .map(hub.onDisk.holdings()::holds)
         .containsExactly(true, false);
     assertThat(hub.checks.dueAtMillis()).isEqualTo(250);
     hub.plan.setWaiting(true, false);
@@ -198,7 +198,7 @@ class LivePathTest {
       Head head = Head.sign(ROSTER.cluster(), key, Entry.of(id, peaks), 0);
       hub.push(new Run(peaks.size() - 1, null, List.of(record), Seal.of(head)));
     }
-    return Branch.longest(hub.ledger.written(id));
+    return Branch.longest(hub.onDisk.written(id));
   }
 
   /** One that was made after the first millisecond. */
@@ -281,7 +281,7 @@ class LivePathTest {
     final MemoryDisk disk = new MemoryDisk(1);
     final Store store = Store.open(disk, StoreLimits.SMALL);
     final Turn turn = new Turn(new Moment(0, 0));
-    final Ledger ledger;
+    final LogsOnDisk onDisk;
     final Intake intake;
     final List<WitnessLog> witnesses = new ArrayList<>();
     final CheckPlan plan;
@@ -291,10 +291,10 @@ class LivePathTest {
       Run roster = PLAN.signedRoster();
       store.append(null, 0, roster.records(), roster.seal(), roster.head().root());
       store.commit();
-      ledger = new Ledger(store, store.mark(), null, Assertions::fail);
-      intake = new Intake(store, ledger, turn);
-      plan = new CheckPlan(ledger, () -> witnesses, () -> 20_000, turn);
-      checks = new HeadChecks(ledger, intake, plan, (_, _) -> {}, turn);
+      onDisk = new LogsOnDisk(store, store.mark(), null, Assertions::fail);
+      intake = new Intake(store, onDisk, turn);
+      plan = new CheckPlan(onDisk, () -> witnesses, () -> 20_000, turn);
+      checks = new HeadChecks(onDisk, intake, plan, (_, _) -> {}, turn);
     }
 
     void push(Run run) {
@@ -304,7 +304,7 @@ class LivePathTest {
 
     void sync() {
       while (store.commit()) {
-        ledger.synced(store.status().syncedMark());
+        onDisk.synced(store.status().syncedMark());
       }
     }
 
@@ -314,7 +314,7 @@ class LivePathTest {
         push(authors.next());
       }
       sync();
-      return ledger.stored().sizes();
+      return onDisk.stored().sizes();
     }
 
     /** How much of the first unit's log readers see, after any round that is due at that time. */
@@ -324,7 +324,7 @@ class LivePathTest {
         checks.begin();
         checks.finish();
       }
-      return ledger.holdings().sizeAt(1);
+      return onDisk.holdings().sizeAt(1);
     }
 
     void waitOutWariness() {
@@ -335,11 +335,11 @@ class LivePathTest {
 
     /** What readers, inventories, donors and a receipt for this head would now be given. */
     void describe(Head head, Encoder out) {
-      out.hash(ledger.holdings().frontier().root());
+      out.hash(onDisk.holdings().frontier().root());
       out.hash(intake.listing().listed().frontier().root());
-      out.list(ledger.written(head.unit()), (branch, to) -> branch.seal().write(to));
-      out.varint(ledger.writtenSize(head.unit())).varint(intake.logBytes().takenBy(head.unit()));
-      out.bool(ledger.hasSyncedUnchecked(head) || ledger.holdings().holds(head.entry()));
+      out.list(onDisk.written(head.unit()), (branch, to) -> branch.seal().write(to));
+      out.varint(onDisk.writtenSize(head.unit())).varint(intake.logBytes().takenBy(head.unit()));
+      out.bool(onDisk.hasSyncedUnchecked(head) || onDisk.holdings().holds(head.entry()));
     }
 
     Hash closeAndHashFiles() throws IOException {

@@ -17,7 +17,7 @@ import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Greetings;
 import muster.protocol.link.LinkMonitor;
@@ -63,14 +63,14 @@ class ReceiptSignerTest {
     OTHERS.forEach(hub -> identity.greetedBy(hub, null, Roster.of(HELD.records())));
     store.commit();
     identity.synced(store.mark());
-    Ledger ledger = new Ledger(store, store.mark(), null, _ -> {});
-    Intake intake = new Intake(store, ledger, turn);
+    LogsOnDisk onDisk = new LogsOnDisk(store, store.mark(), null, _ -> {});
+    Intake intake = new Intake(store, onDisk, turn);
     CurrentStanding currentStanding =
-        new CurrentStanding(identity, new RosterRepair(store), ledger, store, turn);
+        new CurrentStanding(identity, new RosterRepair(store), onDisk, store, turn);
     LogSender logs =
-        new LogSender(ledger, intake, peers, new Witnesses(0, store, turn), monitor, turn);
-    ReceiptGatherer gatherer = new ReceiptGatherer(ledger, intake, logs, turn);
-    signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
+        new LogSender(onDisk, intake, peers, new Witnesses(0, store, turn), monitor, turn);
+    ReceiptGatherer gatherer = new ReceiptGatherer(onDisk, intake, logs, turn);
+    signer = new ReceiptSigner(onDisk, intake, currentStanding, peers, monitor, gatherer, turn);
     peers.enrol(OTHERS, OTHERS);
     for (Peer peer : peers.all()) {
       peers.linked(peer.hub(), true);

@@ -21,7 +21,7 @@ import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.Outcome;
 import muster.protocol.node.Turn;
 import muster.testkit.MemoryDisk;
@@ -43,14 +43,14 @@ class ReleaseGateTest {
 
   private final MemoryDisk disk = new MemoryDisk(1);
   private final Store store = Store.open(disk, StoreLimits.SMALL);
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
 
   ReleaseGateTest() throws IOException {
     Run roster = PLAN.signedRoster();
     store.append(null, 0, roster.records(), roster.seal(), roster.head().root());
-    ledger = new Ledger(store, store.mark(), null, _ -> {});
-    intake = new Intake(store, ledger, new Turn(new Moment(0, 0)));
+    onDisk = new LogsOnDisk(store, store.mark(), null, _ -> {});
+    intake = new Intake(store, onDisk, new Turn(new Moment(0, 0)));
     intake.accept(runOf(0, OLD));
   }
 
@@ -66,7 +66,7 @@ class ReleaseGateTest {
       assertThat(intake.take(run)).isEqualTo(Outcome.TOO_NEW);
     }
 
-    assertThat(ledger.writtenSize(UNIT)).isOne();
+    assertThat(onDisk.writtenSize(UNIT)).isOne();
     assertThat(intake.parked(UNIT)).isEmpty();
   }
 

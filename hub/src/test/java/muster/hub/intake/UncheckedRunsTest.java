@@ -25,7 +25,7 @@ import muster.protocol.Moment;
 import muster.protocol.intake.CheckPlan;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.Outcome;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.node.Effect;
@@ -47,7 +47,7 @@ class UncheckedRunsTest {
   private MemoryDisk disk;
   private Store store;
   private Turn turn;
-  private Ledger ledger;
+  private LogsOnDisk onDisk;
   private Intake intake;
   private HeadChecks checks;
 
@@ -60,7 +60,7 @@ class UncheckedRunsTest {
     pushAndSync(valid(1, 2), valid(2, 4), valid(4, 5));
 
     assertThat(List.of(shown(), listed())).containsExactly(1L, 5L);
-    assertThat(ledger.hasWritten(valid(1, 2).head().entry())).isFalse();
+    assertThat(onDisk.hasWritten(valid(1, 2).head().entry())).isFalse();
     assertThat(checkRound()).containsExactly(valid(4, 5).head());
     assertThat(shown()).isEqualTo(5);
   }
@@ -71,7 +71,7 @@ class UncheckedRunsTest {
     intake.push(valid(4, 5));
 
     assertThat(List.of(valid(1, 2), spoiled(1, 2), valid(2, 3), valid(2, 4), valid(4, 5)))
-        .extracting(run -> ledger.hasSyncedUnchecked(run.head()))
+        .extracting(run -> onDisk.hasSyncedUnchecked(run.head()))
         .containsExactly(false, true, false, true, false);
   }
 
@@ -81,7 +81,7 @@ class UncheckedRunsTest {
 
     checkRound();
 
-    assertThat(ledger.holdings().branches(UNIT).getFirst().sealFrom(2))
+    assertThat(onDisk.holdings().branches(UNIT).getFirst().sealFrom(2))
         .isEqualTo(valid(2, 3).seal());
   }
 
@@ -91,11 +91,11 @@ class UncheckedRunsTest {
 
     checkRound();
 
-    assertThat(List.of(shown(), listed(), ledger.writtenSize(UNIT))).containsOnly(3L);
+    assertThat(List.of(shown(), listed(), onDisk.writtenSize(UNIT))).containsOnly(3L);
     assertThat(checks.pollCutBack()).isTrue();
     checks.arrived(bundle(valid(3, 4)), new WorkShare(1, turn));
     checks.arrived(bundle(valid(4, 5)), new WorkShare(1, turn));
-    assertThat(ledger.writtenSize(UNIT)).isEqualTo(3);
+    assertThat(onDisk.writtenSize(UNIT)).isEqualTo(3);
     assertThat(checkRound()).containsExactly(valid(4, 5).head());
     pushAndSync(spoiled(5, 6));
     assertThat(List.of(shown(), listed())).containsOnly(5L);
@@ -147,7 +147,7 @@ class UncheckedRunsTest {
     assertThat(listed()).isEqualTo(1);
 
     pushAndSync(valid(1, 4));
-    ledger.forget(new Damage(UNIT, 0, 2, 4));
+    onDisk.forget(new Damage(UNIT, 0, 2, 4));
     pushAndSync(spoiled(2, 3));
 
     assertThat(listed()).isEqualTo(2);
@@ -160,7 +160,7 @@ class UncheckedRunsTest {
 
     pushAndSync(new Run(1, null, records(1, 2), Seal.of(noisy)));
 
-    assertThat(List.of(noisy, head)).map(ledger::hasSyncedUnchecked).containsExactly(true, false);
+    assertThat(List.of(noisy, head)).map(onDisk::hasSyncedUnchecked).containsExactly(true, false);
   }
 
   @Test
@@ -172,7 +172,7 @@ class UncheckedRunsTest {
     checkRound();
     intake.push(valid(2, 3));
 
-    ledger.synced(forgedMark);
+    onDisk.synced(forgedMark);
 
     assertThat(List.of(shown(), listed())).containsOnly(2L);
   }
@@ -186,7 +186,7 @@ class UncheckedRunsTest {
 
     pushAndSync(new Run(0, null, next.records(), Seal.of(head)));
 
-    assertThat(ledger.stored().roster().entry()).isEqualTo(next.entry());
+    assertThat(onDisk.stored().roster().entry()).isEqualTo(next.entry());
     assertThat(List.of(shown(), listed())).containsExactly(1L, 3L);
   }
 
@@ -212,14 +212,14 @@ class UncheckedRunsTest {
   void whenNoRoundEndsTheUncheckedRunsStayBounded() {
     Peaks peaks = store.branches(UNIT).getFirst().peaks();
     Signature noise = Signature.of(new byte[Signature.BYTES]);
-    for (int size = 1; size < 25_000 && ledger.writtenSize(UNIT) == size; size++) {
+    for (int size = 1; size < 25_000 && onDisk.writtenSize(UNIT) == size; size++) {
       List<FieldRecord> next = records(size, size + 1);
       peaks = peaks.append(next.getFirst().leafHash());
       intake.push(
           new Run(size, null, next, Seal.of(new Head(UNIT, size + 1, peaks.root(), 0, noise))));
     }
 
-    assertThat(ledger.writtenSize(UNIT)).isEqualTo(1);
+    assertThat(onDisk.writtenSize(UNIT)).isEqualTo(1);
   }
 
   @Test
@@ -236,16 +236,16 @@ class UncheckedRunsTest {
       begin(random.nextLong());
       for (int step = 0; step < 60; step++) {
         step(random);
-        for (int size = (int) signedFor + 1; size <= ledger.writtenSize(UNIT); size++) {
+        for (int size = (int) signedFor + 1; size <= onDisk.writtenSize(UNIT); size++) {
           Head head = valid(size, size).head();
-          if (ledger.hasSyncedUnchecked(head) || ledger.holdings().holds(head.entry())) {
+          if (onDisk.hasSyncedUnchecked(head) || onDisk.holdings().holds(head.entry())) {
             signedFor = size;
           }
         }
         Entry owed = valid((int) signedFor, (int) signedFor).head().entry();
         assertThat(intake.listing().listed().holds(owed)).isTrue();
-        assertThat(ledger.holdings().branches(UNIT)).allMatch(UncheckedRunsTest::isSigned);
-        assertThat(ledger.written(UNIT)).allMatch(UncheckedRunsTest::isSigned);
+        assertThat(onDisk.holdings().branches(UNIT)).allMatch(UncheckedRunsTest::isSigned);
+        assertThat(onDisk.written(UNIT)).allMatch(UncheckedRunsTest::isSigned);
       }
     } catch (IOException e) {
       throw new AssertionError(e);
@@ -258,7 +258,7 @@ class UncheckedRunsTest {
   }
 
   private void step(SplittableRandom random) throws IOException {
-    int start = (int) Math.max(1, ledger.writtenSize(UNIT) + random.nextInt(-4, 5) / 4);
+    int start = (int) Math.max(1, onDisk.writtenSize(UNIT) + random.nextInt(-4, 5) / 4);
     int end = start + random.nextInt(1, 3);
     switch (random.nextInt(14)) {
       case 0, 1, 2, 3 -> intake.push(valid(start, end));
@@ -292,13 +292,13 @@ class UncheckedRunsTest {
     disk = disk.afterPowerCut();
     store = Store.open(disk, StoreLimits.SMALL);
     turn = new Turn(new Moment(0, 0));
-    ledger = new Ledger(store, store.mark(), null, losses::add);
-    intake = new Intake(store, ledger, turn);
+    onDisk = new LogsOnDisk(store, store.mark(), null, losses::add);
+    intake = new Intake(store, onDisk, turn);
     checks =
         new HeadChecks(
-            ledger,
+            onDisk,
             intake,
-            new CheckPlan(ledger, List::of, () -> 0, turn),
+            new CheckPlan(onDisk, List::of, () -> 0, turn),
             (bundle, _) -> bundle.runs().forEach(intake::push),
             turn);
   }
@@ -310,7 +310,7 @@ class UncheckedRunsTest {
 
   private void sync() {
     while (store.commit()) {
-      ledger.synced(store.status().syncedMark());
+      onDisk.synced(store.status().syncedMark());
     }
   }
 
@@ -323,7 +323,7 @@ class UncheckedRunsTest {
   }
 
   private long shown() {
-    return ledger.holdings().sizeAt(1);
+    return onDisk.holdings().sizeAt(1);
   }
 
   private long listed() {

@@ -21,15 +21,15 @@ import muster.proof.roster.RosterChange.Genesis;
 import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.RosterChange.NewUnit;
 import muster.protocol.Moment;
+import muster.protocol.view.Echo;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.Statement;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.view.Unsaved;
 import muster.protocol.view.WitnessLog;
-import muster.protocol.wire.Echo;
-import muster.protocol.wire.Statement;
 import org.junit.jupiter.api.Test;
 
 class MinimumFrontierTest {

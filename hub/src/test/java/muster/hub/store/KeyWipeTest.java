@@ -31,7 +31,7 @@ import muster.proof.log.Seal;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.Erasures;
 import muster.proof.tree.Peaks;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Extent;
@@ -317,7 +317,7 @@ class KeyWipeTest {
 
     Store again = Stores.open(disk);
     assertThat(wipe(again, ORDERS)).isTrue();
-    assertThat(Ledger.readAll(again.branches(UNIT).getFirst())).isEqualTo(records);
+    assertThat(LogsOnDisk.readAll(again.branches(UNIT).getFirst())).isEqualTo(records);
   }
 
   @Test
@@ -420,7 +420,7 @@ class KeyWipeTest {
   }
 
   private static List<FieldRecord> readKeys(Store store) {
-    return withKeys(Ledger.readAll(store.branches(UNIT).getFirst()));
+    return withKeys(LogsOnDisk.readAll(store.branches(UNIT).getFirst()));
   }
 
   private static List<FieldRecord> withKeys(List<FieldRecord> some) {

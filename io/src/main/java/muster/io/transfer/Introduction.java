@@ -13,10 +13,10 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.protocol.view.Statement;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Greeting;
-import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 

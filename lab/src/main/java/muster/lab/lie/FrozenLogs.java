@@ -18,7 +18,7 @@ import muster.proof.log.Sizes;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 
 /**
  * Shows some logs as they were when a lie began, in the hub's reads and in inventories that are
@@ -86,7 +86,7 @@ final class FrozenLogs {
   }
 
   /** The report to send in place of the hub's true one. */
-  Report forge(Report real, Holdings held) {
+  InventoryUpdate forge(InventoryUpdate real, Holdings held) {
     Forgery forgery =
         forgedByCounter.computeIfAbsent(
             real.inventory().counter(), _ -> forge(real.inventory().fields(), shown(held)));
@@ -101,7 +101,7 @@ final class FrozenLogs {
         ordinal -> shown.sizeAt(ordinal) - (base == null ? 0 : base.shown().sizeAt(ordinal)));
     Encoder packed = new Encoder();
     Deltas.write(packed, growth);
-    return new Report(
+    return new InventoryUpdate(
         forgery.inventory(),
         base == null ? 0 : real.base(),
         Bytes.of(packed.toByteArray()),
@@ -126,7 +126,7 @@ final class FrozenLogs {
     return new Forgery(Inventory.sign(liar.cluster(), liar.key(), forged), shown);
   }
 
-  private static List<Entry> spelled(Report real, Holdings shown) {
+  private static List<Entry> spelled(InventoryUpdate real, Holdings shown) {
     Set<Long> asked = real.spelled().stream().map(Entry::unit).collect(Collectors.toSet());
     List<Entry> entries = new ArrayList<>();
     for (int ordinal = 0; ordinal < shown.count(); ordinal++) {

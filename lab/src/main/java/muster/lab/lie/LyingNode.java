@@ -13,9 +13,9 @@ import muster.protocol.view.HubView;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
-import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.AppendParts;
@@ -101,7 +101,7 @@ final class LyingNode implements Node {
 
   private Message forged(Message message, HubView truth) {
     return switch (message) {
-      case Report report when report.inventory().hub() == truth.hub() ->
+      case InventoryUpdate report when report.inventory().hub() == truth.hub() ->
           frozen.forge(report, truth.holdings());
       case Routed(List<Integer> path, Message inner) -> new Routed(path, forged(inner, truth));
       default -> message;

@@ -26,7 +26,7 @@ import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.node.Event;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
@@ -187,7 +187,7 @@ final class PromiseChecker {
         throw new BrokenPromise("log " + held.unitAt(ordinal) + " has forked for no reason");
       }
       for (Branch branch : held.branchesAt(ordinal)) {
-        List<FieldRecord> records = Ledger.readAll(branch);
+        List<FieldRecord> records = LogsOnDisk.readAll(branch);
         world.erasures.checkRead(hub, held, records);
         if (!records.equals(world.truth.records(branch.entry()))) {
           throw new BrokenPromise(hub + " does not hold what was written in " + branch.entry());

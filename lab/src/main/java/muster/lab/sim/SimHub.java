@@ -28,17 +28,17 @@ import muster.proof.merge.Query;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
-import muster.protocol.confirm.Gathered;
 import muster.protocol.hub.HubNode;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.node.Gathered;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
+import muster.protocol.repair.Donor;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
-import muster.protocol.replica.Donor;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
@@ -252,7 +252,7 @@ final class SimHub extends Machine {
 
   private static List<Run> whole(Branch branch) {
     try {
-      List<Run> run = List.of(new Run(0, null, Ledger.readAll(branch), branch.seal()));
+      List<Run> run = List.of(new Run(0, null, LogsOnDisk.readAll(branch), branch.seal()));
       return branch.seal().tail().isEmpty() ? run : List.of();
     } catch (DamagedException e) {
       return List.of();

@@ -22,13 +22,13 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.proof.tree.HashTree;
 import muster.protocol.node.Event;
-import muster.protocol.wire.Echo;
+import muster.protocol.view.Echo;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Greeting;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PreviousRelease;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.PathState;
@@ -52,7 +52,7 @@ final class StandIn implements AutoCloseable {
   private final Port port;
   private final Network network;
   private final Map<Long, Long> sentAtNanos = new HashMap<>();
-  private @Nullable Report heard;
+  private @Nullable InventoryUpdate heard;
   private long heardAtMillis;
   private long counter = PreviousRelease.COUNTER_MARK;
   private Hash previous = Hash.ZERO;
@@ -120,7 +120,7 @@ final class StandIn implements AutoCloseable {
     seen.add(heard == null ? Hash.ZERO : heard.inventory().hash());
     HashTree echoes = Inventory.echoTree(seen);
     send(
-        new Report(
+        new InventoryUpdate(
             sign(listed.root(), echoes),
             base,
             Bytes.of(out.toByteArray()),
@@ -150,8 +150,8 @@ final class StandIn implements AutoCloseable {
         case BundleReceipt signed -> time(signed);
         case PeerMessage.Pull pull -> network.serve(all.realHub, pull);
         case PeerMessage.Resync _ -> told = null;
-        case PeerMessage.ReportWanted _ -> report();
-        case Report report
+        case PeerMessage.UpdateWanted _ -> report();
+        case InventoryUpdate report
             when heard == null || report.inventory().counter() > heard.inventory().counter() -> {
           heard = report;
           heardAtMillis = nowMillis();

@@ -16,7 +16,7 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
-import muster.protocol.replica.Donor;
+import muster.protocol.repair.Donor;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;

@@ -12,9 +12,9 @@ import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
-import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.SampleMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +104,7 @@ class SampleTimeTest {
     MadeLog log = rig.preload(0, Stripe.FULL_BYTES + LOG_BYTES, hubs);
     hubs.forEach(hub -> hub.start(Conduct.HONEST));
     rig.runUntil(() -> hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
-    hubs.forEach(hub -> hub.outgoing = told -> told instanceof Report ? null : told);
+    hubs.forEach(hub -> hub.outgoing = told -> told instanceof InventoryUpdate ? null : told);
     asker.wipe();
     asker.start(Conduct.HONEST);
 

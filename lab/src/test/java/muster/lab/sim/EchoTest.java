@@ -18,9 +18,9 @@ import muster.proof.file.ProofFile;
 import muster.protocol.Moment;
 import muster.protocol.node.Event;
 import muster.protocol.prove.Prover;
-import muster.protocol.wire.Echo;
+import muster.protocol.view.Echo;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Resync;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.Wire;
@@ -53,7 +53,7 @@ class EchoTest {
   void anEchoOfAnotherInventoryWithTheSameCounterShowsNothing() {
     stage.world.network.tamper((_, frame) ->
         List.of(
-            Wire.decode(frame) instanceof Report report
+            Wire.decode(frame) instanceof InventoryUpdate report
                 ? Wire.encode(withEcho(report, echo -> unsigned(echo.counter(), 7)))
                 : frame));
 
@@ -83,7 +83,7 @@ class EchoTest {
     stage.world.network.tamper((_, frame) -> {
       Inventory newest = stage.view(0).own().getLast().inventory();
       return List.of(
-          Wire.decode(frame) instanceof Routed(List<Integer> path, Report report)
+          Wire.decode(frame) instanceof Routed(List<Integer> path, InventoryUpdate report)
                   && path.getLast() == 0
               ? Wire.encode(
                   new Routed(
@@ -107,7 +107,7 @@ class EchoTest {
       if (message instanceof Resync) {
         resyncs.add(message);
       }
-      if (!from.equals(stage.hub(3)) || !(message instanceof Report report)) {
+      if (!from.equals(stage.hub(3)) || !(message instanceof InventoryUpdate report)) {
         return List.of(frame);
       }
       byte[] base = heldBack.remove(report.base());
@@ -137,8 +137,8 @@ class EchoTest {
     return new Echo(counter, List.of(), 0, true, new Echo.Direct(hashStart, null, false));
   }
 
-  private static Report withEcho(Report real, UnaryOperator<Echo> change) {
-    return new Report(
+  private static InventoryUpdate withEcho(InventoryUpdate real, UnaryOperator<Echo> change) {
+    return new InventoryUpdate(
         real.inventory(), real.base(), real.growth(), real.spelled(), change.apply(real.echo()));
   }
 }

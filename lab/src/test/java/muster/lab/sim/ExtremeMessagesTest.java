@@ -68,7 +68,8 @@ class ExtremeMessagesTest {
     victim.links.fromPeer(LIAR, message);
     // A hub keeps nothing of the other sorts, and of reports only those with a new counter.
     for (int i = 1; i < REPEATS && message instanceof PeerMessage; i++) {
-      frame = message instanceof PeerMessage.Report ? messages.frame(type, variant) : frame;
+      frame =
+          message instanceof PeerMessage.InventoryUpdate ? messages.frame(type, variant) : frame;
       victim.links.fromPeer(LIAR, Wire.decode(frame));
     }
     if (frame.length > Wire.MAX_RUN_BYTES / 4) {

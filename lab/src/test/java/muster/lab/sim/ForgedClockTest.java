@@ -12,9 +12,9 @@ import muster.lab.link.IdleCircuit;
 import muster.lab.scenario.LieMode;
 import muster.proof.claim.Inventory;
 import muster.protocol.node.Event;
-import muster.protocol.wire.Echo;
+import muster.protocol.view.Echo;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.Feeding;
@@ -34,7 +34,7 @@ class ForgedClockTest {
   private final SimHub victim = stage.hub(0);
   private final IdleCircuit circuit = IdleCircuit.openedAt(victim.now().millis());
   private final List<Routed> heldBack = new ArrayList<>();
-  private final List<Report> liarsOwn = new ArrayList<>();
+  private final List<InventoryUpdate> liarsOwn = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(longs = {0, 60_000, 1L << 61})
@@ -57,7 +57,7 @@ class ForgedClockTest {
 
     liarsOwn.forEach(own -> deliver(forged(own, aheadMillis)));
     for (Routed old : stale) {
-      deliver(new Routed(old.path(), forged((Report) old.message(), aheadMillis)));
+      deliver(new Routed(old.path(), forged((InventoryUpdate) old.message(), aheadMillis)));
       // The checker of promises fails a claim that is as of a time after the save.
       stage.isComplete(0);
     }
@@ -72,9 +72,10 @@ class ForgedClockTest {
   /** The liar keeps the reports that are for hub 0. */
   private boolean keeps(Message message) {
     return switch (message) {
-      case Routed routed when routed.path().getLast() == 0 && routed.message() instanceof Report ->
+      case Routed routed
+          when routed.path().getLast() == 0 && routed.message() instanceof InventoryUpdate ->
           heldBack.add(routed);
-      case Report report when echoesVictim(report.echo().direct()) -> liarsOwn.add(report);
+      case InventoryUpdate report when echoesVictim(report.echo().direct()) -> liarsOwn.add(report);
       default -> false;
     };
   }
@@ -86,12 +87,12 @@ class ForgedClockTest {
   }
 
   /** It claims to follow hub 0's newest inventory, and a packet that left at that time. */
-  private Report forged(Report real, long aheadMillis) {
+  private InventoryUpdate forged(InventoryUpdate real, long aheadMillis) {
     Inventory newest = victim.view().own().getLast().inventory();
     var reading = circuit.readingAt(victim.now().millis() + aheadMillis);
     Echo.Direct direct = new Echo.Direct(newest.hash().w0(), reading, false);
     Echo echo = new Echo(newest.counter(), List.of(), 0, true, direct);
-    return new Report(real.inventory(), real.base(), real.growth(), real.spelled(), echo);
+    return new InventoryUpdate(real.inventory(), real.base(), real.growth(), real.spelled(), echo);
   }
 
   private void deliver(Message message) {

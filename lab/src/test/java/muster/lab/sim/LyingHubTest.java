@@ -24,7 +24,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Explain;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.Wire;
@@ -108,7 +108,7 @@ class LyingHubTest {
   void whatReportsSpellOutDoesNotPileUp() {
     int[] turn = {0};
     tamper((from, message) -> {
-      if (!from.equals(liar) || !(message instanceof Report real)) {
+      if (!from.equals(liar) || !(message instanceof InventoryUpdate real)) {
         return message;
       }
       long unit = stage.unit(turn[0]++ % 3).id;
@@ -116,7 +116,7 @@ class LyingHubTest {
       while (junk.size() < 5_000) {
         junk.add(new Entry(unit, 1, Hash.random(stage.world.random)));
       }
-      return new Report(real.inventory(), real.base(), real.growth(), junk, real.echo());
+      return new InventoryUpdate(real.inventory(), real.base(), real.growth(), junk, real.echo());
     });
 
     stage.run(10_000);

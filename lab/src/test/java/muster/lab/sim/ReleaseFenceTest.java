@@ -7,7 +7,7 @@ import muster.proof.claim.Inventory;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.RosterChange.SetRelease;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
@@ -50,7 +50,7 @@ class ReleaseFenceTest {
   private void hubOneCountsWithout(long marks) {
     stage.world.network.tamper((from, frame) ->
         List.of(
-            from.equals(stage.hub(1)) && Wire.decode(frame) instanceof Report report
+            from.equals(stage.hub(1)) && Wire.decode(frame) instanceof InventoryUpdate report
                 ? Wire.encode(without(marks, report))
                 : frame));
     stage.hub(1).restart();
@@ -71,7 +71,7 @@ class ReleaseFenceTest {
     return !own.echoRoot().equals(Inventory.echoTree(List.of(own.previous(), Hash.ZERO)).root());
   }
 
-  private Report without(long marks, Report report) {
+  private InventoryUpdate without(long marks, InventoryUpdate report) {
     Inventory real = report.inventory();
     Inventory.Fields fields =
         new Inventory.Fields(
@@ -86,7 +86,7 @@ class ReleaseFenceTest {
             real.previous(),
             real.echoCount(),
             real.echoRoot());
-    return new Report(
+    return new InventoryUpdate(
         Inventory.sign(stage.world.cluster, stage.hub(1).key(), fields),
         report.base() & ~marks,
         report.growth(),

@@ -7,9 +7,9 @@ import java.util.stream.LongStream;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SignatureMemo;
 import muster.proof.log.Entry;
+import muster.protocol.view.Echo;
 import muster.protocol.view.Holdings;
-import muster.protocol.wire.Echo;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,13 +121,13 @@ class SabotageTest {
    * Every second round trip that follows from these is below zero, by most of what a long holds.
    */
   private static byte[] withFalseTimings(byte[] frame) {
-    if (!(Wire.decode(frame) instanceof Report real)) {
+    if (!(Wire.decode(frame) instanceof InventoryUpdate real)) {
       return frame;
     }
     long heldMillis = real.inventory().counter() % 2 == 0 ? 3L << 61 : 0;
     Echo echo = new Echo(real.echo().counter(), real.echo().path(), heldMillis, true);
     return Wire.encode(
-        new Report(real.inventory(), real.base(), real.growth(), real.spelled(), echo));
+        new InventoryUpdate(real.inventory(), real.base(), real.growth(), real.spelled(), echo));
   }
 
   private static Growth growth(ScriptedCluster stage) {

@@ -22,7 +22,7 @@ import muster.proof.tree.Tiles;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.Wire;
@@ -56,7 +56,7 @@ final class Saboteur {
 
   List<byte[]> tamper(Machine from, byte[] frame) {
     Message real = Wire.decode(frame);
-    if (!(real instanceof Report)) {
+    if (!(real instanceof InventoryUpdate)) {
       overheard.add(real);
       if (overheard.size() > REMEMBERED) {
         overheard.remove(random.nextInt(overheard.size()));
@@ -81,7 +81,7 @@ final class Saboteur {
 
   /** Has the hub sign each of its reports under this standing. */
   List<byte[]> claiming(Standing standing, Machine from, byte[] frame) {
-    if (!from.equals(hub) || !(Wire.decode(frame) instanceof Report real)) {
+    if (!from.equals(hub) || !(Wire.decode(frame) instanceof InventoryUpdate real)) {
       return List.of(frame);
     }
     Inventory inventory =
@@ -89,12 +89,13 @@ final class Saboteur {
     return List.of(
         Wire.encode(new Message.StandingBody(standing)),
         Wire.encode(
-            new Report(inventory, real.base(), real.growth(), real.spelled(), real.echo())));
+            new InventoryUpdate(
+                inventory, real.base(), real.growth(), real.spelled(), real.echo())));
   }
 
   /** Has the hub report these entries in place of a unit's. */
   List<byte[]> listing(SimUnit of, List<Entry> instead, Machine from, byte[] frame) {
-    if (!from.equals(hub) || !(Wire.decode(frame) instanceof Report real)) {
+    if (!from.equals(hub) || !(Wire.decode(frame) instanceof InventoryUpdate real)) {
       return List.of(frame);
     }
     Holdings held = hub.view().holdings();
@@ -104,7 +105,8 @@ final class Saboteur {
     Inventory inventory =
         resigned(real.inventory().fields(), hub.view().standing(), Frontier.of(entries));
     return List.of(
-        Wire.encode(new Report(inventory, real.base(), real.growth(), instead, real.echo())));
+        Wire.encode(
+            new InventoryUpdate(inventory, real.base(), real.growth(), instead, real.echo())));
   }
 
   private List<byte[]> wellFormed(Message real) {
@@ -121,7 +123,7 @@ final class Saboteur {
     int way = random.nextInt(8);
     Message other = overheard.get(random.nextInt(overheard.size()));
     return switch (real) {
-      case Report report when way < 3 -> withInventedFrontier(report);
+      case InventoryUpdate report when way < 3 -> withInventedFrontier(report);
       case Append append when way < 3 -> List.of(new Append(farAhead(append.run()), true));
       case Bundle bundle when way < 3 -> List.of(underHugeHeads(bundle));
       default ->
@@ -140,7 +142,7 @@ final class Saboteur {
   }
 
   /** A report whose signature, standing, sizes and entries all agree, and are untrue. */
-  private List<Message> withInventedFrontier(Report real) {
+  private List<Message> withInventedFrontier(InventoryUpdate real) {
     Holdings held = hub.view().holdings();
     List<Entry> entries = new ArrayList<>(held.frontier().entries());
     int index = random.nextInt(entries.size());
@@ -162,7 +164,7 @@ final class Saboteur {
     Inventory inventory = resigned(real.inventory().fields(), standing, Frontier.of(entries));
     return List.of(
         new Message.StandingBody(standing),
-        new Report(inventory, 0, Bytes.of(growth.toByteArray()), entries, real.echo()));
+        new InventoryUpdate(inventory, 0, Bytes.of(growth.toByteArray()), entries, real.echo()));
   }
 
   private Inventory resigned(Inventory.Fields real, Standing standing, Frontier frontier) {

@@ -14,7 +14,7 @@ import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.protocol.node.Event;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Greeting;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.Wire;
@@ -240,8 +240,9 @@ class StandingTest {
     Bytes forged = Bytes.of(sizes.toByteArray());
     stage.world.network.tamper((_, frame) ->
         List.of(
-            Wire.decode(frame) instanceof Report report
-                ? Wire.encode(new Report(report.inventory(), 0, forged, List.of(), report.echo()))
+            Wire.decode(frame) instanceof InventoryUpdate report
+                ? Wire.encode(
+                    new InventoryUpdate(report.inventory(), 0, forged, List.of(), report.echo()))
                 : frame));
 
     rot(stage, records);

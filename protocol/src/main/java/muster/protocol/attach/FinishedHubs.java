@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import muster.proof.roster.Quorum;
-import muster.protocol.attach.HandOverReport.Claim;
+import muster.protocol.attach.HandOverNotice.Claim;
 
 /**
  * The hubs whose yes covers every share that they have of the files saved in one epoch.

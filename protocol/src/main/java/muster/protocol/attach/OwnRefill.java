@@ -55,7 +55,7 @@ final class OwnRefill {
    * Call it as a peer is asked, and give it the answer, with whether that misses no share here. A
    * peer's word counts only if it had been told of the last loss when it was asked.
    */
-  BiConsumer<HandOverReport.Claim, Boolean> listenTo(int hub) {
+  BiConsumer<HandOverNotice.Claim, Boolean> listenTo(int hub) {
     Refill asked = refill;
     boolean wasTold = asked.told.contains(hub);
     return (claim, missesNoShare) -> {

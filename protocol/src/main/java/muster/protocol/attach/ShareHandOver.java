@@ -37,7 +37,7 @@ final class ShareHandOver {
   private final SigningKey key;
   private final OwnRefill refill;
   private final Set<Integer> owing = new TreeSet<>();
-  private HandOverReports reports;
+  private HandOverNotices notices;
   private @Nullable HandOverNote written;
   private List<Integer> awaited;
   private boolean noteIsUnread = true;
@@ -52,7 +52,7 @@ final class ShareHandOver {
     this.key = key;
     awaited = context.roster.quorum().hubs();
     refill = new OwnRefill(context);
-    reports = new HandOverReports(context, key, refill, this::heard);
+    notices = new HandOverNotices(context, key, refill, this::heard);
     excusedEpoch = context.roster.lastForcedEpoch();
     readNote();
   }
@@ -60,7 +60,7 @@ final class ShareHandOver {
   /** The hubs whose word is still needed. With none, the hand-over is done. */
   List<Integer> awaited() {
     Quorum present = context.roster.quorum();
-    return reports.epoch == present.epoch() ? awaited : present.hubs();
+    return notices.epoch == present.epoch() ? awaited : present.hubs();
   }
 
   boolean isUnderWay() {
@@ -137,17 +137,17 @@ final class ShareHandOver {
 
   void answer(int hub, AskHandOver request, @Nullable Unheard ofCleanLap, boolean clearsAsker) {
     followRoster();
-    reports.answer(
+    notices.answer(
         hub, request, ofCleanLap, written == null ? 0 : written.doneEpoch(), clearsAsker);
   }
 
   void relay(int hub, RelayHandOver request) {
-    reports.relay(hub, request);
+    notices.relay(hub, request);
   }
 
   /** A retired hub is still going through its shares, perhaps after it was given up. */
   void sawAtWork(int hub) {
-    if (!reports.hasSaidYes(hub)) {
+    if (!notices.hasSaidYes(hub)) {
       owing.add(hub);
     }
   }
@@ -174,7 +174,7 @@ final class ShareHandOver {
               hub -> !context.serves(hub) && (owing.contains(hub) || !context.reaches(hub)))) {
         context.host.callRetiredHubs();
       }
-      reports.ask();
+      notices.ask();
     }
   }
 
@@ -205,8 +205,8 @@ final class ShareHandOver {
   }
 
   private void followRoster() {
-    if (reports.epoch != context.roster.quorum().epoch()) {
-      reports = new HandOverReports(context, key, refill, this::heard);
+    if (notices.epoch != context.roster.quorum().epoch()) {
+      notices = new HandOverNotices(context, key, refill, this::heard);
       awaited = context.roster.quorum().hubs();
       if (context.roster.lastForcedEpoch() > excusedEpoch) {
         excusedEpoch = context.roster.lastForcedEpoch();
@@ -216,7 +216,7 @@ final class ShareHandOver {
     }
   }
 
-  private void heard(HandOverReport.Claim claim) {
+  private void heard(HandOverNotice.Claim claim) {
     if (claim.allSaved()) {
       owing.remove(claim.hub());
     } else {
@@ -225,7 +225,7 @@ final class ShareHandOver {
   }
 
   private void judge() {
-    int epoch = reports.epoch;
+    int epoch = notices.epoch;
     // Until the release is on there are no attachments, and peers may not know the question.
     boolean needless = epoch == 0 || !context.roster.allows(ReleaseLevel.V0_4);
     doneEpoch = needless ? epoch : Math.max(doneEpoch, vouchedEpoch());
@@ -255,11 +255,11 @@ final class ShareHandOver {
 
   /** The last epoch that more hubs call done than may lie, of those of that or a later epoch. */
   private int vouchedEpoch() {
-    return IntStream.rangeClosed(doneEpoch + 1, reports.epoch)
+    return IntStream.rangeClosed(doneEpoch + 1, notices.epoch)
         .mapToObj(context.roster::quorum)
         .flatMap(quorum ->
             quorum.hubs().stream()
-                .map(hub -> Math.min(quorum.epoch(), reports.notedEpoch(hub)))
+                .map(hub -> Math.min(quorum.epoch(), notices.notedEpoch(hub)))
                 .sorted(Comparator.reverseOrder())
                 .skip(quorum.liars())
                 .limit(1))
@@ -268,7 +268,7 @@ final class ShareHandOver {
 
   /** A hub that runs and has not said yes is passed over only as a liar would be. */
   private List<Integer> awaitedOf(Quorum quorum) {
-    FinishedHubs finished = FinishedHubs.of(quorum, reports.yeses(), this::mayRun);
+    FinishedHubs finished = FinishedHubs.of(quorum, notices.yeses(), this::mayRun);
     List<Integer> left =
         quorum.hubs().stream().filter(hub -> !finished.all().contains(hub)).toList();
     long unvouched = quorum.hubs().stream().filter(hub -> !finished.whole().contains(hub)).count();
@@ -289,7 +289,7 @@ final class ShareHandOver {
   private List<Integer> yetToNote() {
     Quorum present = context.roster.quorum();
     List<Integer> left =
-        present.hubs().stream().filter(hub -> reports.notedEpoch(hub) < present.epoch()).toList();
+        present.hubs().stream().filter(hub -> notices.notedEpoch(hub) < present.epoch()).toList();
     return present.hubs().size() - left.size() >= present.receipts() ? List.of() : left;
   }
 
@@ -301,12 +301,12 @@ final class ShareHandOver {
   }
 
   private boolean wasForcedOut(int hub) {
-    return IntStream.range(0, Math.min(excusedEpoch, reports.epoch))
+    return IntStream.range(0, Math.min(excusedEpoch, notices.epoch))
         .anyMatch(each -> context.roster.quorum(each).contains(hub));
   }
 
   private boolean mayRun(int hub) {
-    return mayBeInReach(hub) || reports.isSeenRunning(hub);
+    return mayBeInReach(hub) || notices.isSeenRunning(hub);
   }
 
   private boolean mayBeInReach(int hub) {

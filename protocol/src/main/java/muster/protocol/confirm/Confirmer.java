@@ -16,13 +16,15 @@ import muster.proof.log.Entry;
 import muster.proof.log.StateTrees;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.node.AskerLane;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
+import muster.protocol.prove.Recheck;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.ConfirmMessage.Confirm;
 import muster.protocol.wire.ConfirmMessage.Confirmed;
 import muster.protocol.wire.ConfirmMessage.Unconfirmed;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,16 +9,14 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
-import muster.protocol.confirm.AskerLane;
 import muster.protocol.confirm.ConfirmationGatherer;
 import muster.protocol.confirm.Confirmer;
-import muster.protocol.confirm.Wanted;
 import muster.protocol.intake.CheckPlan;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Listing;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.PeerShares;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.inventory.InventoryAnnouncer;
@@ -29,15 +27,17 @@ import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.link.Routes;
+import muster.protocol.node.AskerLane;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
 import muster.protocol.node.Turn;
+import muster.protocol.node.Wanted;
+import muster.protocol.repair.Donor;
 import muster.protocol.repair.PullServer;
 import muster.protocol.repair.Puller;
 import muster.protocol.repair.UnrepairableDamage;
-import muster.protocol.replica.Donor;
 import muster.protocol.replica.Replica;
 import muster.protocol.save.Admission;
 import muster.protocol.save.Bundler;
@@ -64,9 +64,9 @@ import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Explain;
 import muster.protocol.wire.PeerMessage.Greeting;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
-import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PeerMessage.Resync;
 import muster.protocol.wire.PeerMessage.RouteOffer;
 import muster.protocol.wire.PeerMessage.RouteQuery;
@@ -85,7 +85,7 @@ public final class HubNode implements Node {
 
   private final Turn turn;
   private final Identity identity;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final CurrentStanding currentStanding;
   private final Intake intake;
   private final Listing listing;
@@ -141,9 +141,9 @@ public final class HubNode implements Node {
     identity = new Identity(setup, self, replica, turn);
     RosterRepair rosterRepair = new RosterRepair(replica);
     Roster enrolled = ReplicaSetup.ensureRoster(setup, replica, rosterRepair);
-    ledger = new Ledger(replica, syncedMark, enrolled, identity::loseRecords);
-    currentStanding = new CurrentStanding(identity, rosterRepair, ledger, replica, turn);
-    intake = new Intake(replica, ledger, turn);
+    onDisk = new LogsOnDisk(replica, syncedMark, enrolled, identity::loseRecords);
+    currentStanding = new CurrentStanding(identity, rosterRepair, onDisk, replica, turn);
+    intake = new Intake(replica, onDisk, turn);
     listing = intake.listing();
     shares = new PeerShares(turn);
     peers = new Peers(self, turn);
@@ -159,25 +159,25 @@ public final class HubNode implements Node {
             witnesses::lastSeen);
     announcer =
         new InventoryAnnouncer(
-            ledger, listing, currentStanding, peers, witnesses, monitor, random, turn);
-    listener = new InventoryListener(ledger, peers, witnesses, announcer, monitor, turn);
+            onDisk, listing, currentStanding, peers, witnesses, monitor, random, turn);
+    listener = new InventoryListener(onDisk, peers, witnesses, announcer, monitor, turn);
     recovery = new StandingRecovery(identity, rosterRepair, turn);
-    logs = new LogSender(ledger, intake, peers, witnesses, monitor, turn);
-    gatherer = new ReceiptGatherer(ledger, intake, logs, turn);
-    signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
+    logs = new LogSender(onDisk, intake, peers, witnesses, monitor, turn);
+    gatherer = new ReceiptGatherer(onDisk, intake, logs, turn);
+    signer = new ReceiptSigner(onDisk, intake, currentStanding, peers, monitor, gatherer, turn);
     signers = new SignerChoice(peers, monitor, turn);
     Fanout fanout =
-        new Fanout(() -> ledger.roster().quorum().receipts(), peers, monitor, signers, turn);
+        new Fanout(() -> onDisk.roster().quorum().receipts(), peers, monitor, signers, turn);
     bundler = new Bundler(peers, logs, fanout, monitor, gatherer, signer, random, turn);
     checkPlan =
-        new CheckPlan(ledger, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
-    room = new SharedRoom(replica, ledger, intake, peers, witnesses, turn);
-    Admission admission = new Admission(ledger, intake, room, logs, monitor, turn);
-    publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
-    logRecovery = new LogRecovery(ledger, intake, logs, bundler, monitor, turn);
+        new CheckPlan(onDisk, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
+    room = new SharedRoom(replica, onDisk, intake, peers, witnesses, turn);
+    Admission admission = new Admission(onDisk, intake, room, logs, monitor, turn);
+    publisher = new Publisher(onDisk, currentStanding, intake, peers, witnesses, announcer, turn);
+    logRecovery = new LogRecovery(onDisk, intake, logs, bundler, monitor, turn);
     desk =
         new UnitService(
-            ledger,
+            onDisk,
             intake,
             bundler,
             logs,
@@ -186,20 +186,20 @@ public final class HubNode implements Node {
             monitor,
             publisher::isCurrentSince,
             turn);
-    puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
+    puller = new Puller(replica, onDisk, intake, peers, witnesses, monitor, random, turn);
     PullServer donations = new PullServer(monitor, logs::notPushed, turn);
     heartbeats = new OverheardHeads(intake::overhear, turn);
     peerRecords =
-        new PeerRecords(self, ledger, intake, heartbeats, signer, fanout, puller, donations);
-    checks = new HeadChecks(ledger, intake, checkPlan, peerRecords::take, turn);
-    salvage = new UnrepairableDamage(replica, ledger, identity, turn);
-    ingestion = new Ingestion(ledger, intake, turn);
+        new PeerRecords(self, onDisk, intake, heartbeats, signer, fanout, puller, donations);
+    checks = new HeadChecks(onDisk, intake, checkPlan, peerRecords::take, turn);
+    salvage = new UnrepairableDamage(replica, onDisk, identity, turn);
+    ingestion = new Ingestion(onDisk, intake, turn);
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
     confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
     confirmer = new Confirmer(setup.key(), peers, checkPlan::await, turn);
     enrolment =
         new OwnEnrolment(
-            ledger, intake, currentStanding, rosterRepair, peers, witnesses, announcer, turn);
+            onDisk, intake, currentStanding, rosterRepair, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
     slowChoresAtMillis = now.millis();
     busyUntilMillis = now.millis();
@@ -208,7 +208,7 @@ public final class HubNode implements Node {
 
   /** Answers {@link Effect.Serve} and {@link Effect.Fetch}, on any thread. */
   public Donor donor() {
-    return new Donor(ledger::written);
+    return new Donor(onDisk::written);
   }
 
   @Override
@@ -268,7 +268,7 @@ public final class HubNode implements Node {
     if (peer == null) {
       return;
     }
-    WorkShare share = shares.of(hub, message, ledger.roster().quorum().liars());
+    WorkShare share = shares.of(hub, message, onDisk.roster().quorum().liars());
     if (share.isSpent()) {
       return;
     }
@@ -288,22 +288,22 @@ public final class HubNode implements Node {
       case Bundle bundle -> checks.arrived(bundle, share);
       case BundleReceipt receipt -> receipt(peer, receipt, true);
       case PeerMessage.Signing word -> signer.told(peer, word);
-      case Report report -> {
-        listener.receive(peer, report, share);
-        routes.reportedOverLink(peer);
+      case InventoryUpdate update -> {
+        listener.receive(peer, update, share);
+        routes.updatedOverLink(peer);
       }
       case Pull pull -> peerRecords.serve(peer, pull, share);
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
-      case PeerMessage.ReportWanted wanted -> announcer.requests().receive(peer, wanted);
+      case PeerMessage.UpdateWanted wanted -> announcer.requests().receive(peer, wanted);
       case Greeting greeting -> {
         routes.greetedOverLink(peer);
         enrolment.greetedBy(peer, greeting);
         greetings.greeted(peer, greeting);
       }
       case RoutedGreeting routed -> {
-        if (greetings.greeted(peer, routed, ledger.roster())) {
+        if (greetings.greeted(peer, routed, onDisk.roster())) {
           enrolment.greetedBy(peer, routed.greeting());
         }
       }
@@ -334,8 +334,8 @@ public final class HubNode implements Node {
     // Records and routes go from neighbour to neighbour only.
     if (source != null && message instanceof BundleReceipt receipt) {
       receipt(source, receipt, false);
-    } else if (source != null && message instanceof Report report) {
-      listener.receive(source, report.signedPart(), share);
+    } else if (source != null && message instanceof InventoryUpdate update) {
+      listener.receive(source, update.signedPart(), share);
     } else if (source != null
         && !(message instanceof Pull
             || message instanceof RouteOffer
@@ -354,7 +354,7 @@ public final class HubNode implements Node {
       return;
     }
     boolean believed = gatherer.add(message, standing, firstHand);
-    Roster roster = ledger.roster();
+    Roster roster = onDisk.roster();
     if (firstHand && !believed) {
       peers.suspect(peer, "it sent a receipt with a bad signature");
     } else if (firstHand && standing.countsFor(peer.hub(), roster, roster.quorum().epoch())) {
@@ -363,10 +363,10 @@ public final class HubNode implements Node {
   }
 
   private void synced(long mark) {
-    List<Roster> before = ledger.holdings().rosterBranches();
-    boolean grown = ledger.synced(mark);
+    List<Roster> before = onDisk.holdings().rosterBranches();
+    boolean grown = onDisk.synced(mark);
     followSyncs();
-    boolean rosterChanged = !ledger.holdings().rosterBranches().equals(before);
+    boolean rosterChanged = !onDisk.holdings().rosterBranches().equals(before);
     if (identity.synced(mark) || rosterChanged || currentStanding.isMending()) {
       enrolment.refreshStanding();
     }
@@ -382,7 +382,7 @@ public final class HubNode implements Node {
   }
 
   private void followSyncs() {
-    intake.room().syncWait().follow(intake.mark(), ledger.syncedMark(), turn.millis());
+    intake.room().syncWait().follow(intake.mark(), onDisk.syncedMark(), turn.millis());
   }
 
   private void freshRead(long unit, long size) {
@@ -398,7 +398,7 @@ public final class HubNode implements Node {
   private void rechecked(AskerLane lane, long micros) {
     Standing standing = currentStanding.standing();
     boolean sound = identity.isEnrolled() && !standing.lost() && standing.damaged().isEmpty();
-    confirmer.worked(lane, micros, ledger.roster().cluster(), sound);
+    confirmer.worked(lane, micros, onDisk.roster().cluster(), sound);
   }
 
   private void stopping() {
@@ -434,13 +434,13 @@ public final class HubNode implements Node {
     if (now >= confirmations.dueAtMillis()) {
       confirmations.tick();
     }
-    confirmer.tick(ledger.holdings());
+    confirmer.tick(onDisk.holdings());
     checkPlan.setWaiting(readWaits, confirmer.isWaiting());
     if (now >= checks.dueAtMillis()) {
       checks.begin();
     }
     if (checks.pollCutBack()) {
-      // A report can only say how logs have grown, so each peer gets a whole one.
+      // An update can only say how logs have grown, so each peer gets a whole one.
       peers.all().forEach(Peer::restart);
       announcer.stir();
     }
@@ -466,7 +466,7 @@ public final class HubNode implements Node {
         new FeedingChoice.Progress(
             intake.addedRecords(), behindRecords, publisher.takesWrites(), now),
         intake.room().lagMillis(),
-        ledger.roster().quorum());
+        onDisk.roster().quorum());
     greetings.tick();
     routes.tick(monitor.roundTripMillis(), monitor::isSilent);
 
@@ -497,7 +497,7 @@ public final class HubNode implements Node {
     if (intake.room().writable()) {
       witnesses.tick();
     }
-    recovery.check(ledger.holdings(), witnesses.all());
+    recovery.check(onDisk.holdings(), witnesses.all());
     if (salvage.check(witnesses.all())) {
       witnesses.save();
       witnesses.clear();
@@ -510,6 +510,6 @@ public final class HubNode implements Node {
     if (publisher.isStalled()) {
       ingestion.stalled();
     }
-    behindRecords = SyncSummary.behindNeighbours(peers, witnesses, ledger.stored());
+    behindRecords = SyncSummary.behindNeighbours(peers, witnesses, onDisk.stored());
   }
 }

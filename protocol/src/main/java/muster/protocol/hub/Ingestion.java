@@ -6,7 +6,7 @@ import java.util.Iterator;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +18,13 @@ final class Ingestion {
 
   private record Unsynced(long mark, long unit, Effect.Ingested done) {}
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final Turn turn;
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
 
-  Ingestion(Ledger ledger, Intake intake, Turn turn) {
-    this.ledger = ledger;
+  Ingestion(LogsOnDisk onDisk, Intake intake, Turn turn) {
+    this.onDisk = onDisk;
     this.intake = intake;
     this.turn = turn;
   }
@@ -48,7 +48,7 @@ final class Ingestion {
   }
 
   void synced() {
-    while (!unsynced.isEmpty() && unsynced.getFirst().mark() <= ledger.syncedMark()) {
+    while (!unsynced.isEmpty() && unsynced.getFirst().mark() <= onDisk.syncedMark()) {
       turn.emit(unsynced.removeFirst().done());
     }
   }

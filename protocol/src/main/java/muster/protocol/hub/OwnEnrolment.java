@@ -5,7 +5,7 @@ import muster.proof.claim.Standing;
 import muster.proof.codec.MalformedException;
 import muster.proof.roster.Roster;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.InventoryAnnouncer;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peer;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the hub's standing, and the set of peers that it links with, in step with what it learns.
  */
 final class OwnEnrolment {
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final CurrentStanding currentStanding;
   private final Identity identity;
@@ -35,7 +35,7 @@ final class OwnEnrolment {
   private Effect.@Nullable Enrolled enrolled;
 
   OwnEnrolment(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       CurrentStanding currentStanding,
       RosterRepair rosterRepair,
@@ -43,7 +43,7 @@ final class OwnEnrolment {
       Witnesses witnesses,
       InventoryAnnouncer announcer,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.currentStanding = currentStanding;
     this.identity = currentStanding.identity();
@@ -54,31 +54,31 @@ final class OwnEnrolment {
     this.turn = turn;
     this.peerSelection =
         new PeerSelection(
-            peers.self(), identity.oldestNeededEpoch(ledger.holdings()), turn.millis());
+            peers.self(), identity.oldestNeededEpoch(onDisk.holdings()), turn.millis());
   }
 
   void greetedBy(Peer peer, PeerMessage.Greeting greeting) {
-    identity.greetedBy(peer.hub(), greeting.yours(), ledger.roster());
+    identity.greetedBy(peer.hub(), greeting.yours(), onDisk.roster());
     refreshStanding();
     announcer.stir();
   }
 
   void learn(Peer peer, Standing standing) {
-    if (standing.isPadded(ledger.roster())) {
+    if (standing.isPadded(onDisk.roster())) {
       MalformedException.require(
-          !ledger.roster().hasPrefix(standing.roster()),
+          !onDisk.roster().hasPrefix(standing.roster()),
           "a standing names what is not on its roster");
       return;
     }
     witnesses.introduce(peer.hub(), standing);
-    identity.learn(standing, ledger.roster());
+    identity.learn(standing, onDisk.roster());
     refreshStanding();
     announcer.stir();
   }
 
   void damageFound() {
     identity.checkDisk();
-    rosterRepair.mendFrom(ledger.holdings().rosterBranches());
+    rosterRepair.mendFrom(onDisk.holdings().rosterBranches());
     refreshStanding();
   }
 
@@ -95,9 +95,9 @@ final class OwnEnrolment {
   }
 
   void enrol() {
-    Roster roster = ledger.roster();
+    Roster roster = onDisk.roster();
     long now = turn.millis();
-    peerSelection.note(identity.oldestNeededEpoch(ledger.holdings()), intake.keptBytes() > 0, now);
+    peerSelection.note(identity.oldestNeededEpoch(onDisk.holdings()), intake.keptBytes() > 0, now);
     boolean apart = identity.hasYielded() || !identity.isEnrolled();
     Effect.Enrolled next =
         new Effect.Enrolled(roster, apart ? List.of() : peerSelection.linked(roster, now));

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import muster.proof.codec.MalformedException;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.link.Peer;
 import muster.protocol.repair.PullServer;
@@ -18,7 +18,7 @@ import muster.protocol.wire.Want;
 /** Takes peers' bundles and pulls, and charges each sender for the work that brings nothing. */
 record PeerRecords(
     int self,
-    Ledger ledger,
+    LogsOnDisk onDisk,
     Intake intake,
     OverheardHeads heartbeats,
     ReceiptSigner signer,
@@ -51,7 +51,7 @@ record PeerRecords(
   }
 
   private void settleFor(Want want) {
-    if (ledger.written(want.unit()).stream().allMatch(branch -> branch.size() < want.size())) {
+    if (onDisk.written(want.unit()).stream().allMatch(branch -> branch.size() < want.size())) {
       intake.settle(want.unit());
     }
   }

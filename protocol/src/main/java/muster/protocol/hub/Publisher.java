@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.InventoryAnnouncer;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peers;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the hub's readers what it holds and has heard, as a {@link HubView}. */
 final class Publisher {
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final CurrentStanding currentStanding;
   private final Intake intake;
   private final Peers peers;
@@ -40,14 +40,14 @@ final class Publisher {
   private Map<Integer, Heard> heard = Map.of();
 
   Publisher(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       CurrentStanding currentStanding,
       Intake intake,
       Peers peers,
       Witnesses witnesses,
       InventoryAnnouncer announcer,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.currentStanding = currentStanding;
     this.intake = intake;
     this.peers = peers;
@@ -58,7 +58,7 @@ final class Publisher {
 
   /** Takes the figures that are too costly to keep up with each event. */
   void survey(long pulledRecords, boolean crawling, Unsaved unsaved, SharedRoom room) {
-    Holdings held = ledger.stored();
+    Holdings held = onDisk.stored();
     heard = intake.heard().all();
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
     status =
@@ -98,7 +98,7 @@ final class Publisher {
   void publish() {
     HubView last = published;
     if (last != null
-        && last.holdings() == ledger.holdings()
+        && last.holdings() == onDisk.holdings()
         && last.witnesses() == witnesses.all()
         && last.standing() == currentStanding.standing()
         && last.writable() == takesWrites()
@@ -110,7 +110,7 @@ final class Publisher {
             peers.self(),
             currentStanding.identity().isEnrolled(),
             currentStanding.isStoringRoster(),
-            ledger.holdings(),
+            onDisk.holdings(),
             currentStanding.standing(),
             takesWrites(),
             witnesses.all(),

@@ -7,7 +7,7 @@ import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Replica;
@@ -45,7 +45,7 @@ final class ReplicaSetup {
     Branch base = null;
     int held = 0;
     for (Branch branch : replica.branches(UnitId.ROSTER)) {
-      int shared = (int) enrolled.sharedSize(Roster.of(Ledger.readAll(branch)));
+      int shared = (int) enrolled.sharedSize(Roster.of(LogsOnDisk.readAll(branch)));
       if (shared > held) {
         base = branch;
         held = shared;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import muster.protocol.Moment;
-import muster.protocol.intake.Ledger.Write;
+import muster.protocol.intake.LogsOnDisk.Write;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.ReceivedInventory;
@@ -48,7 +48,7 @@ public final class CheckPlan {
 
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Supplier<List<WitnessLog>> witnesses;
   private final DoubleSupplier recordsPerSecond;
   private final Turn turn;
@@ -72,11 +72,11 @@ public final class CheckPlan {
   private long aimUntilMillis = LONG_AGO;
 
   public CheckPlan(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Supplier<List<WitnessLog>> witnesses,
       DoubleSupplier recordsPerSecond,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.witnesses = witnesses;
     this.recordsPerSecond = recordsPerSecond;
     this.turn = turn;
@@ -106,7 +106,7 @@ public final class CheckPlan {
     }
     askedAtMillis = turn.millis();
     if (askedAtMillis >= aimUntilMillis) {
-      long spareMillis = roundTripMillis - ledger.uncheckedLogs() * Costs.SIGNATURE / 1_000;
+      long spareMillis = roundTripMillis - onDisk.uncheckedLogs() * Costs.SIGNATURE / 1_000;
       long arrivalMillis = Math.min(roundTripMillis / 2, MAX_LEAD_MILLIS);
       aimFromMillis = askedAtMillis + Math.clamp(spareMillis, 0, arrivalMillis);
     }
@@ -116,7 +116,7 @@ public final class CheckPlan {
 
   /** Has a log checked whenever it grows, until so many of its records are. */
   public void await(long unit, long size) {
-    LogState log = ledger.find(unit);
+    LogState log = onDisk.find(unit);
     if (log != null && log.ordinal >= 0 && size > Branch.longest(log.checked)) {
       awaitAt(log.ordinal, size);
     }
@@ -132,18 +132,18 @@ public final class CheckPlan {
   List<Write> next(boolean whole) {
     if (whole || turn.millis() >= wholeDueAtMillis()) {
       wholeAtMillis = turn.millis();
-      return ledger.newestUnchecked();
+      return onDisk.newestUnchecked();
     }
     aimedAtMillis = turn.millis();
     if (followsWitnesses()) {
       witnesses.get().forEach(this::follow);
     }
-    awaited.clear(ledger.holdings().count(), Integer.MAX_VALUE);
+    awaited.clear(onDisk.holdings().count(), Integer.MAX_VALUE);
     for (int at = awaited.nextSetBit(0); at >= 0; at = awaited.nextSetBit(at + 1)) {
-      awaited.set(at, sizes[at] > Branch.longest(ledger.stateAt(at).checked));
+      awaited.set(at, sizes[at] > Branch.longest(onDisk.stateAt(at).checked));
     }
     return awaited.stream()
-        .mapToObj(ledger::stateAt)
+        .mapToObj(onDisk::stateAt)
         .map(Write::new)
         .filter(Write::isUnchecked)
         .toList();
@@ -166,8 +166,8 @@ public final class CheckPlan {
     if (index >= 0 && (turn.millis() < aimUntilMillis || answers(all.get(index)))) {
       ReceivedInventory listed = all.get(index);
       if (!listed.equals(followed.put(listed.hub(), listed))) {
-        listed.sizes().above(ledger.holdings().sizes()).stream()
-            .takeWhile(ordinal -> ordinal < ledger.holdings().count())
+        listed.sizes().above(onDisk.holdings().sizes()).stream()
+            .takeWhile(ordinal -> ordinal < onDisk.holdings().count())
             .forEach(ordinal -> awaitAt(ordinal, listed.sizeAt(ordinal)));
       }
     }
@@ -180,7 +180,7 @@ public final class CheckPlan {
 
   private void awaitAt(int ordinal, long size) {
     if (ordinal >= sizes.length) {
-      sizes = Arrays.copyOf(sizes, ledger.holdings().count());
+      sizes = Arrays.copyOf(sizes, onDisk.holdings().count());
     }
     sizes[ordinal] = Math.max(size, awaited.get(ordinal) ? sizes[ordinal] : 0);
     awaited.set(ordinal);
@@ -202,7 +202,7 @@ public final class CheckPlan {
   private long periodMillis() {
     long busyMillis =
         Math.clamp(
-            (long) (PERIOD_MILLIS_FOR_A_LOG * ledger.uncheckedLogs()),
+            (long) (PERIOD_MILLIS_FOR_A_LOG * onDisk.uncheckedLogs()),
             FEW_LOGS_PERIOD_MILLIS,
             MAX_PERIOD_MILLIS);
     double share = recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;

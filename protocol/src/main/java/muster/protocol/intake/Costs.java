@@ -47,13 +47,13 @@ public final class Costs {
       case PeerMessage.Greeting greeting ->
           SIGNATURE + (greeting.yours() == null ? 0 : ofStanding(greeting.yours().standing()));
       case PeerMessage.RoutedGreeting routed -> 2 * SIGNATURE + ofContents(routed.greeting());
-      case PeerMessage.Report report -> SIGNATURE + report.spelled().size();
+      case PeerMessage.InventoryUpdate update -> SIGNATURE + update.spelled().size();
       case PeerMessage.Explain explain -> LOOKUP * explain.units().size();
       case PeerMessage.Room _, PeerMessage.Spacing _ -> LOOKUP;
       case PeerMessage.Resync resync -> resync.spellAll() ? SPELLING_ALL : SIGNATURE;
       case PeerMessage.Pull pull ->
           pull.wants().stream().mapToLong(want -> 1 + LOOKUP * want.haves().size()).sum();
-      case PeerMessage.ReportWanted _ -> SIGNATURE;
+      case PeerMessage.UpdateWanted _ -> SIGNATURE;
       case PeerMessage.Pulled pulled -> pulled.runs().size();
       case PeerMessage.RouteQuery query -> query.hubs().size();
       case PeerMessage.RouteOffer offer ->

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
-import muster.protocol.intake.Ledger.Write;
+import muster.protocol.intake.LogsOnDisk.Write;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -35,7 +35,7 @@ public final class HeadChecks {
 
   private record Round(List<Write> writes, List<Arrival> arrivals, List<Bundle> joined) {}
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final UncheckedRuns unchecked;
   private final CheckPlan plan;
   private final BiConsumer<Bundle, WorkShare> take;
@@ -46,8 +46,12 @@ public final class HeadChecks {
 
   /** {@code take} is given each bundle, once it may be stored, with the share that pays for it. */
   public HeadChecks(
-      Ledger ledger, Intake intake, CheckPlan plan, BiConsumer<Bundle, WorkShare> take, Turn turn) {
-    this.ledger = ledger;
+      LogsOnDisk onDisk,
+      Intake intake,
+      CheckPlan plan,
+      BiConsumer<Bundle, WorkShare> take,
+      Turn turn) {
+    this.onDisk = onDisk;
     this.unchecked = intake.unchecked();
     this.plan = plan;
     this.take = take;
@@ -65,7 +69,7 @@ public final class HeadChecks {
       take.accept(bundle, share);
       // An ask is answered only from checked records.
       for (Entry ask : bundle.asks()) {
-        plan.await(ask.unit(), ask.size() <= ledger.writtenSize(ask.unit()) ? ask.size() : 0);
+        plan.await(ask.unit(), ask.size() <= onDisk.writtenSize(ask.unit()) ? ask.size() : 0);
       }
     }
   }
@@ -108,7 +112,7 @@ public final class HeadChecks {
         .filter(run -> !run.records().isEmpty())
         .forEach(run -> heads.add(run.head()));
     round = new Round(writes, arrivals, joined);
-    turn.emit(new Effect.Check(ledger.roster(), heads));
+    turn.emit(new Effect.Check(onDisk.roster(), heads));
   }
 
   public void finish() {

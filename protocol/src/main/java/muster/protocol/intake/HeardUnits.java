@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The last head that has come from each unit, by any way. */
 public final class HeardUnits {
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Turn turn;
   private final Replays replays = new Replays();
   private final Map<Integer, Heard> byOrdinal = new HashMap<>();
   private @Nullable Map<Integer, Heard> copy;
 
-  HeardUnits(Ledger ledger, Turn turn) {
-    this.ledger = ledger;
+  HeardUnits(LogsOnDisk onDisk, Turn turn) {
+    this.onDisk = onDisk;
     this.turn = turn;
   }
 
@@ -40,7 +40,7 @@ public final class HeardUnits {
     if (last != null && last.head().equals(head)) {
       return true;
     }
-    boolean signed = ledger.roster().signed(head);
+    boolean signed = onDisk.roster().signed(head);
     if (signed) {
       note(head);
     }
@@ -60,7 +60,7 @@ public final class HeardUnits {
     boolean due = last == null || at.millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
     boolean known = last != null && last.head().equals(head);
     boolean news =
-        !known && ledger.roster().signed(head) && (last == null || replays.admit(head, last, at));
+        !known && onDisk.roster().signed(head) && (last == null || replays.admit(head, last, at));
     if (news) {
       set(head, at);
     }

@@ -34,7 +34,7 @@ public final class Intake {
   public record Span(long from, long to) {}
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final ReorderBuffer reorderBuffer;
   private final KeptRuns kept;
   private final Listing listing;
@@ -50,17 +50,17 @@ public final class Intake {
   private long mendedRecords;
   private long wastedMicros;
 
-  public Intake(Replica replica, Ledger ledger, Turn turn) {
+  public Intake(Replica replica, LogsOnDisk onDisk, Turn turn) {
     this.replica = replica;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.turn = turn;
-    this.logBytes = new LogBytes(ledger);
+    this.logBytes = new LogBytes(onDisk);
     this.reorderBuffer = new ReorderBuffer(turn);
-    this.kept = new KeptRuns(replica, ledger, turn);
-    this.listing = new Listing(ledger);
+    this.kept = new KeptRuns(replica, onDisk, turn);
+    this.listing = new Listing(onDisk);
     this.room = new WriteRoom(replica);
-    this.heard = new HeardUnits(ledger, turn);
-    this.unchecked = new UncheckedRuns(ledger, turn, heard::note);
+    this.heard = new HeardUnits(onDisk, turn);
+    this.unchecked = new UncheckedRuns(onDisk, turn, heard::note);
   }
 
   UncheckedRuns unchecked() {
@@ -183,7 +183,7 @@ public final class Intake {
       return refusal;
     }
     settle(run.unit());
-    long sizeBefore = ledger.writtenSize(run.unit());
+    long sizeBefore = onDisk.writtenSize(run.unit());
     Outcome outcome = addOrKeep(run);
     if (outcome == Outcome.ADDED || outcome == Outcome.GAP) {
       listing.fromUnit(run, sizeBefore);
@@ -201,7 +201,7 @@ public final class Intake {
       return Outcome.MISMATCH;
     }
     if (outcome == Outcome.MISMATCH
-        && isPastLimit(run.unit(), ledger.written(run.unit()).size() + 1)) {
+        && isPastLimit(run.unit(), onDisk.written(run.unit()).size() + 1)) {
       return Outcome.FORK_REFUSED;
     }
     long keptBefore = kept.bytes();
@@ -240,7 +240,7 @@ public final class Intake {
   private boolean affordsPush(Run run) {
     WorkShare share =
         keptShares.computeIfAbsent(run.unit(), _ -> new WorkShare(KEPT_PUSH_PERCENT, turn));
-    long costMicros = Costs.ofTrying(run, ledger.written(run.unit()).size());
+    long costMicros = Costs.ofTrying(run, onDisk.written(run.unit()).size());
     boolean affordable = share.affords(costMicros);
     share.charge(affordable ? costMicros : 0);
     return affordable;
@@ -264,8 +264,8 @@ public final class Intake {
    */
   public @Nullable Span gapBefore(Entry entry) {
     Entry start = kept.startOf(entry);
-    long held = ledger.writtenSize(entry.unit());
-    return ledger.hasWritten(start) ? null : new Span(held < start.size() ? held : 0, start.size());
+    long held = onDisk.writtenSize(entry.unit());
+    return onDisk.hasWritten(start) ? null : new Span(held < start.size() ? held : 0, start.size());
   }
 
   /** What waits beyond a gap, in no order. */
@@ -320,7 +320,7 @@ public final class Intake {
   }
 
   private Outcome addUnasked(Run run) {
-    List<Branch> branches = ledger.written(run.unit());
+    List<Branch> branches = onDisk.written(run.unit());
     wastedMicros += Costs.LOOKUP * Math.max(0, branches.size() - 1);
     if (isHeld(branches, run)) {
       wastedMicros += Costs.LOOKUP;
@@ -347,12 +347,12 @@ public final class Intake {
     if (isTooNew(run)) {
       return Outcome.TOO_NEW;
     }
-    return ledger.erasures().isAnyWithheld(run.records()) ? Outcome.KEYLESS : null;
+    return onDisk.erasures().isAnyWithheld(run.records()) ? Outcome.KEYLESS : null;
   }
 
   /** Hubs of the previous release could not parse it, and may still be needed. */
   private boolean isTooNew(Run run) {
-    ReleaseLevel level = ledger.release();
+    ReleaseLevel level = onDisk.release();
     List<FieldRecord> records = run.records();
     for (int i = 0; level != ReleaseLevel.NEWEST && i < records.size(); i++) {
       if (!level.admits(records.get(i))) {
@@ -368,7 +368,7 @@ public final class Intake {
   }
 
   private static boolean isHeld(List<Branch> branches, Run run) {
-    return run.end() == run.head().size() && Ledger.holds(branches, run.head().entry());
+    return run.end() == run.head().size() && LogsOnDisk.holds(branches, run.head().entry());
   }
 
   private Outcome add(Run run, Predicate<Entry> pastLimit) {
@@ -380,20 +380,20 @@ public final class Intake {
   }
 
   private Outcome splice(Run run, Predicate<Entry> pastLimit) {
-    if (run.start() <= ledger.writtenSize(run.unit())) {
+    if (run.start() <= onDisk.writtenSize(run.unit())) {
       settle(run.unit());
     }
-    List<Branch> branches = ledger.written(run.unit());
+    List<Branch> branches = onDisk.written(run.unit());
     if (isHeld(branches, run)) {
       countRepeated(run, run.end());
       return Outcome.HELD;
     }
-    if (ledger.roster().keyOf(run.unit()) == null) {
+    if (onDisk.roster().keyOf(run.unit()) == null) {
       return Outcome.UNSIGNED;
     }
     JoinPoint splice = JoinPoint.find(branches, run);
     if (splice == null) {
-      return run.start() > ledger.writtenSize(run.unit()) ? Outcome.GAP : Outcome.MISMATCH;
+      return run.start() > onDisk.writtenSize(run.unit()) ? Outcome.GAP : Outcome.MISMATCH;
     }
     countRepeated(run, splice.position());
     if (splice.position() == run.end()) {
@@ -401,7 +401,7 @@ public final class Intake {
     }
     // In a catch-up, a log's runs come under the same head again and again.
     boolean known = splice.base() != null && splice.base().seal().head().equals(run.head());
-    if (!known && !ledger.roster().signed(run.head())) {
+    if (!known && !onDisk.roster().signed(run.head())) {
       return Outcome.UNSIGNED;
     }
     if (run.unit() == UnitId.ROSTER && splice.base() == null) {
@@ -413,7 +413,7 @@ public final class Intake {
         && !pastLimit.test(Entry.of(run.unit(), splice.after()))) {
       return Outcome.FORK_REFUSED;
     }
-    ledger.append(run, splice);
+    onDisk.append(run, splice);
     unchecked.grewChecked(run.unit());
     addedBytes += run.byteSize();
     addedRecords += run.end() - splice.position();
@@ -438,7 +438,7 @@ public final class Intake {
 
   /** The size of the branch of a log that grew last, which is the one that early runs wait for. */
   private long grownSize(long unit) {
-    LogState log = ledger.find(unit);
+    LogState log = onDisk.find(unit);
     return log == null ? 0 : log.newest.size() > 1 ? log.grownSize : log.size;
   }
 
@@ -451,14 +451,14 @@ public final class Intake {
     settle(run.unit());
     for (Damage damage : replica.damage()) {
       if (damage.unit() == run.unit() && run.start() <= damage.from()) {
-        Branch branch = ledger.written(damage.unit()).get(damage.branch());
+        Branch branch = onDisk.written(damage.unit()).get(damage.branch());
         List<FieldRecord> good = new ArrayList<>();
         for (long at = damage.from(); at < Math.min(damage.to(), run.end()); at++) {
           FieldRecord record = run.records().get((int) (at - run.start()));
           if (!record.leafHash().equals(branch.node(0, at))) {
             break;
           }
-          if (ledger.erasures().isWithheld(record)) {
+          if (onDisk.erasures().isWithheld(record)) {
             // Stripes have no keys.
             record = replica.withStoredKey(damage, at, record);
             if (record.recordKey() == null) {

@@ -55,7 +55,7 @@ final class KeptRuns {
   }
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Turn turn;
 
   /** For each unit, in order of start. */
@@ -68,9 +68,9 @@ final class KeptRuns {
   private long bytes;
   private int chains;
 
-  KeptRuns(Replica replica, Ledger ledger, Turn turn) {
+  KeptRuns(Replica replica, LogsOnDisk onDisk, Turn turn) {
     this.replica = replica;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.turn = turn;
     Map<String, Bytes> notes = replica.notes();
     notes.forEach((name, value) -> {
@@ -111,7 +111,7 @@ final class KeptRuns {
       RunChain chain = kept.chain;
       if (chain.base().size() < start.size()
           && start.size() <= chain.tip().size()
-          && !ledger.hasWritten(start)) {
+          && !onDisk.hasWritten(start)) {
         start = chain.base();
       }
     }
@@ -148,12 +148,12 @@ final class KeptRuns {
   /** Offers the log the next run that it has reached, and says whether to call again. */
   boolean joinNext(long unit, Function<Run, Outcome> log) {
     for (Kept kept : keptOf(unit)) {
-      if (ledger.hasWritten(kept.chain.tip())) {
+      if (onDisk.hasWritten(kept.chain.tip())) {
         remove(kept);
         return true;
       }
       // Otherwise the gap is still open, or the chain is of a branch that has yet to arrive.
-      if (ledger.hasWritten(kept.chain.base())) {
+      if (onDisk.hasWritten(kept.chain.base())) {
         if (sliceBytesLeft <= 0) {
           unfinished.add(unit);
           return false;
@@ -226,7 +226,7 @@ final class KeptRuns {
     if (run.end() > kept.chain.tip().size()) {
       bytes -= kept.chain.bytes();
       kept.chain =
-          kept.chain.append(run.withRecords(ledger.erasures().applyTo(run.records())), replica);
+          kept.chain.append(run.withRecords(onDisk.erasures().applyTo(run.records())), replica);
       bytes += kept.chain.bytes();
       Encoder out = new Encoder();
       kept.chain.write(out);

@@ -36,13 +36,13 @@ public final class Listing {
     }
   }
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Map<Long, Tail> tails = new HashMap<>();
   private List<WitnessLog> reviewedWitnesses = List.of();
   private boolean grown;
 
-  Listing(Ledger ledger) {
-    this.ledger = ledger;
+  Listing(LogsOnDisk onDisk) {
+    this.onDisk = onDisk;
   }
 
   /** Whether an entry reaches into records that are left out. */
@@ -53,7 +53,7 @@ public final class Listing {
 
   /** The ordinals of the logs that are not listed whole. */
   public BitSet shortened() {
-    Holdings held = ledger.stored();
+    Holdings held = onDisk.stored();
     BitSet ordinals = new BitSet();
     tails.forEach((unit, tail) -> {
       List<Branch> branches = held.branches(unit);
@@ -66,7 +66,7 @@ public final class Listing {
 
   /** What an inventory lists now. */
   public Holdings listed() {
-    Holdings held = ledger.stored();
+    Holdings held = onDisk.stored();
     if (tails.isEmpty()) {
       return held;
     }
@@ -95,7 +95,7 @@ public final class Listing {
     Tail tail = tails.get(unit);
     if (tail != null && size > tail.start) {
       tail.start = size;
-      ledger.mayHaveGrown(unit);
+      onDisk.mayHaveGrown(unit);
       grown = true;
       if (size >= tail.end) {
         tails.remove(unit);
@@ -110,12 +110,12 @@ public final class Listing {
   public void listAll() {
     grown |= !tails.isEmpty();
     tails.clear();
-    ledger.allMayHaveGrown();
+    onDisk.allMayHaveGrown();
   }
 
   /** Follows the peers' inventories, and lists forked logs whole. */
   public void review(List<WitnessLog> witnesses) {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     List<WitnessLog> news = new ArrayList<>();
     for (int hub = 0; hub < witnesses.size(); hub++) {
       if (hub >= reviewedWitnesses.size()
@@ -130,7 +130,7 @@ public final class Listing {
       if (ordinal < 0 || held.branchesAt(ordinal).size() > 1) {
         tails.remove(unit);
         grown = true;
-        ledger.mayHaveGrown(unit);
+        onDisk.mayHaveGrown(unit);
       } else {
         listUpTo(unit, longest(tail.reviewed ? news : witnesses, ordinal));
         tail.reviewed = true;
@@ -154,7 +154,7 @@ public final class Listing {
    */
   void fromUnit(Run run, long sizeBefore) {
     // Where one receipt saves a record, there may be no peer to wait for.
-    if (run.end() > sizeBefore && ledger.roster().quorum().receipts() > 1) {
+    if (run.end() > sizeBefore && onDisk.roster().quorum().receipts() > 1) {
       Tail tail = tails.computeIfAbsent(run.unit(), _ -> new Tail(sizeBefore));
       tail.end = Math.max(tail.end, run.end());
     }

@@ -12,12 +12,12 @@ public final class LogBytes {
   /** What a record takes on disk beyond itself: its hashes, its table entry and its index. */
   private static final int RECORD_OVERHEAD_BYTES = 200;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final List<LogState> takers = new ArrayList<>();
   private long total;
 
-  LogBytes(Ledger ledger) {
-    this.ledger = ledger;
+  LogBytes(LogsOnDisk onDisk) {
+    this.onDisk = onDisk;
   }
 
   /** What a run's records from that position on would take. */
@@ -31,7 +31,7 @@ public final class LogBytes {
   }
 
   public void add(long unit, long bytes) {
-    LogState log = ledger.stateOf(unit);
+    LogState log = onDisk.stateOf(unit);
     if (log.diskBytes == 0 && bytes > 0) {
       takers.add(log);
     }
@@ -40,7 +40,7 @@ public final class LogBytes {
   }
 
   public long takenBy(long unit) {
-    LogState log = ledger.find(unit);
+    LogState log = onDisk.find(unit);
     return log == null ? 0 : log.diskBytes;
   }
 

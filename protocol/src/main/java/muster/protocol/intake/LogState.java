@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class LogState {
   final long unit;
 
-  // The Ledger's. Of the log's branches it knows four versions.
+  // The LogsOnDisk's. Of the log's branches it knows four versions.
 
   /** On the roster in force, or -1. */
   int ordinal = -1;
@@ -53,7 +53,7 @@ final class LogState {
   /** It is kept, since the roster may move to a branch that lacks it while a tail waits. */
   @Nullable VerifyingKey key;
 
-  /** The {@link Ledger#rosterChanges} at which the roster was last seen to have that key. */
+  /** The {@link LogsOnDisk#rosterChanges} at which the roster was last seen to have that key. */
   long keySeenAt = -1;
 
   long checkedAtMillis;

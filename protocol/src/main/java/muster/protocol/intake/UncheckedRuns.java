@@ -4,7 +4,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
-import muster.protocol.intake.Ledger.Write;
+import muster.protocol.intake.LogsOnDisk.Write;
 import muster.protocol.node.Turn;
 
 /**
@@ -28,20 +28,20 @@ final class UncheckedRuns {
   /** After a bad head, so long with none unchecked. A liar can then disturb proofs only seldom. */
   static final long WARY_MILLIS = 600_000;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Turn turn;
   private final Consumer<Head> heard;
   private long waryUntilMillis = Long.MIN_VALUE;
   private boolean cutBack;
 
-  UncheckedRuns(Ledger ledger, Turn turn, Consumer<Head> heard) {
-    this.ledger = ledger;
+  UncheckedRuns(LogsOnDisk onDisk, Turn turn, Consumer<Head> heard) {
+    this.onDisk = onDisk;
     this.turn = turn;
     this.heard = heard;
   }
 
   int runs() {
-    return ledger.uncheckedRuns();
+    return onDisk.uncheckedRuns();
   }
 
   boolean isWary() {
@@ -57,19 +57,19 @@ final class UncheckedRuns {
 
   /** A log has grown under a head that was checked. */
   void grewChecked(long unit) {
-    LogState log = ledger.stateOf(unit);
-    log.key = Objects.requireNonNull(ledger.roster().keyOf(unit));
+    LogState log = onDisk.stateOf(unit);
+    log.key = Objects.requireNonNull(onDisk.roster().keyOf(unit));
     log.checkedAtMillis = turn.millis();
   }
 
   /** Stores a run unchecked if that is allowed, and says whether it has. */
   boolean add(Run run, boolean isNews) {
-    LogState log = ledger.find(run.unit());
+    LogState log = onDisk.find(run.unit());
     if (isWary()
         || log == null
         || turn.millis() - log.checkedAtMillis > RECENT_MILLIS
         || !hasKeyInForce(log)
-        || !ledger.appendUnchecked(log, run)) {
+        || !onDisk.appendUnchecked(log, run)) {
       return false;
     }
     log.news |= isNews;
@@ -80,12 +80,12 @@ final class UncheckedRuns {
   }
 
   private boolean hasKeyInForce(LogState log) {
-    if (log.keySeenAt != ledger.rosterChanges()
+    if (log.keySeenAt != onDisk.rosterChanges()
         && log.key != null
-        && log.key.equals(ledger.roster().keyOf(log.unit))) {
-      log.keySeenAt = ledger.rosterChanges();
+        && log.key.equals(onDisk.roster().keyOf(log.unit))) {
+      log.keySeenAt = onDisk.rosterChanges();
     }
-    return log.keySeenAt == ledger.rosterChanges();
+    return log.keySeenAt == onDisk.rosterChanges();
   }
 
   /** Checks the head of one write, unless its log has been settled since. */
@@ -94,7 +94,7 @@ final class UncheckedRuns {
       return;
     }
     if (passes(write.log, write.head())) {
-      ledger.confirm(write);
+      onDisk.confirm(write);
     } else {
       settle(write.log.unit);
     }
@@ -102,13 +102,13 @@ final class UncheckedRuns {
 
   /** Keeps a log as far as its newest valid head, and says whether it had any to check. */
   boolean settle(long unit) {
-    LogState log = ledger.find(unit);
+    LogState log = onDisk.find(unit);
     if (log == null || log.tail.isEmpty()) {
       return false;
     }
     Write newest = new Write(log);
     if (passes(log, newest.head())) {
-      ledger.confirm(newest);
+      onDisk.confirm(newest);
     } else {
       cutBack(log);
     }
@@ -116,11 +116,11 @@ final class UncheckedRuns {
   }
 
   void settleAll() {
-    ledger.newestUnchecked().forEach(write -> settle(write.log.unit));
+    onDisk.newestUnchecked().forEach(write -> settle(write.log.unit));
   }
 
   private boolean passes(LogState log, Head head) {
-    if (!head.verifies(ledger.roster().cluster(), Objects.requireNonNull(log.key))) {
+    if (!head.verifies(onDisk.roster().cluster(), Objects.requireNonNull(log.key))) {
       return false;
     }
     log.checkedAtMillis = turn.millis();
@@ -143,7 +143,7 @@ final class UncheckedRuns {
                   + " dropped, and every head will be checked on arrival for ten minutes")
               .formatted(log.unit));
     }
-    ledger.cutBack(log, keptRuns);
+    onDisk.cutBack(log, keptRuns);
     log.news = false;
     waryUntilMillis = turn.millis() + WARY_MILLIS;
     cutBack = true;

@@ -2,7 +2,7 @@ package muster.protocol.intake;
 
 import java.util.List;
 import muster.protocol.node.Turn;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 
 /**
  * The part of the protocol's thread that one sender may use on work that adds no record. Work is

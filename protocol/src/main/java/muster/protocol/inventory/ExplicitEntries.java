@@ -14,7 +14,7 @@ import muster.protocol.view.ReceivedInventory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which entries a report spells out, and keeps no more of them than the hub's own
+ * Works out which entries an update spells out, and keeps no more of them than the hub's own
  * holdings make likely. An inventory that was cut short fails its check, and so is no witness. It
  * still shows branches to fetch, and each of those makes room for two more.
  */
@@ -37,7 +37,7 @@ final class ExplicitEntries {
     for (Entry entry : told) {
       int ordinal = UnitId.ordinal(entry.unit());
       MalformedException.require(
-          ordinal >= 0 && ordinal < sizes.count(), "a report's log is unknown");
+          ordinal >= 0 && ordinal < sizes.count(), "an update's log is unknown");
       spelled.computeIfAbsent(ordinal, _ -> new ArrayList<>()).add(entry);
     }
     spelled.values().forEach(Collections::sort);

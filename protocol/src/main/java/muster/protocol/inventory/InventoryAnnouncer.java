@@ -14,23 +14,23 @@ import muster.proof.file.Anchor;
 import muster.proof.log.Entry;
 import muster.proof.tree.HashTree;
 import muster.protocol.Moment;
-import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Listing;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
+import muster.protocol.view.Echo;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.RunningTree;
+import muster.protocol.view.Statement;
 import muster.protocol.view.WitnessLog;
-import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PreviousRelease;
-import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.CircuitClock;
 import muster.transport.circuit.Packet;
@@ -38,7 +38,7 @@ import muster.transport.flow.Batching;
 import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
-/** Signs this hub's inventories, and reports them to all peers in rounds, and to any that asks. */
+/** Signs this hub's inventories, and sends them to all peers in rounds, and to any that asks. */
 public final class InventoryAnnouncer {
   /** An inventory is kept up to this long for its challenge, or for a far hub's echo of it. */
   private static final long KEEP_MILLIS = 30_000;
@@ -48,12 +48,12 @@ public final class InventoryAnnouncer {
 
   private static final int MAX_CHALLENGES = 256;
 
-  /** A request costs either end about half of what a report does. */
-  private static final int REQUESTS_FOR_A_REPORT = 2;
+  /** A request costs either end about half of what an update does. */
+  private static final int REQUESTS_FOR_AN_UPDATE = 2;
 
   private static final int REQUEST_BYTES = Packet.OVERHEAD_BYTES + 8;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Listing listing;
   private final CurrentStanding currentStanding;
   private final Peers peers;
@@ -63,19 +63,19 @@ public final class InventoryAnnouncer {
   private final Turn turn;
 
   private final InventorySchedule inventorySchedule;
-  private final ReportRequests requests;
+  private final UpdateRequests requests;
   private final RunningTree stateTree = new RunningTree();
-  private final Map<Integer, ReportStream> feeds = new HashMap<>();
+  private final Map<Integer, UpdateStream> feeds = new HashMap<>();
   private final List<Hash> challenges = new ArrayList<>();
   private List<OwnInventory> own = List.of();
 
   /** The counter of the last inventory that took in a challenge. */
   private long challengedCounter = -1;
 
-  private long reportBytes;
+  private long updateBytes;
 
   public InventoryAnnouncer(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Listing listing,
       CurrentStanding currentStanding,
       Peers peers,
@@ -83,7 +83,7 @@ public final class InventoryAnnouncer {
       LinkMonitor monitor,
       RandomGenerator random,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.listing = listing;
     this.currentStanding = currentStanding;
     this.peers = peers;
@@ -93,10 +93,10 @@ public final class InventoryAnnouncer {
     this.turn = turn;
 
     this.inventorySchedule = new InventorySchedule(monitor, turn);
-    this.requests = new ReportRequests(peers, witnesses, this::freeAtMillis, turn);
+    this.requests = new UpdateRequests(peers, witnesses, this::freeAtMillis, turn);
   }
 
-  public ReportRequests requests() {
+  public UpdateRequests requests() {
     return requests;
   }
 
@@ -131,7 +131,7 @@ public final class InventoryAnnouncer {
   }
 
   public void explain(Peer peer, PeerMessage.Explain explain) {
-    feed(peer).explain(explain.units(), ledger.holdings(), turn.millis());
+    feed(peer).explain(explain.units(), onDisk.holdings(), turn.millis());
   }
 
   public void resync(Peer peer, PeerMessage.Resync resync) {
@@ -159,11 +159,11 @@ public final class InventoryAnnouncer {
     Map<Long, Bytes> growths = new HashMap<>();
     send(peer ->
         feed(peer)
-            .report(
+            .update(
                 peer, inventory, held, echoFor(peer, echoes, writable), growths, turn.millis()));
   }
 
-  private void send(Function<Peer, PeerMessage> reportFor) {
+  private void send(Function<Peer, PeerMessage> updateFor) {
     boolean round = turn.millis() >= inventorySchedule.dueAtMillis();
     boolean measured = false;
     int free = 0;
@@ -178,10 +178,10 @@ public final class InventoryAnnouncer {
         free++;
         boolean inRound = round && !inventorySchedule.spares(feed(peer).extraAtMillis);
         if (inRound || answers || prompts) {
-          PeerMessage report = reportFor.apply(peer);
-          peers.sendSigned(peer, currentStanding.standing(), report);
-          requests.reported(peer);
-          reportBytes = measured ? reportBytes : Wire.encode(report).length + Packet.OVERHEAD_BYTES;
+          PeerMessage update = updateFor.apply(peer);
+          peers.sendSigned(peer, currentStanding.standing(), update);
+          requests.updated(peer);
+          updateBytes = measured ? updateBytes : Wire.encode(update).length + Packet.OVERHEAD_BYTES;
           measured = true;
         }
         if (!inRound && (answers || prompts)) {
@@ -195,18 +195,18 @@ public final class InventoryAnnouncer {
         requests.asked(peer);
         peers.send(
             peer,
-            new PeerMessage.ReportWanted(
+            new PeerMessage.UpdateWanted(
                 prompts ? own.getLast().inventory().counter() : Math.max(0, challengedCounter)));
       }
     }
     Batching batching = monitor.batching();
     requests.made(
-        batching.reportingMillis(
-            prompted + asked / REQUESTS_FOR_A_REPORT,
-            prompted * reportBytes + (long) asked * REQUEST_BYTES),
-        batching.reportingMillis(answered, answered * reportBytes));
+        batching.updatingMillis(
+            prompted + asked / REQUESTS_FOR_AN_UPDATE,
+            prompted * updateBytes + (long) asked * REQUEST_BYTES),
+        batching.updatingMillis(answered, answered * updateBytes));
     if (round) {
-      inventorySchedule.made(free * reportBytes);
+      inventorySchedule.made(free * updateBytes);
     }
   }
 
@@ -231,7 +231,7 @@ public final class InventoryAnnouncer {
             identity.hub(),
             identity.nextCounter(),
             identity.boot(),
-            ledger.syncedMark(),
+            onDisk.syncedMark(),
             Inventory.nonceOf(nonceParts),
             turn.now().wallMillis(),
             currentStanding.standing().hash(),
@@ -293,7 +293,7 @@ public final class InventoryAnnouncer {
    */
   private @Nullable ReceivedInventory toEcho(WitnessLog log) {
     ReceivedInventory newest = log.newest();
-    return newest != null && PreviousRelease.isOutdated(newest.inventory(), ledger.release())
+    return newest != null && PreviousRelease.isOutdated(newest.inventory(), onDisk.release())
         ? null
         : newest;
   }
@@ -317,7 +317,7 @@ public final class InventoryAnnouncer {
             : null);
   }
 
-  private ReportStream feed(Peer peer) {
-    return feeds.computeIfAbsent(peer.hub(), _ -> new ReportStream());
+  private UpdateStream feed(Peer peer) {
+    return feeds.computeIfAbsent(peer.hub(), _ -> new UpdateStream());
   }
 }

@@ -19,26 +19,26 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
 import muster.protocol.intake.Costs;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
+import muster.protocol.view.Echo;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.ReceivedInventory;
-import muster.protocol.wire.Echo;
+import muster.protocol.view.Statement;
 import muster.protocol.wire.PeerMessage.Explain;
-import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Resync;
-import muster.protocol.wire.Statement;
 import muster.transport.circuit.CircuitClock;
 import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns peers' reports into {@link ReceivedInventory}s, and in the background asks for whatever it
+ * Turns peers' updates into {@link ReceivedInventory}s, and in the background asks for whatever it
  * would take to use them in a proof, so that a read never has to.
  */
 public final class InventoryListener {
@@ -66,7 +66,7 @@ public final class InventoryListener {
 
   /** What waits for one peer, and when it was last asked for something, and last checked. */
   private static final class PeerState {
-    final EarlyReports early = new EarlyReports();
+    final EarlyUpdates early = new EarlyUpdates();
     long resyncAtMillis = Long.MIN_VALUE / 2;
 
     long auditAtMillis = Long.MIN_VALUE / 2;
@@ -74,7 +74,7 @@ public final class InventoryListener {
     @Nullable Hash auditedRoot;
   }
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Peers peers;
   private final Witnesses witnesses;
   private final InventoryAnnouncer announcer;
@@ -84,13 +84,13 @@ public final class InventoryListener {
   private long askedAtMillis = Long.MIN_VALUE / 2;
 
   public InventoryListener(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Peers peers,
       Witnesses witnesses,
       InventoryAnnouncer announcer,
       LinkMonitor monitor,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.peers = peers;
     this.witnesses = witnesses;
     this.announcer = announcer;
@@ -98,26 +98,26 @@ public final class InventoryListener {
     this.turn = turn;
   }
 
-  public void receive(Peer peer, Report report, WorkShare share) {
-    if (report.inventory().hub() != peer.hub()
-        || report.inventory().counter() <= lastCounter(peer)) {
+  public void receive(Peer peer, InventoryUpdate update, WorkShare share) {
+    if (update.inventory().hub() != peer.hub()
+        || update.inventory().counter() <= lastCounter(peer)) {
       return;
     }
     long last = lastCounter(peer);
     // Only a direct link resends, and one whose base has been passed will never be readable.
-    boolean mayWait = peer.direct() && last > 0 && (report.base() == 0 || report.base() >= last);
-    if (isReadable(report)) {
-      take(peer, report, share);
+    boolean mayWait = peer.direct() && last > 0 && (update.base() == 0 || update.base() >= last);
+    if (isReadable(update)) {
+      take(peer, update, share);
       takeEarly(peer, share);
-    } else if (!mayWait || !stateOf(peer).early.keep(report, turn.millis())) {
+    } else if (!mayWait || !stateOf(peer).early.keep(update, turn.millis())) {
       resync(peer, false);
     }
   }
 
-  /** Reads the reports that have waited for what this peer has just sent. */
+  /** Reads the updates that have waited for what this peer has just sent. */
   public void takeEarly(Peer peer, WorkShare share) {
-    EarlyReports early = stateOf(peer).early;
-    for (Report next;
+    EarlyUpdates early = stateOf(peer).early;
+    for (InventoryUpdate next;
         (next = early.poll(lastCounter(peer), this::isReadable, turn.millis())) != null; ) {
       take(peer, next, share);
     }
@@ -127,14 +127,14 @@ public final class InventoryListener {
     return witnesses.of(peer.hub()).lastCounter();
   }
 
-  private boolean isReadable(Report report) {
-    int hub = report.inventory().hub();
-    return witnesses.standing(hub, report.inventory().standing()) != null
-        && (report.base() == 0 || report.base() == witnesses.of(hub).lastCounter());
+  private boolean isReadable(InventoryUpdate update) {
+    int hub = update.inventory().hub();
+    return witnesses.standing(hub, update.inventory().standing()) != null
+        && (update.base() == 0 || update.base() == witnesses.of(hub).lastCounter());
   }
 
-  private void take(Peer peer, Report report, WorkShare share) {
-    Inventory inventory = report.inventory();
+  private void take(Peer peer, InventoryUpdate update, WorkShare share) {
+    Inventory inventory = update.inventory();
     ReceivedInventory last = witnesses.of(peer.hub()).newest();
     Standing standing =
         Objects.requireNonNull(witnesses.standing(peer.hub(), inventory.standing()));
@@ -143,12 +143,12 @@ public final class InventoryListener {
       stateOf(peer).refutedCounter = 0;
     }
     Statement statement = new Statement(inventory, standing);
-    if (!peer.direct() && !statement.verifies(ledger.roster())) {
+    if (!peer.direct() && !statement.verifies(onDisk.roster())) {
       return;
     }
-    ReceivedInventory base = report.base() == 0 ? null : last;
-    Holdings held = ledger.holdings();
-    Sizes sizes = sizes(base, report.growth(), held);
+    ReceivedInventory base = update.base() == 0 ? null : last;
+    Holdings held = onDisk.holdings();
+    Sizes sizes = sizes(base, update.growth(), held);
     share.charge(sizes.count() / SIZES_READ_IN_A_MICRO);
     if (sizes.count() > held.count() + MAX_UNKNOWN_LOGS) {
       // One at a time is kept, and for long enough that the roster is pulled on its word.
@@ -157,26 +157,26 @@ public final class InventoryListener {
       }
       witnesses.clear(peer.hub());
     }
-    OwnInventory echoed = echoedBy(report.echo());
+    OwnInventory echoed = echoedBy(update.echo());
     if (echoed != null) {
-      peer.measure(report.echo(), echoed.madeAt().millis(), turn.millis());
+      peer.measure(update.echo(), echoed.madeAt().millis(), turn.millis());
     }
     if (echoed == null || base == null) {
       // One of us is new to the other, and should not wait long for a first echo.
       announcer.stir();
     }
-    Map<Integer, List<Entry>> spelled = ExplicitEntries.of(held, base, sizes, report.spelled());
+    Map<Integer, List<Entry>> spelled = ExplicitEntries.of(held, base, sizes, update.spelled());
     for (List<Entry> entries : spelled.values()) {
       share.charge(Costs.LOOKUP * entries.stream().filter(entry -> !held.isTip(entry)).count());
     }
     peers.heard(peer);
-    Moment after = echoed == null ? null : madeAfter(peer, report.echo(), echoed.madeAt());
+    Moment after = echoed == null ? null : madeAfter(peer, update.echo(), echoed.madeAt());
     var received =
-        new ReceivedInventory(statement, sizes, spelled, report.echo(), echoed, after, turn.now());
+        new ReceivedInventory(statement, sizes, spelled, update.echo(), echoed, after, turn.now());
     if (base != null) {
       received.grewFrom(base);
     }
-    witnesses.add(received, ledger.roster().maxAgeMillis());
+    witnesses.add(received, onDisk.roster().maxAgeMillis());
     announcer.requests().heardFrom(peer);
   }
 
@@ -189,7 +189,7 @@ public final class InventoryListener {
         : null;
   }
 
-  /** When we made what the report echoes, or sent a later packet whose clock it returns. */
+  /** When we made what the update echoes, or sent a later packet whose clock it returns. */
   private Moment madeAfter(Peer peer, Echo echo, Moment echoedAt) {
     PathState path = monitor.pathTo(peer);
     CircuitClock.Reading reading = echo.direct() == null ? null : echo.direct().reading();
@@ -201,7 +201,7 @@ public final class InventoryListener {
   }
 
   public void tick() {
-    long gapMillis = AUDIT_GAP_MILLIS * Math.ceilDiv(ledger.holdings().count(), LOGS_FOR_EACH_GAP);
+    long gapMillis = AUDIT_GAP_MILLIS * Math.ceilDiv(onDisk.holdings().count(), LOGS_FOR_EACH_GAP);
     long everyMillis = Math.max(AUDIT_EVERY_MILLIS, gapMillis * peers.all().size());
     for (Peer peer : peers.all()) {
       if (stateOf(peer).early.expire(turn.millis())) {
@@ -219,7 +219,7 @@ public final class InventoryListener {
 
   /** Equal sizes can hide a fork, so each peer's state root is checked now and then. */
   private void audit(Peer peer, PeerState state, long everyMillis) {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     // Each peer has its own phase, which spreads the checks out in time.
     long phaseMillis = everyMillis * peer.hub() / witnesses.all().size();
     boolean due =
@@ -258,7 +258,7 @@ public final class InventoryListener {
   }
 
   private void refuted(Peer peer, PeerState state, ReceivedInventory received) {
-    if (peer.direct() && !received.statement().verifies(ledger.roster())) {
+    if (peer.direct() && !received.statement().verifies(onDisk.roster())) {
       peers.suspect(peer, "it sent an inventory with a bad signature");
     }
     if (resync(peer, true)) {
@@ -272,7 +272,7 @@ public final class InventoryListener {
    * catching up is the cure.
    */
   private void askAboutStuckLogs() {
-    Holdings held = ledger.stored();
+    Holdings held = onDisk.stored();
     int[] listing = new int[held.count()];
     Map<Peer, BitSet> asks = new LinkedHashMap<>();
     for (Peer peer : peers.all()) {
@@ -321,7 +321,7 @@ public final class InventoryListener {
 
   /** A revoked unit's log can be accounted for by its cut-off alone. */
   private boolean isRevoked(long unit) {
-    UnitInfo info = ledger.roster().unit(unit);
+    UnitInfo info = onDisk.roster().unit(unit);
     return info != null && info.cutOff() != null;
   }
 

@@ -8,8 +8,8 @@ import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 
 /**
- * When the next round of reports to all peers is due. While records flow it is soon, so that what
- * was lost is pulled. Reads have no say in it: they have {@link ReportRequests}.
+ * When the next round of updates to all peers is due. While records flow it is soon, so that what
+ * was lost is pulled. Reads have no say in it: they have {@link UpdateRequests}.
  */
 final class InventorySchedule {
   private static final long IDLE_MILLIS = 1_500;
@@ -18,7 +18,7 @@ final class InventorySchedule {
   private static final int USUAL_WAIT_MILLIS = 15;
 
   /**
-   * Since peers can ask for reports, rounds get this many times less CPU, up to a limit. They keep
+   * Since peers can ask for updates, rounds get this many times less CPU, up to a limit. They keep
    * their share of a thin uplink.
    */
   private static final int SLOWER_ROUNDS = 4;
@@ -49,7 +49,7 @@ final class InventorySchedule {
     return madeAtMillis + (active ? intervalMillis : IDLE_MILLIS);
   }
 
-  /** The least time between reports to that peer, which skips the inventories in between. */
+  /** The least time between updates to that peer, which skips the inventories in between. */
   long gapMillis(Peer peer) {
     if (!peer.direct()) {
       return monitor.spacingMillis(peer);
@@ -62,8 +62,8 @@ final class InventorySchedule {
     double pushedBytesPerSecond = feeding == Feeding.PUSHED ? monitor.clusterBytesPerSecond() : 0;
     long usualMillis =
         Math.min(
-            IDLE_MILLIS, Batching.reportGapMillis(roundBytes, queueMillis, pushedBytesPerSecond));
-    // Reports are never dropped, so they must not come faster than they leave.
+            IDLE_MILLIS, Batching.updateGapMillis(roundBytes, queueMillis, pushedBytesPerSecond));
+    // Updates are never dropped, so they must not come faster than they leave.
     long leastMillis =
         Math.max(
             waitMillis - LinkMonitor.FULL_WAIT_MILLIS,
@@ -71,16 +71,16 @@ final class InventorySchedule {
     return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
   }
 
-  /** Whether rounds already bring as many reports as the way to that peer has room for. */
+  /** Whether rounds already bring as many updates as the way to that peer has room for. */
   boolean fills(Peer peer) {
     return turn.millis() < activeUntilMillis
         && monitor.spacingMillis(peer)
             > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
   }
 
-  /** Whether a peer that had a report of its own at that time can do without this round. */
-  boolean spares(long reportedAtMillis) {
-    return turn.millis() - reportedAtMillis < intervalMillis;
+  /** Whether a peer that had an update of its own at that time can do without this round. */
+  boolean spares(long updatedAtMillis) {
+    return turn.millis() - updatedAtMillis < intervalMillis;
   }
 
   void made(long roundBytes) {
@@ -88,7 +88,7 @@ final class InventorySchedule {
     madeAtMillis = turn.millis();
     Batching batching = monitor.batching();
     long leastMillis = Math.min(IDLE_MILLIS, batching.inventoryMillis(roundBytes));
-    long costMillis = (long) batching.reportingMillis(batching.peers(), 0);
+    long costMillis = (long) batching.updatingMillis(batching.peers(), 0);
     long slowedMillis = Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * costMillis);
     intervalMillis = Math.max(leastMillis, slowedMillis);
   }

@@ -22,8 +22,8 @@ import muster.proof.roster.Roster;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.Statement;
 import muster.protocol.view.WitnessLog;
-import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 
 /** The inventories and standings that have come from each hub, this one included. */

@@ -9,9 +9,9 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Turn;
+import muster.protocol.view.Statement;
 import muster.protocol.wire.PeerMessage.Greeting;
 import muster.protocol.wire.PeerMessage.RoutedGreeting;
-import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 
 /** Opens each link by showing the peer its own last inventory, and asking to be shown ours. */

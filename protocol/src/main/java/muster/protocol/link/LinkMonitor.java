@@ -11,8 +11,8 @@ import muster.transport.flow.FeedingChoice;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
 import muster.transport.flow.PathState;
-import muster.transport.flow.RateMeter;
 import muster.transport.mesh.Mesh;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** What a hub knows of the load on itself and on its peers. */
@@ -142,7 +142,7 @@ public final class LinkMonitor {
     thinDownlink.review(inBulk, links, bytesPerSecond + clusterBytesPerSecond());
   }
 
-  /** Whether a catch-up has found the downlink so thin that reports must make room. */
+  /** Whether a catch-up has found the downlink so thin that updates must make room. */
   public boolean isDownlinkThin() {
     return thinDownlink.spacingMillis() > 0;
   }
@@ -174,7 +174,7 @@ public final class LinkMonitor {
   }
 
   /**
-   * The least time between two reports, or two small bundles, that leaves room for records on the
+   * The least time between two updates, or two small bundles, that leaves room for records on the
    * way to that peer. It is 0 for a link that is not full.
    */
   public long spacingMillis(Peer peer) {

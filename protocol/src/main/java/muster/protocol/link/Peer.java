@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import muster.proof.crypto.Hash;
-import muster.protocol.wire.Echo;
+import muster.protocol.view.Echo;
 import org.jspecify.annotations.Nullable;
 
 /** What a hub knows of its link with one other hub. */
@@ -139,7 +139,7 @@ public final class Peer {
     return (int) queueMillis;
   }
 
-  /** It has asked for this much time between reports. */
+  /** It has asked for this much time between updates. */
   public void askSpacing(long millis, long nowMillis) {
     spacingMillis = millis;
     spacingAtMillis = nowMillis;
@@ -182,7 +182,7 @@ public final class Peer {
     standingSent = null;
   }
 
-  /** Takes the timings from a report that echoes our inventory made at {@code sentMillis}. */
+  /** Takes the timings from an update that echoes our inventory made at {@code sentMillis}. */
   public void measure(Echo echo, long sentMillis, long nowMillis) {
     leastRoundTripMillis += LENGTHENING_PER_MILLI * Math.max(0, sentMillis - echoedAtMillis);
     echoedAtMillis = sentMillis;

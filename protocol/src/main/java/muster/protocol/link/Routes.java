@@ -141,7 +141,7 @@ public final class Routes {
   }
 
   /** The peer still uses the link, and a quick echo shows that it works both ways. */
-  public void reportedOverLink(Peer peer) {
+  public void updatedOverLink(Peer peer) {
     if (isPassedOver(peer)
         && peer.echoedAtMillis <= peer.routedAtMillis
         && turn.millis() - peer.echoedAtMillis < uselessMillis / 3) {
@@ -197,7 +197,9 @@ public final class Routes {
     if (hop < path.size() - 1) {
       Peer sender = peers.get(path.getFirst());
       Peer target = peers.get(path.getLast());
-      if (sender != null && target != null && routed.message() instanceof PeerMessage.Report) {
+      if (sender != null
+          && target != null
+          && routed.message() instanceof PeerMessage.InventoryUpdate) {
         sender.relayed(target, turn.millis());
       }
       peers.sendDirect(path.get(hop + 1), routed);

@@ -5,7 +5,7 @@ import muster.protocol.wire.PeerMessage;
 import muster.transport.flow.LinkState;
 
 /**
- * Keeps reports from crowding out a catch-up. No one peer can tell that it is among many that fill
+ * Keeps updates from crowding out a catch-up. No one peer can tell that it is among many that fill
  * this hub's downlink, so the hub tells them all how far apart to keep theirs. Its own are as far
  * apart, since their acknowledgments come down the same link.
  */
@@ -14,8 +14,8 @@ final class ThinDownlink {
   /** A peer goes back to its own pace unless it is told again within this time. */
   static final long TOLD_FOR_MILLIS = 30_000;
 
-  /** Eight times what a report and an acknowledgment take, which leaves them an eighth. */
-  private static final int BYTES_FOR_EACH_REPORT = 3_200;
+  /** Eight times what an update and an acknowledgment take, which leaves them an eighth. */
+  private static final int BYTES_FOR_EACH_UPDATE = 3_200;
 
   /** Less is not worth a message. */
   private static final long MIN_SPACING_MILLIS = 200;
@@ -73,6 +73,6 @@ final class ThinDownlink {
   }
 
   private double toFitMillis(double bytesPerSecond) {
-    return 1000.0 * BYTES_FOR_EACH_REPORT * peers.all().size() / (1 + bytesPerSecond);
+    return 1000.0 * BYTES_FOR_EACH_UPDATE * peers.all().size() / (1 + bytesPerSecond);
   }
 }

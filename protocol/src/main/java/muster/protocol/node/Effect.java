@@ -3,10 +3,7 @@ package muster.protocol.node;
 import java.util.List;
 import muster.proof.log.Head;
 import muster.proof.roster.Roster;
-import muster.protocol.confirm.AskerLane;
-import muster.protocol.confirm.Gathered;
-import muster.protocol.confirm.Recheck;
-import muster.protocol.replica.Donor;
+import muster.protocol.prove.Recheck;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
@@ -44,10 +41,10 @@ public sealed interface Effect {
   /** Passes another hub's records on to hubs that have no link with it, each by its own link. */
   record Forward(List<Integer> hubs, PeerMessage.Bundle bundle) implements Effect {}
 
-  /** Has {@link Donor} answer off this thread, and sends that in the class that the pull names. */
+  /** Has {@code Donor} answer off this thread, and sends that in the class that the pull names. */
   record Serve(int hub, PeerMessage.Pull pull) implements Effect {}
 
-  /** Has {@link Donor} answer the hub's own pull off this thread. {@link Event.Fetched} follows. */
+  /** Has {@code Donor} answer the hub's own pull off this thread. {@link Event.Fetched} follows. */
   record Fetch(PeerMessage.Pull pull) implements Effect {}
 
   /**

@@ -2,8 +2,6 @@ package muster.protocol.node;
 
 import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
-import muster.protocol.confirm.AskerLane;
-import muster.protocol.confirm.Wanted;
 import muster.protocol.replica.Replica;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;

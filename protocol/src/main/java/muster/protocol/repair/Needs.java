@@ -10,10 +10,9 @@ import java.util.random.RandomGenerator;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
-import muster.protocol.intake.ForkQuota;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Intake.Span;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
@@ -32,29 +31,29 @@ final class Needs {
   private static final long MAX_AHEAD_BYTES = 32 << 20;
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final ForkQuota forks;
   private final RecordSize recordSize;
   private final Map<Long, List<Want>> asked = new HashMap<>();
   private final LackingLogs lackingLogs = new LackingLogs(this::coveredEnd);
 
-  Needs(Replica replica, Ledger ledger, Intake intake, ForkQuota forks, RecordSize recordSize) {
+  Needs(Replica replica, LogsOnDisk onDisk, Intake intake, ForkQuota forks, RecordSize recordSize) {
     this.recordSize = recordSize;
     this.forks = forks;
     this.replica = replica;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
   }
 
   /** Starts a round of asking. */
   void begin() {
-    lackingLogs.begin(ledger.stored().sizes());
+    lackingLogs.begin(onDisk.stored().sizes());
   }
 
   /** The ordinals of the logs in which an inventory lists what nothing covers yet. */
   BitSet lacking(ReceivedInventory offer) {
-    Holdings held = ledger.stored();
+    Holdings held = onDisk.stored();
     BitSet lacking = lackingLogs.in(offer);
     if (lacking.isEmpty() || !offer.comparable(held)) {
       return new BitSet();
@@ -76,7 +75,7 @@ final class Needs {
   boolean lacksRoster(List<WitnessLog> logs) {
     return logs.stream()
         .map(WitnessLog::newest)
-        .anyMatch(offer -> offer != null && !ledger.hasWritten(offer.standing().roster()));
+        .anyMatch(offer -> offer != null && !onDisk.hasWritten(offer.standing().roster()));
   }
 
   /** Roster records, other branches and damaged ranges: all that sizes alone do not show. */
@@ -84,7 +83,7 @@ final class Needs {
       ReceivedInventory offer, PullSource source, List<Damage> damage, boolean withBranches) {
     List<Want> wants = new ArrayList<>(0);
     Entry roster = offer.standing().roster();
-    if (roster.unit() == UnitId.ROSTER && !roster.equals(ledger.holdings().roster().entry())) {
+    if (roster.unit() == UnitId.ROSTER && !roster.equals(onDisk.holdings().roster().entry())) {
       wantBranch(roster, source, wants);
     }
     if (withBranches) {
@@ -95,7 +94,7 @@ final class Needs {
   }
 
   private void wantBranches(ReceivedInventory offer, PullSource source, List<Want> wants) {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     for (Entry entry : forks.wanted(offer)) {
       int ordinal = held.ordinalOf(entry.unit());
       boolean alone = List.of(entry).equals(offer.spelled().get(ordinal));
@@ -131,7 +130,7 @@ final class Needs {
     }
     // A want for a single record passes for an audit, which no donor declines.
     long most = Math.max(2, (long) (maxBytes / recordSize.meanBytes()));
-    boolean fits = (from - ledger.writtenSize(unit)) * recordSize.meanBytes() < MAX_AHEAD_BYTES;
+    boolean fits = (from - onDisk.writtenSize(unit)) * recordSize.meanBytes() < MAX_AHEAD_BYTES;
     return fits ? new Want(unit, from, Math.min(to, from + most), null, List.of()) : null;
   }
 
@@ -169,7 +168,7 @@ final class Needs {
   }
 
   private void wantBranch(Entry entry, PullSource source, List<Want> wants) {
-    if (!ledger.hasWritten(entry) && isFree(entry.unit(), wants)) {
+    if (!onDisk.hasWritten(entry) && isFree(entry.unit(), wants)) {
       Entry shared = source.parting.getOrDefault(entry.unit(), Entry.empty(entry.unit()));
       wants.add(new Want(entry.unit(), 0, entry.size(), entry.root(), haves(entry.unit(), shared)));
     }
@@ -184,7 +183,7 @@ final class Needs {
   /** Prefixes of each of our branches, ever further apart, so that one is near any fork. */
   private List<Entry> haves(long unit, Entry shared) {
     List<Entry> haves = new ArrayList<>(List.of(shared));
-    List<Branch> branches = ledger.written(unit);
+    List<Branch> branches = onDisk.written(unit);
     int each = Math.clamp(Want.MAX_HAVES / (branches.size() + 1L), 1, MAX_HAVES_FOR_A_BRANCH);
     for (Branch branch : branches.reversed()) {
       for (int step = 0; step < each && haves.size() < Want.MAX_HAVES; step++) {
@@ -198,13 +197,13 @@ final class Needs {
   }
 
   private long coveredEnd(int ordinal) {
-    long unit = ledger.stored().unitAt(ordinal);
-    return asked.containsKey(unit) ? firstGap(unit).from() : ledger.writtenSize(unit);
+    long unit = onDisk.stored().unitAt(ordinal);
+    return asked.containsKey(unit) ? firstGap(unit).from() : onDisk.writtenSize(unit);
   }
 
   /** The first stretch of a log that nothing covers, which may have no end. */
   private Span firstGap(long unit) {
-    long from = ledger.writtenSize(unit);
+    long from = onDisk.writtenSize(unit);
     for (Span span : covered(unit)) {
       if (span.from() > from) {
         return new Span(from, span.from());
@@ -218,7 +217,7 @@ final class Needs {
    * A run that is parked although nothing before it is missing does not fit, and covers nothing.
    */
   private List<Span> covered(long unit) {
-    long held = ledger.writtenSize(unit);
+    long held = onDisk.writtenSize(unit);
     List<Span> spans = intake.parked(unit);
     spans.removeIf(span -> span.from() <= held);
     for (Want want : asked.getOrDefault(unit, List.of())) {

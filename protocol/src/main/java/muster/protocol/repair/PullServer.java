@@ -13,7 +13,7 @@ import muster.protocol.wire.Lane;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.Want;
 import muster.transport.flow.Feeding;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**

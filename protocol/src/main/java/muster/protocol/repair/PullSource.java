@@ -8,7 +8,7 @@ import muster.protocol.link.Peer;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** One peer as a place to pull from. */

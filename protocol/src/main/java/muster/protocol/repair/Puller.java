@@ -13,9 +13,8 @@ import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.proof.tree.Peaks;
-import muster.protocol.intake.ForkQuota;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.Outcome;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.LinkMonitor;
@@ -59,7 +58,7 @@ public final class Puller {
   private static final long AWAITED_MILLIS = 10_000;
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final Peers peers;
   private final Witnesses witnesses;
@@ -88,7 +87,7 @@ public final class Puller {
 
   public Puller(
       Replica replica,
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       Peers peers,
       Witnesses witnesses,
@@ -96,7 +95,7 @@ public final class Puller {
       RandomGenerator random,
       Turn turn) {
     this.replica = replica;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.peers = peers;
     this.witnesses = witnesses;
@@ -104,8 +103,8 @@ public final class Puller {
     // The hub's own generator is a secure one, and too slow for a draw for each log.
     this.random = new SplittableRandom(random.nextLong());
     this.turn = turn;
-    this.forks = new ForkQuota(ledger, witnesses, this.random);
-    this.needs = new Needs(replica, ledger, intake, forks, recordSize);
+    this.forks = new ForkQuota(onDisk, witnesses, this.random);
+    this.needs = new Needs(replica, onDisk, intake, forks, recordSize);
     this.window = new PullWindow();
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
@@ -132,7 +131,7 @@ public final class Puller {
   /** Another hub has had to ask for receipts, so these logs are pulled before any backlog. */
   public void hurry(List<Entry> asks) {
     for (Entry ask : asks) {
-      int ordinal = ledger.holdings().ordinalOf(ask.unit());
+      int ordinal = onDisk.holdings().ordinalOf(ask.unit());
       if (ordinal >= 0) {
         awaited.set(ordinal);
       }
@@ -198,7 +197,7 @@ public final class Puller {
   }
 
   private long replanMillis() {
-    return REPLAN_MILLIS * Math.ceilDiv(ledger.stored().count(), LOGS_FOR_A_REPLAN);
+    return REPLAN_MILLIS * Math.ceilDiv(onDisk.stored().count(), LOGS_FOR_A_REPLAN);
   }
 
   /** Learns the pace of the link and of the donor from an answer. */
@@ -255,7 +254,7 @@ public final class Puller {
 
   /** A hub lists a fork before it has pushed it, and leaves it to those pushes. */
   private boolean isOfFork(Want want) {
-    return want.unit() != UnitId.ROSTER && ledger.written(want.unit()).size() > 1;
+    return want.unit() != UnitId.ROSTER && onDisk.written(want.unit()).size() > 1;
   }
 
   private boolean take(PullSource source, Want want, Run run) {
@@ -295,7 +294,7 @@ public final class Puller {
   private boolean advance(PullSource source, Want want, Run run) {
     source.parting.remove(want.unit());
     if (run.end() < want.size()) {
-      for (Branch branch : ledger.written(want.unit())) {
+      for (Branch branch : onDisk.written(want.unit())) {
         if (branch.size() >= run.end() && run.seal().seals(Peaks.of(branch, run.end()))) {
           source.parting.put(
               want.unit(), new Entry(want.unit(), run.end(), branch.rootAt(run.end())));
@@ -385,7 +384,7 @@ public final class Puller {
       if (bytes >= maxBytes || wants.size() == Wire.MAX_WANTS) {
         break;
       }
-      long unit = ledger.holdings().unitAt(ordinal);
+      long unit = onDisk.holdings().unitAt(ordinal);
       Want want = needs.next(unit, offer.sizeAt(ordinal), maxBytes - bytes, source);
       if (want != null) {
         wants.add(want);

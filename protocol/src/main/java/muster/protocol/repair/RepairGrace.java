@@ -1,6 +1,6 @@
 package muster.protocol.repair;
 
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 
 /**
  * How long a hub waits for a push before it pulls those records. It cannot see whether a push is

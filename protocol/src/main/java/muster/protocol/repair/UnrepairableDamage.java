@@ -10,7 +10,7 @@ import muster.proof.log.UnitId;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -29,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnrepairableDamage {
   private final Replica replica;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Identity identity;
   private final Turn turn;
   private @Nullable Moment damagedSince;
 
-  public UnrepairableDamage(Replica replica, Ledger ledger, Identity identity, Turn turn) {
+  public UnrepairableDamage(Replica replica, LogsOnDisk onDisk, Identity identity, Turn turn) {
     this.replica = replica;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.identity = identity;
     this.turn = turn;
   }
@@ -46,7 +46,7 @@ public final class UnrepairableDamage {
     List<Damage> damage = replica.damage();
     Moment since = damagedSince;
     damagedSince = damage.isEmpty() ? null : since == null ? turn.now() : since;
-    if (since == null || turn.millis() - since.millis() < ledger.roster().maxAgeMillis()) {
+    if (since == null || turn.millis() - since.millis() < onDisk.roster().maxAgeMillis()) {
       return false;
     }
     boolean cut = false;
@@ -54,9 +54,9 @@ public final class UnrepairableDamage {
       if (!isDeclaredLost(range)) {
         identity.loseRecords("it has damaged records that no other hub holds");
       } else if (!cut) {
-        identity.loseDeclaredRecords(ledger.roster());
+        identity.loseDeclaredRecords(onDisk.roster());
       }
-      ledger.forget(range);
+      onDisk.forget(range);
       cut = true;
     }
     return cut;
@@ -64,7 +64,7 @@ public final class UnrepairableDamage {
 
   private @Nullable Damage hopeless(List<WitnessLog> logs) {
     return replica.damage().stream()
-        .filter(range -> range.unit() != UnitId.ROSTER && ledger.isSettled(range.unit()))
+        .filter(range -> range.unit() != UnitId.ROSTER && onDisk.isSettled(range.unit()))
         .filter(range ->
             wasNeverSaved(range, logs) || (isDeclaredLost(range) && isPastMending(range, logs)))
         .findFirst()
@@ -72,7 +72,7 @@ public final class UnrepairableDamage {
   }
 
   private boolean wasNeverSaved(Damage range, List<WitnessLog> logs) {
-    Roster roster = ledger.roster();
+    Roster roster = onDisk.roster();
     long lacking =
         newest(logs, (hub, standing) -> standing.countsFor(hub, roster, roster.quorum().epoch()))
             .filter(newest -> !newest.standing().isDamaged(range.unit()) && lacks(newest, range))
@@ -81,8 +81,8 @@ public final class UnrepairableDamage {
   }
 
   private boolean isDeclaredLost(Damage range) {
-    return identity.hasYetToFollowAForcedChange(ledger.holdings())
-        && ledger.roster().expected().stream()
+    return identity.hasYetToFollowAForcedChange(onDisk.holdings())
+        && onDisk.roster().expected().stream()
             .allMatch(entry -> entry.unit() != range.unit() || avoids(entry, range));
   }
 
@@ -91,7 +91,7 @@ public final class UnrepairableDamage {
    * its copy.
    */
   private boolean isPastMending(Damage range, List<WitnessLog> logs) {
-    Quorum quorum = ledger.roster().quorum();
+    Quorum quorum = onDisk.roster().quorum();
     long without =
         newest(logs, (hub, _) -> quorum.contains(hub))
             .filter(newest -> newest.standing().isDamaged(range.unit()) || lacks(newest, range))
@@ -111,7 +111,7 @@ public final class UnrepairableDamage {
 
   /** A report's sizes are unsigned until they give its state root, and a relay could forge them. */
   private boolean isBelieved(ReceivedInventory received) {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     Roster roster = held.roster();
     Moment after = received.after();
     return after != null
@@ -121,14 +121,14 @@ public final class UnrepairableDamage {
   }
 
   private boolean lacks(ReceivedInventory received, Damage range) {
-    return received.frontier(ledger.holdings()).entriesOf(range.unit()).stream()
+    return received.frontier(onDisk.holdings()).entriesOf(range.unit()).stream()
         .allMatch(entry -> avoids(entry, range));
   }
 
   /** Whether an entry is known to end before the damage, or to lie on another branch. */
   private boolean avoids(Entry entry, Damage range) {
-    Hash through = ledger.written(range.unit()).get(range.branch()).rootAt(range.from() + 1);
-    Branch branch = ledger.holdings().branchWith(entry);
+    Hash through = onDisk.written(range.unit()).get(range.branch()).rootAt(range.from() + 1);
+    Branch branch = onDisk.holdings().branchWith(entry);
     return entry.size() <= range.from()
         || (branch != null && !branch.holds(range.from() + 1, through));
   }

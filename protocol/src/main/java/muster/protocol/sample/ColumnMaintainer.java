@@ -14,7 +14,7 @@ import muster.protocol.stripe.Grid;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.SampleMessage.Locate;
 import muster.protocol.wire.SampleMessage.Located;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**

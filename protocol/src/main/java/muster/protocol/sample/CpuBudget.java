@@ -1,6 +1,6 @@
 package muster.protocol.sample;
 
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 
 /**
  * Rations the processor. Work that someone waits for has one budget, and everything else that the

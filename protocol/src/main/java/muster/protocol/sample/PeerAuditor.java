@@ -17,7 +17,7 @@ import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage.Certified;
 import muster.protocol.wire.Want;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,7 @@ package muster.protocol.save;
 
 import java.util.Collection;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
 import muster.protocol.view.WaitReason;
@@ -32,7 +32,7 @@ public final class Admission {
   /** Receipts are this large for each signer, with their parity. */
   private static final int RECEIPT_BYTES = 150;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final SharedRoom room;
   private final LogSender logs;
@@ -44,13 +44,13 @@ public final class Admission {
   private long heldAtMillis = Long.MIN_VALUE / 2;
 
   public Admission(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       SharedRoom room,
       LogSender logs,
       LinkMonitor monitor,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.room = room;
     this.logs = logs;
@@ -135,12 +135,12 @@ public final class Admission {
   }
 
   private Credit sharedCredit(double addedBytesPerSecond, long waitMillis) {
-    long receiptBytes = (long) RECEIPT_BYTES * ledger.roster().quorum().receipts() * busyUnits;
+    long receiptBytes = (long) RECEIPT_BYTES * onDisk.roster().quorum().receipts() * busyUnits;
     // A quiet unit is busy with one record, and its gathering would save nothing.
     double share =
         RECEIPT_BYTES
             * placement.batchesPerSecond(turn.millis())
-            * ledger.roster().quorum().receipts()
+            * onDisk.roster().quorum().receipts()
             / monitor.links().uplinkBytesPerSecond();
     double pressure = Math.clamp(share / FREE_RECEIPT_SHARE - 1, 0, 1);
     return new Credit(

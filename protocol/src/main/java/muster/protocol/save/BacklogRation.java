@@ -1,7 +1,7 @@
 package muster.protocol.save;
 
-import muster.transport.flow.RateMeter;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.RateMeter;
+import muster.transport.rate.TokenBucket;
 
 /**
  * How fast a hub accepts more of the logs that already have a backlog here. Accepting and saving

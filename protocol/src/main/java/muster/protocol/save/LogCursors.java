@@ -8,19 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import muster.proof.log.Entry;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.BranchPrefix;
 import org.jspecify.annotations.Nullable;
 
 /** The cursors of a hub: one for each log, or for each branch if a forked log has two writers. */
 final class LogCursors {
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Set<LogCursor> all = new LinkedHashSet<>();
   private final Map<Long, List<LogCursor>> byUnit = new HashMap<>();
 
-  LogCursors(Ledger ledger) {
-    this.ledger = ledger;
+  LogCursors(LogsOnDisk onDisk) {
+    this.onDisk = onDisk;
   }
 
   Collection<LogCursor> all() {
@@ -79,7 +79,7 @@ final class LogCursors {
   }
 
   private @Nullable Branch holding(Entry entry) {
-    for (Branch branch : ledger.written(entry.unit())) {
+    for (Branch branch : onDisk.written(entry.unit())) {
       if (branch.holds(entry.size(), entry.root())) {
         return branch;
       }

@@ -3,8 +3,8 @@ package muster.protocol.save;
 import java.util.List;
 import muster.proof.log.Entry;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Listing;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
@@ -33,7 +33,7 @@ public final class LogRecovery {
   /** Links come up about together, and a peer that missed the first pushes must pull them. */
   private static final long GATHER_MILLIS = 400;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Listing listing;
   private final WindowGauge gauge;
   private final LogSender sender;
@@ -49,15 +49,15 @@ public final class LogRecovery {
   private long asksAtMillis = Long.MIN_VALUE;
 
   public LogRecovery(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       LogSender sender,
       Bundler bundler,
       LinkMonitor monitor,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.listing = intake.listing();
-    this.gauge = new WindowGauge(ledger, intake.room().syncWait(), sender, monitor, turn);
+    this.gauge = new WindowGauge(onDisk, intake.room().syncWait(), sender, monitor, turn);
     this.sender = sender;
     this.listings = sender.listings;
     this.bundler = bundler;
@@ -136,7 +136,7 @@ public final class LogRecovery {
    * reach each hub in another order, and leave every hub lacking some of what its witnesses list.
    */
   private void adoptSoleLogs() {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     for (int ordinal = 1; ordinal < held.count(); ordinal++) {
       long unit = held.unitAt(ordinal);
       if (held.branchesAt(ordinal).size() == 1 && !sender.cursors.has(unit)) {
@@ -161,8 +161,8 @@ public final class LogRecovery {
   /** Nobody can pull what this hub does not list, so each such log must have a cursor. */
   private void adoptUnlistedLogs() {
     for (int ordinal : listing.shortened().stream().toArray()) {
-      Entry tip = ledger.stored().branchesAt(ordinal).getFirst().entry();
-      if (!sender.cursors.has(tip.unit()) && ledger.hasWritten(tip)) {
+      Entry tip = onDisk.stored().branchesAt(ordinal).getFirst().entry();
+      if (!sender.cursors.has(tip.unit()) && onDisk.hasWritten(tip)) {
         sender.adopt(tip, listing.listedOf(tip.unit()));
       }
     }
@@ -239,7 +239,7 @@ public final class LogRecovery {
 
   /** How much of what was sent, or never had to be, the peers that lack it can pull. */
   private long pullable(LogCursor log, @Nullable Branch branch, long held) {
-    if (branch == null || branch.size() <= held || ledger.written(log.unit).size() > 1) {
+    if (branch == null || branch.size() <= held || onDisk.written(log.unit).size() > 1) {
       // Nothing is listed beyond a gap, and a fork is listed whether or not any peer has it.
       return Math.min(log.next, listings.heldByAnHonestPeer(log.unit, branch));
     }

@@ -8,14 +8,14 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
+import muster.protocol.repair.Donor;
 import muster.protocol.replica.Branch;
-import muster.protocol.replica.Donor;
 import muster.protocol.save.LogCursor.Flight;
 import muster.protocol.save.LogCursor.State;
 import muster.protocol.view.WaitReason;
@@ -54,7 +54,7 @@ public final class LogSender {
   final PeerListings listings;
   final SaveWindow window;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final Peers peers;
   private final Turn turn;
@@ -65,18 +65,18 @@ public final class LogSender {
   private long savedAtMillis = Long.MIN_VALUE / 2;
 
   public LogSender(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       Peers peers,
       Witnesses witnesses,
       LinkMonitor monitor,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.peers = peers;
     this.turn = turn;
-    this.cursors = new LogCursors(ledger);
-    this.listings = new PeerListings(ledger, peers, witnesses, monitor, turn);
+    this.cursors = new LogCursors(onDisk);
+    this.listings = new PeerListings(onDisk, peers, witnesses, monitor, turn);
     this.window = new SaveWindow(turn.millis());
   }
 
@@ -115,7 +115,7 @@ public final class LogSender {
 
   private boolean isOf(Want want, Branch branch) {
     return want.root() == null
-        ? branch.size() == Branch.longest(ledger.written(want.unit()))
+        ? branch.size() == Branch.longest(onDisk.written(want.unit()))
         : branch.holds(want.size(), want.root());
   }
 
@@ -143,7 +143,7 @@ public final class LogSender {
       return WaitReason.PEERS;
     }
     if (log.state == State.PAUSED) {
-      return ledger.hasWritten(log.tip) ? WaitReason.PULLS : WaitReason.GAP;
+      return onDisk.hasWritten(log.tip) ? WaitReason.PULLS : WaitReason.GAP;
     }
     return log.hasUnsent() && (!isOpen() || log.flights.isEmpty())
         ? WaitReason.TURN
@@ -171,7 +171,7 @@ public final class LogSender {
    */
   boolean want(UnitSession session, Run run, boolean returning) {
     Entry tip = run.head().entry();
-    boolean written = ledger.hasWritten(tip);
+    boolean written = onDisk.hasWritten(tip);
     LogCursor log = cursorFor(session, run, written);
     log.tip = tip.size() >= log.tip.size() ? tip : log.tip;
     if (!run.records().isEmpty() && run.end() > log.next && (written || intake.mayPushKept(run))) {
@@ -397,7 +397,7 @@ public final class LogSender {
   }
 
   private boolean hasTakers() {
-    return peers.hasLinkedPartner() || ledger.roster().quorum().receipts() == 1;
+    return peers.hasLinkedPartner() || onDisk.roster().quorum().receipts() == 1;
   }
 
   private int turnBytes() {
@@ -437,7 +437,7 @@ public final class LogSender {
 
   /** An order to erase may have come while the run waited. */
   private Push pushOf(LogCursor log, Run run, Entry end) {
-    return new Push(log.waiter(), run.withRecords(ledger.erasures().applyTo(run.records())), end);
+    return new Push(log.waiter(), run.withRecords(onDisk.erasures().applyTo(run.records())), end);
   }
 
   /** Each record has one carrier, so those that another hub has spread are not sent again. */

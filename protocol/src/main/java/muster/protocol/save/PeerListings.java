@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
@@ -20,15 +20,16 @@ final class PeerListings {
   /** Longer than the time between two inventories on the thinnest link. */
   private static final long HEARD_MILLIS = 4_000;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Peers peers;
   private final Witnesses witnesses;
   private final LinkMonitor monitor;
   private final Turn turn;
   private final List<ReceivedInventory> heard = new ArrayList<>();
 
-  PeerListings(Ledger ledger, Peers peers, Witnesses witnesses, LinkMonitor monitor, Turn turn) {
-    this.ledger = ledger;
+  PeerListings(
+      LogsOnDisk onDisk, Peers peers, Witnesses witnesses, LinkMonitor monitor, Turn turn) {
+    this.onDisk = onDisk;
     this.peers = peers;
     this.witnesses = witnesses;
     this.monitor = monitor;
@@ -57,7 +58,7 @@ final class PeerListings {
   }
 
   boolean canSave() {
-    return heard.size() + 1 >= ledger.roster().quorum().receipts();
+    return heard.size() + 1 >= onDisk.roster().quorum().receipts();
   }
 
   /**
@@ -66,7 +67,7 @@ final class PeerListings {
    * @param branch null if this hub lacks it, and can go only by sizes
    */
   long heldByEnough(long unit, @Nullable Branch branch) {
-    int needed = canSave() ? ledger.roster().quorum().receipts() - 1 : (heard.size() + 1) / 2;
+    int needed = canSave() ? onDisk.roster().quorum().receipts() - 1 : (heard.size() + 1) / 2;
     return heldBy(Math.max(1, needed), unit, branch);
   }
 
@@ -76,14 +77,14 @@ final class PeerListings {
 
   /** How much is held by more peers than may lie, so that the rest can pull it from one of them. */
   long heldByAnHonestPeer(long unit, @Nullable Branch branch) {
-    return heldBy(ledger.roster().quorum().liars() + 1, unit, branch);
+    return heldBy(onDisk.roster().quorum().liars() + 1, unit, branch);
   }
 
   private long heldBy(int hubs, long unit, @Nullable Branch branch) {
     if (hubs > heard.size()) {
       return 0;
     }
-    List<Branch> branches = ledger.written(unit);
+    List<Branch> branches = onDisk.written(unit);
     long[] sizes = new long[heard.size()];
     Arrays.setAll(sizes, index -> heldAt(heard.get(index), unit, branch, branches));
     Arrays.sort(sizes);

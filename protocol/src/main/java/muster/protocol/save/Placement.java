@@ -2,7 +2,7 @@ package muster.protocol.save;
 
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 
 /**
  * What a hub quotes its units for a save. They move to the hub in reach that quotes least, so the

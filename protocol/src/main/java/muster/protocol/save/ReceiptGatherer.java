@@ -17,7 +17,7 @@ import muster.proof.log.Head;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -110,15 +110,15 @@ public final class ReceiptGatherer {
     }
   }
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final LogSender logs;
   private final Turn turn;
   private final SequencedMap<Long, Open> open = new LinkedHashMap<>();
   private final Set<Integer> doubted = new HashSet<>();
 
-  public ReceiptGatherer(Ledger ledger, Intake intake, LogSender logs, Turn turn) {
-    this.ledger = ledger;
+  public ReceiptGatherer(LogsOnDisk onDisk, Intake intake, LogSender logs, Turn turn) {
+    this.onDisk = onDisk;
     this.intake = intake;
     this.logs = logs;
     this.turn = turn;
@@ -145,7 +145,7 @@ public final class ReceiptGatherer {
   public boolean add(BundleReceipt message, Standing standing, boolean firstHand) {
     Receipt receipt = message.receipt();
     Open bundle = open.get(message.counter());
-    Roster roster = ledger.roster();
+    Roster roster = onDisk.roster();
     HubInfo hub = roster.hub(receipt.hub());
     if (bundle == null || hub == null) {
       return true;
@@ -180,7 +180,7 @@ public final class ReceiptGatherer {
 
   /** Checks this hub's receipts from now on. A unit that lies costs no more than those checks. */
   void doubt(int hub) {
-    if (ledger.roster().hub(hub) != null && doubted.add(hub)) {
+    if (onDisk.roster().hub(hub) != null && doubted.add(hub)) {
       open.values().forEach(bundle -> bundle.remove(hub));
     }
   }
@@ -242,7 +242,7 @@ public final class ReceiptGatherer {
   }
 
   private void send(UnitSession session, Open bundle, int index, List<Signed> covering) {
-    session.updateRoster(ledger.holdings());
+    session.updateRoster(onDisk.holdings());
     List<Receipt> receipts = new ArrayList<>(covering.size());
     Standing last = null;
     for (Signed signed : covering) {

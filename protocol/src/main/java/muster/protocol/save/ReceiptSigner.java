@@ -14,7 +14,7 @@ import muster.proof.log.Head;
 import muster.proof.log.UnitId;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
@@ -86,7 +86,7 @@ public final class ReceiptSigner {
     }
   }
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final CurrentStanding currentStanding;
   private final Peers peers;
@@ -112,14 +112,14 @@ public final class ReceiptSigner {
   private long partialAtMillis = Long.MAX_VALUE;
 
   public ReceiptSigner(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       CurrentStanding currentStanding,
       Peers peers,
       LinkMonitor monitor,
       ReceiptGatherer gatherer,
       Turn turn) {
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.currentStanding = currentStanding;
     this.peers = peers;
@@ -186,7 +186,7 @@ public final class ReceiptSigner {
     retriedAtMillis = turn.millis();
     grown = false;
     partialAtMillis = Long.MAX_VALUE;
-    BitSet grownLogs = ledger.pollGrownLogs();
+    BitSet grownLogs = onDisk.pollGrownLogs();
     lacking.removeIf(request -> isAbandoned(request) || sign(request, grownLogs));
   }
 
@@ -199,7 +199,7 @@ public final class ReceiptSigner {
   private boolean isWanted(Bundle bundle) {
     return bundle.origin() == peers.self()
         || duty.includes(
-            bundle, monitor.links(), ledger.roster().quorum().receipts(), turn.millis());
+            bundle, monitor.links(), onDisk.roster().quorum().receipts(), turn.millis());
   }
 
   /** A long list is a hub far behind, which has better things to do than go through it. */
@@ -208,7 +208,7 @@ public final class ReceiptSigner {
   }
 
   private void drain() {
-    while (!syncing.isEmpty() && syncing.getFirst().mark <= ledger.syncedMark()) {
+    while (!syncing.isEmpty() && syncing.getFirst().mark <= onDisk.syncedMark()) {
       Request request = syncing.removeFirst();
       syncingEntries -= weight(request.heads.size(), request.entries.size() - request.heads.size());
       signOrQueue(request);
@@ -267,7 +267,7 @@ public final class ReceiptSigner {
     Hash manifest = request.manifest;
     Receipt receipt =
         Receipt.sign(
-            ledger.roster().cluster(),
+            onDisk.roster().cluster(),
             currentStanding.identity().key(),
             peers.self(),
             standing.hash(),
@@ -287,7 +287,7 @@ public final class ReceiptSigner {
     if (!isAnyNews(request, indexes, grownLogs)) {
       return indexes;
     }
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     List<Integer> missing = new ArrayList<>(0);
     for (int index : indexes) {
       Entry entry = request.entries.get(index);
@@ -319,15 +319,15 @@ public final class ReceiptSigner {
     int ordinal = UnitId.ordinal(entry.unit());
     return ordinal >= 0
         && grownLogs.get(ordinal)
-        && entry.size() <= ledger.writtenSize(entry.unit());
+        && entry.size() <= onDisk.writtenSize(entry.unit());
   }
 
   private boolean maySignFor(Request request, int index) {
     Entry entry = request.entries.get(index);
     boolean unchecked =
-        index < request.heads.size() && ledger.hasSyncedUnchecked(request.heads.get(index));
+        index < request.heads.size() && onDisk.hasSyncedUnchecked(request.heads.get(index));
     return !intake.listing().leavesOut(entry)
-        && (unchecked || ledger.holdings().holds(entry))
+        && (unchecked || onDisk.holdings().holds(entry))
         && !currentStanding.standing().isDamaged(entry.unit());
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import muster.proof.roster.Roster;
 import muster.protocol.view.Holdings;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 
 /**
  * Brings a changed roster to a hub's quiet units, slowly enough that a large change leaves the

@@ -10,8 +10,8 @@ import muster.proof.log.Run;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
 import muster.protocol.intake.LogBytes;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
@@ -41,7 +41,7 @@ public final class SharedRoom {
   private record Told(long session, long bytes) {}
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final LogBytes logBytes;
   private final Peers peers;
@@ -61,10 +61,15 @@ public final class SharedRoom {
   private long reviewedKeptBackBytes;
 
   public SharedRoom(
-      Replica replica, Ledger ledger, Intake intake, Peers peers, Witnesses witnesses, Turn turn) {
+      Replica replica,
+      LogsOnDisk onDisk,
+      Intake intake,
+      Peers peers,
+      Witnesses witnesses,
+      Turn turn) {
     this.turn = turn;
     this.replica = replica;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.logBytes = intake.logBytes();
     this.peers = peers;
@@ -102,7 +107,7 @@ public final class SharedRoom {
     }
     long room = Math.min(replica.roomBytes(), roomFor(taken));
     return room - bytes >= mustLeave(run.unit(), taken + bytes, keptBackAfter(bytes))
-        || ledger.hasWritten(run.head().entry());
+        || onDisk.hasWritten(run.head().entry());
   }
 
   /** The room that is kept for what hubs beyond a partition may have taken. */
@@ -122,7 +127,7 @@ public final class SharedRoom {
     long mostKeptBack = keptBackAfter(FieldRecord.MAX_BYTES);
     return new SyncStatus.Refusing(
         roomFor(0) <= Math.min(logBytes.total() / ALIKE_PART, FieldRecord.MAX_BYTES),
-        ledger.roster().units().stream()
+        onDisk.roster().units().stream()
             .filter(unit -> !unit.revoked())
             .map(UnitInfo::id)
             .filter(unit -> isAtItsLimit(unit, least, mostKeptBack) && isAtItsLimit(unit))
@@ -154,7 +159,7 @@ public final class SharedRoom {
     for (Peer peer : peers.all()) {
       ReceivedInventory newest = witnesses.of(peer.hub()).newest();
       if (newest != null && isHeard(peer)) {
-        roomOf(peer).reviewPresent(peer, newest, written, ledger.stored());
+        roomOf(peer).reviewPresent(peer, newest, written, onDisk.stored());
       } else {
         roomOf(peer).reviewAway(newest, written);
       }
@@ -232,7 +237,7 @@ public final class SharedRoom {
 
   private boolean canSave() {
     long working = peers.all().stream().filter(peer -> peer.reachable() && !isFull(peer)).count();
-    return working + (intake.room().writable() ? 1 : 0) >= ledger.roster().quorum().receipts();
+    return working + (intake.room().writable() ? 1 : 0) >= onDisk.roster().quorum().receipts();
   }
 
   /** Whether every disk would surely have that room left. It spares most runs the exact sum. */
@@ -248,7 +253,7 @@ public final class SharedRoom {
   }
 
   private long mustLeave(long unit, long takenBytes, long keptBackBytes) {
-    for (UnitInfo other : ledger.roster().units()) {
+    for (UnitInfo other : onDisk.roster().units()) {
       if (other.id() != unit && !other.revoked()) {
         return RoomRule.leftBy(takenBytes, keptBackBytes);
       }
@@ -275,7 +280,7 @@ public final class SharedRoom {
     return all.length == 0
         ? 0
         : RoomRule.roomOf(
-            all, ledger.roster().quorum(), Math.max(takenBytes, logBytes.total() / ALIKE_PART));
+            all, onDisk.roster().quorum(), Math.max(takenBytes, logBytes.total() / ALIKE_PART));
   }
 
   private long roomAt(Peer peer) {
@@ -292,7 +297,7 @@ public final class SharedRoom {
   }
 
   private Stream<Peer> servingPeers() {
-    Quorum quorum = ledger.roster().quorum();
+    Quorum quorum = onDisk.roster().quorum();
     return peers.all().stream().filter(peer -> quorum.contains(peer.hub()));
   }
 
@@ -301,6 +306,6 @@ public final class SharedRoom {
   }
 
   private PeerRoom.Written written() {
-    return new PeerRoom.Written(ledger.writtenRecords(), logBytes.total());
+    return new PeerRoom.Written(onDisk.writtenRecords(), logBytes.total());
   }
 }

@@ -22,7 +22,7 @@ import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Packet;
 import muster.transport.flow.HubLoad;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 
 /**
  * Chooses the peers that sign for this hub's bundles, and get them first. They are the quickest,

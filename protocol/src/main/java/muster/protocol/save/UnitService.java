@@ -30,7 +30,7 @@ import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.Outcome;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.link.LinkMonitor;
@@ -60,7 +60,7 @@ public final class UnitService {
   private record Asked(UnitMessage.Inquiry inquiry, Moment at) {}
 
   private final Predicate<Moment> currentSince;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Intake intake;
   private final Bundler bundler;
   private final LogSender logs;
@@ -88,7 +88,7 @@ public final class UnitService {
   private final RosterSpread rosterSpread;
 
   public UnitService(
-      Ledger ledger,
+      LogsOnDisk onDisk,
       Intake intake,
       Bundler bundler,
       LogSender logs,
@@ -99,7 +99,7 @@ public final class UnitService {
       Turn turn) {
     this.currentSince = currentSince;
     this.admission = admission;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.intake = intake;
     this.bundler = bundler;
     this.logs = logs;
@@ -197,7 +197,7 @@ public final class UnitService {
       session.share.pacesItself = hello.level().includes(ReleaseLevel.V0_5);
     }
     // Before any refusal, so that a unit learns of its revocation from the authority's signature.
-    session.updateRoster(ledger.holdings());
+    session.updateRoster(onDisk.holdings());
     if (!admit(session)) {
       return;
     }
@@ -215,7 +215,7 @@ public final class UnitService {
   }
 
   public void synced() {
-    while (!unsynced.isEmpty() && unsynced.getFirst().mark() <= ledger.syncedMark()) {
+    while (!unsynced.isEmpty() && unsynced.getFirst().mark() <= onDisk.syncedMark()) {
       Unsynced done = unsynced.removeFirst();
       done.session().send(new HubMessage.Accepted(done.entry()));
     }
@@ -231,7 +231,7 @@ public final class UnitService {
     engaged.removeIf(session -> !session.isBusy() && session.reservedBytes == 0);
     serveHeld();
     memory.tick();
-    rosterSpread.tick(ledger.holdings(), sessions.values(), turn.millis());
+    rosterSpread.tick(onDisk.holdings(), sessions.values(), turn.millis());
     for (UnitSession session : engaged) {
       showProgress(session);
     }
@@ -263,7 +263,7 @@ public final class UnitService {
 
   /** For each branch that goes on from a log, a seal at that log's size. */
   private List<Seal> ahead(UnitSession session, Entry log) {
-    return ledger.holdings().branches(session.unit).stream()
+    return onDisk.holdings().branches(session.unit).stream()
         .filter(branch -> log.size() < branch.size() && branch.holds(log.size(), log.root()))
         .map(branch -> branch.seal().at(branch, log.size()))
         .toList();
@@ -285,7 +285,7 @@ public final class UnitService {
   }
 
   private boolean admit(UnitSession session) {
-    UnitInfo unit = ledger.roster().unit(session.unit);
+    UnitInfo unit = onDisk.roster().unit(session.unit);
     if (unit == null) {
       session.refuse(
           Cause.NOT_ENROLLED, "this key is not on the roster; ask for it to be enrolled");
@@ -302,7 +302,7 @@ public final class UnitService {
    * hubs or a release, each of which can stop all saving.
    */
   private void takeShownRoster(Run run) {
-    if (run.start() == ledger.writtenSize(UnitId.ROSTER)
+    if (run.start() == onDisk.writtenSize(UnitId.ROSTER)
         && run.records().stream().allMatch(UnitService::needsNoCheck)) {
       intake.pushOld(run);
     }
@@ -321,7 +321,7 @@ public final class UnitService {
   private void welcome(UnitSession session, UnitMessage.Hello hello) {
     // Records under unchecked heads would be sent again, or make this hub seem to be behind.
     intake.settle(session.unit);
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     if (!held.roster().quorum().contains(bundler.self())) {
       session.refuse(Cause.BUSY, "this hub has been retired; use another hub");
       return;
@@ -356,12 +356,12 @@ public final class UnitService {
       session.peaks = run.before();
     }
     bundler.heartbeat(run.head());
-    if (ledger.hasWritten(entry)) {
+    if (onDisk.hasWritten(entry)) {
       acknowledge(session, entry);
     } else if (intake.kept(session.unit).stream().anyMatch(kept -> kept.tip().equals(entry))) {
       acknowledge(session, entry);
       askToFill(session, entry);
-    } else if (ledger.roster().lastForcedEpoch() > 0) {
+    } else if (onDisk.roster().lastForcedEpoch() > 0) {
       // A forced change may have left the unit with the only copy of records that were saved.
       askToFill(session, entry);
     }
@@ -378,7 +378,7 @@ public final class UnitService {
       session.refuse(Cause.MALFORMED, "a run that does not continue the last needs its peaks");
       return;
     }
-    int branches = ledger.written(session.unit).size();
+    int branches = onDisk.written(session.unit).size();
     Outcome outcome = intake.accept(run.withBefore(before));
     if (outcome == null) {
       session.refuse(Cause.BUSY, "this log has too many gaps at this hub; use another hub");
@@ -392,14 +392,14 @@ public final class UnitService {
               Cause.BUSY,
               "these records need a release that this hub's roster has yet to turn on; they stay"
                   + " queued until the change of `muster roster set --release` reaches a hub");
-      case KEYLESS -> session.refuseForLackOfOrder(ledger.holdings());
+      case KEYLESS -> session.refuseForLackOfOrder(onDisk.holdings());
       case FORK_REFUSED ->
           session.refuse(
               Cause.TOO_MANY_FORKS,
               "this key's log has forked too often; bring its unsaved records to a hub with"
                   + " `muster carry` on its folder, or `muster export` and `muster ingest`, and enrol a new key");
       case ADDED, HELD, GAP -> {
-        if (branches > 0 && ledger.written(session.unit).size() > branches) {
+        if (branches > 0 && onDisk.written(session.unit).size() > branches) {
           turn.warn("log " + session.unit + " has forked; it may have been restored or cloned");
         }
         session.peaks = before.appendAll(FieldRecord.leafHashes(run.records()));

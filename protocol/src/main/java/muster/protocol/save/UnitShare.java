@@ -5,7 +5,7 @@ import muster.proof.log.Run;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Hello;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** One unit's part of a hub's intake: what it has had lately, and the credit that it was given. */

@@ -1,6 +1,6 @@
 package muster.protocol.save;
 
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.intake.SyncWait;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
@@ -29,15 +29,16 @@ final class WindowGauge {
   private static final int STRAINED_LAG_MILLIS = 40;
   private static final long STRAINED_MEMORY_MILLIS = 5_000;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final SyncWait syncWait;
   private final LogSender sender;
   private final LinkMonitor monitor;
   private final Turn turn;
   private long strainedAtMillis = Long.MIN_VALUE / 2;
 
-  WindowGauge(Ledger ledger, SyncWait syncWait, LogSender sender, LinkMonitor monitor, Turn turn) {
-    this.ledger = ledger;
+  WindowGauge(
+      LogsOnDisk onDisk, SyncWait syncWait, LogSender sender, LinkMonitor monitor, Turn turn) {
+    this.onDisk = onDisk;
     this.syncWait = syncWait;
     this.sender = sender;
     this.monitor = monitor;
@@ -46,7 +47,7 @@ final class WindowGauge {
 
   SaveWindow.Measures measures() {
     LinkState links = monitor.links();
-    int hubs = ledger.roster().quorum().hubs().size();
+    int hubs = onDisk.roster().quorum().hubs().size();
     int rank = links.paceRank(monitor.spareHubs());
     // Slow syncs take as long however little is sent, so that much lag is no queue.
     long lagMillis =

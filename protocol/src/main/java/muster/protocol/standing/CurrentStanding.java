@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import muster.proof.claim.Standing;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
@@ -19,7 +19,7 @@ import muster.protocol.view.Holdings;
 public final class CurrentStanding {
   private final Identity identity;
   private final RosterRepair repair;
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Replica replica;
   private final Turn turn;
 
@@ -30,10 +30,10 @@ public final class CurrentStanding {
   private boolean storingRoster;
 
   public CurrentStanding(
-      Identity identity, RosterRepair repair, Ledger ledger, Replica replica, Turn turn) {
+      Identity identity, RosterRepair repair, LogsOnDisk onDisk, Replica replica, Turn turn) {
     this.identity = identity;
     this.repair = repair;
-    this.ledger = ledger;
+    this.onDisk = onDisk;
     this.replica = replica;
     this.turn = turn;
     this.standing = current();
@@ -50,7 +50,7 @@ public final class CurrentStanding {
 
   /** Whether a receipt from this hub would count, and it is safe to give one. */
   public boolean mayVouch() {
-    Roster roster = ledger.roster();
+    Roster roster = onDisk.roster();
     return identity.maySign()
         && standing.countsFor(identity.hub(), roster, roster.quorum().epoch());
   }
@@ -74,7 +74,7 @@ public final class CurrentStanding {
       }
     }
     damaged.replaceAll((unit, mark) -> now.contains(unit) ? mark : Math.min(mark, replica.mark()));
-    damaged.values().removeIf(mark -> mark <= ledger.syncedMark());
+    damaged.values().removeIf(mark -> mark <= onDisk.syncedMark());
     Standing next = current();
     if (next.equals(standing)) {
       return false;
@@ -84,14 +84,14 @@ public final class CurrentStanding {
   }
 
   private Standing current() {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     identity.follow(held);
     boolean whole = !repair.isPending(held);
     List<Long> logs = new ArrayList<>(damaged.keySet());
     if (!whole) {
       logs.add(UnitId.ROSTER);
     }
-    storingRoster = ledger.awaitsChangeOfHubs();
+    storingRoster = onDisk.awaitsChangeOfHubs();
     return identity.standing(held, whole && !storingRoster, logs);
   }
 }

@@ -17,8 +17,8 @@ import muster.protocol.node.HubSetup;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.Holdings;
+import muster.protocol.view.Statement;
 import muster.protocol.wire.PreviousRelease;
-import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,7 +9,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
-import muster.protocol.intake.Ledger;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.DamagedException;
@@ -92,7 +92,7 @@ public final class RosterRepair {
 
   private List<Damage> findDamage() {
     try {
-      replica.branches(UnitId.ROSTER).forEach(Ledger::readAll);
+      replica.branches(UnitId.ROSTER).forEach(LogsOnDisk::readAll);
     } catch (DamagedException e) {
       // The store has listed the range, which is where we look next.
     }

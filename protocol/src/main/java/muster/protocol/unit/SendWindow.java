@@ -3,7 +3,7 @@ package muster.protocol.unit;
 import java.util.ArrayDeque;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.UnitMessage.Append;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 
 /**
  * The batches under way on one link: how much more may be sent, and since when the hub has kept

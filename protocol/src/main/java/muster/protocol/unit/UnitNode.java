@@ -28,7 +28,7 @@ import muster.protocol.wire.HubMessage.Welcome;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Hello;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**

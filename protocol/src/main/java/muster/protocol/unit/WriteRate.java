@@ -2,7 +2,7 @@ package muster.protocol.unit;
 
 import muster.proof.log.Run;
 import muster.protocol.wire.UnitMessage.Hello;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 
 /**
  * How fast a unit has lately been writing. A hub that is told need not take seconds to learn it.

@@ -15,8 +15,6 @@ import muster.proof.log.Sizes;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.replica.Branch;
-import muster.protocol.wire.Echo;
-import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +42,7 @@ public final class ReceivedInventory {
   /** A waiting reader asks again and again, and the log that was lacking usually still is. */
   private volatile int lastLacking = -1;
 
-  private volatile ReportSeries series = new ReportSeries();
+  private volatile UpdateSeries series = new UpdateSeries();
 
   private volatile boolean foundLean;
 

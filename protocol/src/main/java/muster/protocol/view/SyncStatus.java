@@ -59,7 +59,7 @@ public record SyncStatus(
    * One other hub.
    *
    * @param lagRecords how many of this hub's records its last inventory lacks
-   * @param writable false if its last report said that its disk refuses writes
+   * @param writable false if its last update said that its disk refuses writes
    * @param counts whether its last inventory counts in the present epoch, with no log damaged
    * @param keepsUp whether it is in reach, and lists all that this hub held a few seconds ago
    * @param failsPulls whether it has lately refused or ignored one pull after another

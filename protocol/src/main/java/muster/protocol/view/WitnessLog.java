@@ -17,7 +17,7 @@ public final class WitnessLog {
 
   private final List<ReceivedInventory> inventories;
 
-  /** When each arrived. Thinning reads them all for each report, and is quicker with them here. */
+  /** When each arrived. Thinning reads them all for each update, and is quicker with them here. */
   private final long[] arrivals;
 
   /** So many of the oldest are known not to be bulky. */

@@ -14,6 +14,8 @@ import muster.proof.crypto.Signature;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.protocol.view.Echo;
+import muster.protocol.view.Statement;
 import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
@@ -156,15 +158,16 @@ public sealed interface PeerMessage extends Message {
   /**
    * An inventory, with enough for the receiver to work out the frontier behind its state root.
    *
-   * @param base the counter of the last report to this receiver, or 0 to start from nothing
+   * @param base the counter of the last update to this receiver, or 0 to start from nothing
    * @param growth by ordinal, how far each log has grown since {@code base}, in {@link Deltas} form
    * @param spelled all the entries of some logs, in full. They hold until that log changes.
    */
-  record Report(Inventory inventory, long base, Bytes growth, List<Entry> spelled, Echo echo)
+  record InventoryUpdate(
+      Inventory inventory, long base, Bytes growth, List<Entry> spelled, Echo echo)
       implements PeerMessage {
     /** Without what only a direct link can vouch for. */
-    public Report signedPart() {
-      return new Report(inventory, base, growth, spelled, echo.signedPart());
+    public InventoryUpdate signedPart() {
+      return new InventoryUpdate(inventory, base, growth, spelled, echo.signedPart());
     }
 
     @Override
@@ -175,10 +178,10 @@ public sealed interface PeerMessage extends Message {
       echo.write(out);
     }
 
-    static Report read(Decoder in) {
+    static InventoryUpdate read(Decoder in) {
       Inventory inventory = Inventory.read(in);
       long back = in.varint();
-      return new Report(
+      return new InventoryUpdate(
           inventory,
           back == 0 ? 0 : inventory.counter() - back,
           Bytes.of(in.bytes(Wire.MAX_FRAME_BYTES)),
@@ -187,7 +190,7 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /** Asks that the next reports spell out these logs. */
+  /** Asks that the next updates spell out these logs. */
   record Explain(List<Long> units) implements PeerMessage {
     @Override
     public void write(Encoder out) {
@@ -196,7 +199,7 @@ public sealed interface PeerMessage extends Message {
   }
 
   /**
-   * The sender could not follow a report. The next should start from nothing, after its standing.
+   * The sender could not follow an update. The next should start from nothing, after its standing.
    *
    * @param spellAll whether it should spell out every log, since the sizes gave another state root
    */
@@ -208,11 +211,11 @@ public sealed interface PeerMessage extends Message {
   }
 
   /**
-   * A fresh read waits at the sender, which would like its next report now.
+   * A fresh read waits at the sender, which would like its next update now.
    *
-   * @param counter the sender's inventory that the report should echo; 0 if any will do
+   * @param counter the sender's inventory that the update should echo; 0 if any will do
    */
-  record ReportWanted(long counter) implements PeerMessage {
+  record UpdateWanted(long counter) implements PeerMessage {
     @Override
     public void write(Encoder out) {
       out.varint(counter);
@@ -300,7 +303,7 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /** How much time the sender wants between reports, while they would crowd its downlink. */
+  /** How much time the sender wants between updates, while they would crowd its downlink. */
   record Spacing(long millis) implements PeerMessage {
     @Override
     public void write(Encoder out) {

@@ -26,9 +26,9 @@ import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Explain;
 import muster.protocol.wire.PeerMessage.Greeting;
+import muster.protocol.wire.PeerMessage.InventoryUpdate;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
-import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PeerMessage.Resync;
 import muster.protocol.wire.PeerMessage.RouteOffer;
 import muster.protocol.wire.PeerMessage.RouteQuery;
@@ -121,7 +121,7 @@ public final class Wire {
       case Bundle _ -> 11;
       case BundleReceipt _ -> 12;
       case PeerMessage.Signing _ -> 56;
-      case Report _ -> 13;
+      case InventoryUpdate _ -> 13;
       case Explain _ -> 14;
       case Resync _ -> 15;
       case Pull _ -> 16;
@@ -154,7 +154,7 @@ public final class Wire {
       case ConfirmMessage.Confirm _ -> 50;
       case ConfirmMessage.Confirmed _ -> 51;
       case ConfirmMessage.Unconfirmed _ -> 52;
-      case PeerMessage.ReportWanted _ -> 53;
+      case PeerMessage.UpdateWanted _ -> 53;
       case GrantMessage.AskDenials _ -> 110;
       case GrantMessage.TellDenials _ -> 111;
       case OwnLogMessage.AskRecords _ -> 112;
@@ -189,7 +189,7 @@ public final class Wire {
       case 11 -> Bundle.read(in);
       case 12 -> new BundleReceipt(in.varint(), Hash.read(in), Receipt.read(in));
       case 56 -> new PeerMessage.Signing(in.bool());
-      case 13 -> Report.read(in);
+      case 13 -> InventoryUpdate.read(in);
       case 14 -> new Explain(in.list(MAX_ITEMS, Decoder::i64));
       case 15 -> new Resync(in.bool());
       case 16 -> Pull.read(in);
@@ -222,7 +222,7 @@ public final class Wire {
       case 50 -> ConfirmMessage.Confirm.read(in);
       case 51 -> ConfirmMessage.Confirmed.read(in);
       case 52 -> new ConfirmMessage.Unconfirmed(in.i64(), in.bool());
-      case 53 -> new PeerMessage.ReportWanted(in.varint());
+      case 53 -> new PeerMessage.UpdateWanted(in.varint());
       case 110 -> new GrantMessage.AskDenials(in.varint(), Entry.read(in));
       case 111 -> new GrantMessage.TellDenials(in.varint(), Denials.read(in));
       case 112 -> OwnLogMessage.AskRecords.read(in);

@@ -69,11 +69,11 @@ class RoutesTest {
   void aFreshEchoOnALinkThatWasJustPassedOverBringsItBack() {
     run(16, false);
     far.echoedAtMillis = 1_000;
-    routes.reportedOverLink(far);
+    routes.updatedOverLink(far);
     assertThat(far.direct()).isFalse();
 
     far.echoedAtMillis = 15_000;
-    routes.reportedOverLink(far);
+    routes.updatedOverLink(far);
 
     assertThat(far.direct()).isTrue();
   }

@@ -15,9 +15,9 @@ import muster.proof.crypto.Signature;
 import muster.proof.log.Entry;
 import muster.proof.log.Sizes;
 import muster.protocol.Moment;
+import muster.protocol.view.Echo;
 import muster.protocol.view.ReceivedInventory;
-import muster.protocol.wire.Echo;
-import muster.protocol.wire.Statement;
+import muster.protocol.view.Statement;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 

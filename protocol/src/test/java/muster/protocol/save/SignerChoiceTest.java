@@ -26,7 +26,7 @@ import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
-import muster.protocol.wire.Echo;
+import muster.protocol.view.Echo;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.Feeding;

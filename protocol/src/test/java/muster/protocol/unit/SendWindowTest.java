@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import muster.protocol.unit.SendWindow.Kind;
 import muster.protocol.wire.HubMessage.Credit;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {

@@ -31,6 +31,8 @@ import muster.protocol.share.ShareReceipts;
 import muster.protocol.stripe.Cell;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Stripe;
+import muster.protocol.view.Echo;
+import muster.protocol.view.Statement;
 import muster.transport.circuit.CircuitClock;
 
 /** Every type of message, with fields that all differ, so that swapping two would show. */
@@ -158,11 +160,12 @@ final class Examples {
         new PeerMessage.RoutedGreeting(new PeerMessage.Greeting(null, true), -7, SIGNATURE),
         new PeerMessage.Bundle(1, 2, List.of(RUN), List.of(ENTRY), List.of(HEAD)),
         new PeerMessage.BundleReceipt(2, Hash.ZERO, RECEIPT),
-        new PeerMessage.Report(INVENTORY, 0, BYTES, List.of(ROSTER, ENTRY), echo),
-        new PeerMessage.Report(INVENTORY, INVENTORY.counter() - 2, BYTES, List.of(), direct),
+        new PeerMessage.InventoryUpdate(INVENTORY, 0, BYTES, List.of(ROSTER, ENTRY), echo),
+        new PeerMessage.InventoryUpdate(
+            INVENTORY, INVENTORY.counter() - 2, BYTES, List.of(), direct),
         new PeerMessage.Explain(List.of(0L, UNIT)),
         new PeerMessage.Resync(true),
-        new PeerMessage.ReportWanted(7),
+        new PeerMessage.UpdateWanted(7),
         new PeerMessage.Signing(true),
         new PeerMessage.Room(70_000),
         new PeerMessage.Spacing(900),

@@ -4,7 +4,6 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import muster.proof.codec.MalformedException;
-import muster.transport.flow.PullWindow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +85,7 @@ public final class Circuit {
    * @param pulling whether it takes no pushes, and so keeps any queue there on purpose
    */
   public void followDownlink(int queueMillis, boolean pulling, long nowMicros) {
-    if (pulling && queueMillis > PullWindow.QUEUE_MILLIS) {
+    if (pulling && queueMillis > DownlinkQueue.QUEUE_MILLIS) {
       sender.pulledFullAtMicros = nowMicros;
     }
   }

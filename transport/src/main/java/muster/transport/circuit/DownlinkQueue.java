@@ -10,7 +10,7 @@ final class DownlinkQueue {
   private static final long MEMORY_MICROS = 600_000;
 
   /** Above what jitter leaves in the lower quartile of paths. */
-  private static final int QUEUE_MILLIS = 25;
+  static final int QUEUE_MILLIS = 25;
 
   /** Rates are compared over spells of this length, which hold several bundles of each peer. */
   private static final long SPELL_MICROS = 300_000;

@@ -1,6 +1,6 @@
 package muster.transport.circuit;
 
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 
 /** Lets packets out at a rate, in short bursts. */
 final class Pacer {

@@ -3,7 +3,7 @@ package muster.transport.circuit;
 import java.nio.ByteBuffer;
 import muster.transport.circuit.Endpoint.Charge;
 import muster.transport.circuit.QueueDelay.RoundTrip;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a circuit's packets, and sends again what is lost. */

@@ -3,7 +3,7 @@ package muster.transport.circuit;
 import java.util.Objects;
 import java.util.function.IntSupplier;
 import muster.transport.circuit.UplinkRound.Sample;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -62,9 +62,9 @@ public record Batching(
   private static final long MIN_INVENTORY_MILLIS = 8;
 
   /** Each costs a packet and about 50 microseconds at either end, so a tenth of a core in all. */
-  private static final double MAX_REPORTS_PER_SECOND = 1_100;
+  private static final double MAX_UPDATES_PER_SECOND = 1_100;
 
-  /** So reports alone keep no queue of more than a quarter of the time between them. */
+  /** So updates alone keep no queue of more than a quarter of the time between them. */
   public static final long GAP_FOR_QUEUE = 4;
 
   /**
@@ -110,23 +110,23 @@ public record Batching(
   /**
    * Inventories much closer together than a round trip would cost more than they gain.
    *
-   * @param roundBytes what one inventory takes to report to every peer
+   * @param roundBytes what one inventory takes to send to every peer
    */
   public long inventoryMillis(long roundBytes) {
     long useful = Math.max(MIN_INVENTORY_MILLIS, roundTripMillis / 2) + strainMillis();
-    return Math.max(useful, (long) reportingMillis(peers, roundBytes));
+    return Math.max(useful, (long) updatingMillis(peers, roundBytes));
   }
 
-  /** How long the shares of CPU and uplink that reports have take to pay for so many. */
-  public double reportingMillis(int reports, long bytes) {
-    return Math.max(1000 * reports / MAX_REPORTS_PER_SECOND, (double) toFit(bytes));
+  /** How long the shares of CPU and uplink that updates have take to pay for so many. */
+  public double updatingMillis(int updates, long bytes) {
+    return Math.max(1000 * updates / MAX_UPDATES_PER_SECOND, (double) toFit(bytes));
   }
 
   /**
-   * The least time between reports to a hub whose downlink has this queue. It is short if live
-   * records are most of what that link carries, since fewer reports would then hardly help.
+   * The least time between updates to a hub whose downlink has this queue. It is short if live
+   * records are most of what that link carries, since fewer updates would then hardly help.
    */
-  public static long reportGapMillis(long roundBytes, int queueMillis, double liveBytesPerSecond) {
+  public static long updateGapMillis(long roundBytes, int queueMillis, double liveBytesPerSecond) {
     return (long)
         Math.min(
             (double) GAP_FOR_QUEUE * queueMillis,

@@ -2,8 +2,8 @@ package muster.transport.mesh;
 
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
-import muster.transport.flow.RateMeter;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.RateMeter;
+import muster.transport.rate.TokenBucket;
 
 /** How many copies of its own records a hub sends, before it leaves the rest to relays. */
 final class CopyBudget {

@@ -20,7 +20,7 @@ import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
 import muster.transport.flow.PathState;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's transport: its {@link Endpoint}, and what its circuits to other hubs do together. */

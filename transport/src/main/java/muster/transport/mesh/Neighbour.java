@@ -5,7 +5,7 @@ import muster.transport.circuit.Outgoing;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
-import muster.transport.flow.RateMeter;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** A hub with which there is a circuit. */

@@ -12,8 +12,8 @@ import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.PeerMessage;
 import org.junit.jupiter.api.Test;
 
-/** A fresh read asks peers for their reports, and nobody can make that cost much. */
-class AskedReportsTest {
+/** A fresh read asks peers for their updates, and nobody can make that cost much. */
+class AskedUpdatesTest {
   private final ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
 
   @Test
@@ -47,7 +47,7 @@ class AskedReportsTest {
     Set<Long> overheard = new HashSet<>();
     for (int millis = 0; millis < 2_000; millis++) {
       stage.hub(0).post(new Event.FreshRead());
-      stage.hub(1).post(new Event.FromPeer(0, new PeerMessage.ReportWanted(0)));
+      stage.hub(1).post(new Event.FromPeer(0, new PeerMessage.UpdateWanted(0)));
       stage.run(1);
       overheard.add(counter(2, 1));
     }

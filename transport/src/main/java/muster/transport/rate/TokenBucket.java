@@ -1,4 +1,4 @@
-package muster.transport.flow;
+package muster.transport.rate;
 
 /** A token bucket. Spending may overdraw it, which later income pays back. */
 public final class TokenBucket {

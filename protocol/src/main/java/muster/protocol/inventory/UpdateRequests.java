@@ -8,15 +8,15 @@ import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage;
-import muster.transport.flow.TokenBucket;
+import muster.transport.rate.TokenBucket;
 
 /**
- * When this hub asks for reports, because a fresh read waits, and when it answers those who ask.
+ * When this hub asks for updates, because a fresh read waits, and when it answers those who ask.
  * Each has a budget. Whoever waits when that allows is served together, so no reader or peer can
  * keep another waiting for longer than one round to all peers costs.
  */
-public final class ReportRequests {
-  /** Each answer needs a new inventory, which costs far more than a report of it. */
+public final class UpdateRequests {
+  /** Each answer needs a new inventory, which costs far more than an update of it. */
   private static final long ANSWER_GAP_MILLIS = 8;
 
   /** How much of either budget can be saved up. */
@@ -34,7 +34,7 @@ public final class ReportRequests {
   /** For each peer that has asked, the counter that it wants echoed. */
   private final Map<Peer, Long> waiting = new LinkedHashMap<>();
 
-  /** By hub, how often it has been asked since its last report. */
+  /** By hub, how often it has been asked since its last update. */
   private final Map<Integer, Integer> unanswered = new HashMap<>();
 
   private long askAtMillis = Long.MAX_VALUE;
@@ -42,8 +42,8 @@ public final class ReportRequests {
   private long answerAtMillis = Long.MAX_VALUE;
   private long answeredAtMillis = Long.MIN_VALUE / 2;
 
-  /** {@code freeAtMillis} says when the way to a peer has room for its next report. */
-  ReportRequests(Peers peers, Witnesses witnesses, ToLongFunction<Peer> freeAtMillis, Turn turn) {
+  /** {@code freeAtMillis} says when the way to a peer has room for its next update. */
+  UpdateRequests(Peers peers, Witnesses witnesses, ToLongFunction<Peer> freeAtMillis, Turn turn) {
     this.peers = peers;
     this.witnesses = witnesses;
     this.freeAtMillis = freeAtMillis;
@@ -59,12 +59,12 @@ public final class ReportRequests {
     askAtMillis = Math.min(askAtMillis, turn.millis() + waitMillis);
   }
 
-  public void receive(Peer peer, PeerMessage.ReportWanted wanted) {
+  public void receive(Peer peer, PeerMessage.UpdateWanted wanted) {
     waiting.put(peer, wanted.counter());
     review(peer);
   }
 
-  /** A report has come. The peer's own request may have overtaken it. */
+  /** An update has come. The peer's own request may have overtaken it. */
   void heardFrom(Peer peer) {
     unanswered.remove(peer.hub());
     review(peer);
@@ -100,8 +100,8 @@ public final class ReportRequests {
     return turn.millis() >= answerAtMillis && isOwed(peer);
   }
 
-  /** A report has left for this peer, whether or not for its asking. */
-  void reported(Peer peer) {
+  /** An update has left for this peer, whether or not for its asking. */
+  void updated(Peer peer) {
     if (isOwed(peer)) {
       waiting.remove(peer);
     }

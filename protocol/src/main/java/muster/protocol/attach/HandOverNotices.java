@@ -15,7 +15,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
-import muster.protocol.attach.HandOverReport.Claim;
+import muster.protocol.attach.HandOverNotice.Claim;
 import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage.AskHandOver;
 import muster.protocol.wire.AttachmentMessage.RelayHandOver;
@@ -23,18 +23,18 @@ import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what hubs say of the hand-over to one epoch, through others where it has no link. */
-final class HandOverReports {
+final class HandOverNotices {
   /** {@code clearsAsker} says that the hub misses no share at the one that asked. */
-  private record DirectAnswer(HandOverReport report, boolean clearsAsker, BitSet reached) {
+  private record DirectAnswer(HandOverNotice notice, boolean clearsAsker, BitSet reached) {
     static DirectAnswer read(Decoder in) {
       return new DirectAnswer(
-          HandOverReport.read(in),
+          HandOverNotice.read(in),
           in.bool(),
           BitSet.valueOf(in.bytes(Roster.MAX_HUBS / Byte.SIZE)));
     }
 
     void write(Encoder out) {
-      report.write(out);
+      notice.write(out);
       out.bool(clearsAsker).bytes(reached.toByteArray());
     }
   }
@@ -48,7 +48,7 @@ final class HandOverReports {
   private final Consumer<Claim> onNews;
 
   /** Of claims that differ only in what is unheard, one is kept. So a liar can sign only a few. */
-  private final Map<Claim, HandOverReport> reports = new LinkedHashMap<>();
+  private final Map<Claim, HandOverNotice> notices = new LinkedHashMap<>();
 
   private final Map<Claim, Claim> yeses = new LinkedHashMap<>();
 
@@ -61,7 +61,7 @@ final class HandOverReports {
   /** By peer, the hubs that it last said it has links with. */
   private final Map<Integer, BitSet> reachedBy = new HashMap<>();
 
-  HandOverReports(ShareContext context, SigningKey key, OwnRefill refill, Consumer<Claim> onNews) {
+  HandOverNotices(ShareContext context, SigningKey key, OwnRefill refill, Consumer<Claim> onNews) {
     this.refill = refill;
     this.context = context;
     this.key = key;
@@ -106,19 +106,19 @@ final class HandOverReports {
             Objects.requireNonNullElse(ofCleanLap, Unheard.NOBODY),
             refill.isPending(),
             notedEpoch);
-    HandOverReport known = reports.get(claim.withAllHeard());
-    HandOverReport report =
+    HandOverNotice known = notices.get(claim.withAllHeard());
+    HandOverNotice notice =
         known != null && known.claim().equals(claim) ? known : claim.sign(key, context.roster);
     BitSet reached = new BitSet();
     context.hubsInReach().forEach(reached::set);
-    context.answer(hub, request, new DirectAnswer(report, clearsAsker, reached)::write);
+    context.answer(hub, request, new DirectAnswer(notice, clearsAsker, reached)::write);
   }
 
   void relay(int hub, RelayHandOver request) {
     Set<Integer> wanted = Set.copyOf(request.hubs());
-    List<HandOverReport> known =
-        reports.values().stream().filter(report -> wanted.contains(report.claim().hub())).toList();
-    context.answer(hub, request, out -> out.list(known, HandOverReport::write));
+    List<HandOverNotice> known =
+        notices.values().stream().filter(notice -> wanted.contains(notice.claim().hub())).toList();
+    context.answer(hub, request, out -> out.list(known, HandOverNotice::write));
   }
 
   /** Asks each hub that may have more to say, or else one random peer about it. */
@@ -140,7 +140,7 @@ final class HandOverReports {
           peers.get(context.random.nextInt(peers.size())),
           id -> new RelayHandOver(id, far),
           ShareContext.PROMPT_MILLIS,
-          in -> in.list(Wire.MAX_HUBS, HandOverReport::read),
+          in -> in.list(Wire.MAX_HUBS, HandOverNotice::read),
           relayed -> {
             if (relayed != null) {
               boolean _ = relayed.stream().allMatch(this::take);
@@ -158,9 +158,9 @@ final class HandOverReports {
         DirectAnswer::read,
         answer -> {
           asked.remove(hub);
-          if (answer != null && take(answer.report) && hub != context.self) {
+          if (answer != null && take(answer.notice) && hub != context.self) {
             reachedBy.put(hub, answer.reached);
-            Claim claim = answer.report.claim();
+            Claim claim = answer.notice.claim();
             if (claim.hub() == hub) {
               onRefill.accept(claim, answer.clearsAsker);
             }
@@ -169,19 +169,19 @@ final class HandOverReports {
   }
 
   /** False if it is forged, or is about other hubs. */
-  private boolean take(HandOverReport report) {
-    Claim claim = report.claim();
-    HandOverReport known = reports.get(claim.withAllHeard());
+  private boolean take(HandOverNotice notice) {
+    Claim claim = notice.claim();
+    HandOverNotice known = notices.get(claim.withAllHeard());
     if (known != null && known.claim().equals(claim)) {
       return true;
     }
     if (claim.lineage() != lineage
         || claim.notedEpoch() > epoch
-        || !report.verifies(context.roster)) {
+        || !notice.verifies(context.roster)) {
       return false;
     }
     if (known == null || !claim.unheard().includes(known.claim().unheard())) {
-      reports.put(claim.withAllHeard(), report);
+      notices.put(claim.withAllHeard(), notice);
       count(claim);
     }
     return true;

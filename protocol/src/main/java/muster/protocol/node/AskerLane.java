@@ -1,4 +1,4 @@
-package muster.protocol.confirm;
+package muster.protocol.node;
 
 import muster.proof.merge.Query;
 import muster.protocol.wire.ConfirmMessage.Confirm;
@@ -10,7 +10,7 @@ import muster.protocol.wire.ConfirmMessage.Confirm;
  * @param scans whether they read ranges of keys or of a log
  */
 public record AskerLane(int hub, boolean scans) {
-  static AskerLane of(int hub, Confirm asked) {
+  public static AskerLane of(int hub, Confirm asked) {
     try {
       return new AskerLane(
           hub, asked.queries().stream().anyMatch(query -> isScan(Query.decode(query.toArray()))));

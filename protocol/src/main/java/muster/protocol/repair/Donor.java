@@ -1,4 +1,4 @@
-package muster.protocol.replica;
+package muster.protocol.repair;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,6 +6,8 @@ import java.util.function.LongFunction;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
+import muster.protocol.replica.Branch;
+import muster.protocol.replica.DamagedException;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Want;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package muster.protocol.confirm;
+package muster.protocol.prove;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,6 @@ import muster.proof.log.StateTrees;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
-import muster.protocol.prove.Prover;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.ConfirmMessage.Confirm;
@@ -32,7 +31,7 @@ public final class Recheck {
     Answer answer(Query query, Frontier frontier, Roster roster);
   }
 
-  enum State {
+  public enum State {
     OPEN,
     ANSWERED,
     /** The request's sizes do not lead to its state root here. */
@@ -50,7 +49,7 @@ public final class Recheck {
   private Function<Answers, Hash> digestOf;
   private State state = State.OPEN;
 
-  Recheck(Confirm request, Holdings held, StateTrees trees) {
+  public Recheck(Confirm request, Holdings held, StateTrees trees) {
     this.trees = trees;
     this.request = request;
     this.held = held;
@@ -89,11 +88,11 @@ public final class Recheck {
     return state == State.OPEN;
   }
 
-  State state() {
+  public State state() {
     return state;
   }
 
-  Hash digest() {
+  public Hash digest() {
     return digestOf.apply(new Answers(queries, hashes));
   }
 

@@ -1,4 +1,4 @@
-package muster.protocol.confirm;
+package muster.protocol.prove;
 
 import java.util.List;
 import java.util.SortedMap;
@@ -13,7 +13,6 @@ import muster.proof.log.StateTrees;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
-import muster.protocol.prove.Prover;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.ConfirmMessage;

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * Unchecked runs show only in {@link #stored}, {@link #writtenSize} and {@link
  * #hasSyncedUnchecked}, so no reader, donor or proof can meet a bad head.
  */
-public final class Ledger {
+public final class LogsOnDisk {
   /** One append, and the log after it. */
   static final class Write {
     final LogState log;
@@ -112,7 +112,7 @@ public final class Ledger {
    * @param enrolled the roster whose branch to keep to, if the authority has yet to choose one
    * @param loseRecords is told the cause, before records that may have been signed for are given up
    */
-  public Ledger(
+  public LogsOnDisk(
       Replica replica, long syncedMark, @Nullable Roster enrolled, Consumer<String> loseRecords) {
     this.replica = replica;
     this.syncedMark = syncedMark;

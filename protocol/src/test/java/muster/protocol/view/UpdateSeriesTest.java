@@ -8,21 +8,21 @@ import java.util.Random;
 import muster.proof.log.Sizes;
 import org.junit.jupiter.api.Test;
 
-class ReportSeriesTest {
+class UpdateSeriesTest {
   private final Random random = new Random(2);
 
   @Test
   void itAgreesWithComparingEachReportWhetherHoldingsGrowOrShrink() {
-    List<Sizes> reports = growing();
+    List<Sizes> updates = growing();
     List<Sizes> holdings = growing();
     holdings.addAll(growing());
-    ReportSeries series = new ReportSeries();
+    UpdateSeries series = new UpdateSeries();
 
     for (int question = 0; question < 5_000; question++) {
-      int counter = random.nextInt(reports.size());
+      int counter = random.nextInt(updates.size());
       Sizes ours = holdings.get(random.nextInt(holdings.size()));
-      assertThat(series.above(counter, reports.get(counter), ours))
-          .isEqualTo(reports.get(counter).above(ours));
+      assertThat(series.above(counter, updates.get(counter), ours))
+          .isEqualTo(updates.get(counter).above(ours));
     }
   }
 

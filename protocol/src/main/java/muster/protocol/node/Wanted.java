@@ -1,4 +1,4 @@
-package muster.protocol.confirm;
+package muster.protocol.node;
 
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;

@@ -14,13 +14,13 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.Entry;
 import muster.proof.log.Sizes;
 import muster.protocol.link.Peer;
+import muster.protocol.view.Echo;
 import muster.protocol.view.Holdings;
-import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage;
 import org.jspecify.annotations.Nullable;
 
-/** The reports to one peer: what it was last told, and which logs it wants spelled out. */
-final class ReportStream {
+/** The updates to one peer: what it was last told, and which logs it wants spelled out. */
+final class UpdateStream {
   private static final long EXPLAIN_FOR_MILLIS = 4_000;
 
   private final Map<Long, Long> explainUntilMillis = new TreeMap<>();
@@ -31,14 +31,14 @@ final class ReportStream {
   private long sentAtMillis = Long.MIN_VALUE / 2;
   private boolean spellAll;
 
-  /** When it last had a report outside the rounds to all peers. */
+  /** When it last had an update outside the rounds to all peers. */
   long extraAtMillis = Long.MIN_VALUE / 2;
 
   long sentAtMillis() {
     return sentAtMillis;
   }
 
-  /** Of the last inventory that was reported, or 0. */
+  /** Of the last inventory that was sent, or 0. */
   long counter() {
     return counter;
   }
@@ -56,11 +56,11 @@ final class ReportStream {
   }
 
   /**
-   * The report of an inventory for this peer.
+   * The update of an inventory for this peer.
    *
    * @param growths the growth since each base, which most peers share
    */
-  PeerMessage.Report report(
+  PeerMessage.InventoryUpdate update(
       Peer peer,
       Inventory inventory,
       Holdings held,
@@ -75,13 +75,13 @@ final class ReportStream {
     }
     Sizes before = from == null ? Sizes.of(new long[held.count()]) : from.sizes();
     Bytes growth = growths.computeIfAbsent(counter, _ -> growth(before, held.sizes()));
-    PeerMessage.Report report =
-        new PeerMessage.Report(inventory, counter, growth, toSpell(held, nowMillis), echo);
+    PeerMessage.InventoryUpdate update =
+        new PeerMessage.InventoryUpdate(inventory, counter, growth, toSpell(held, nowMillis), echo);
     session = peer.session();
     counter = inventory.counter();
     told = held;
     sentAtMillis = nowMillis;
-    return report;
+    return update;
   }
 
   private List<Entry> toSpell(Holdings held, long nowMillis) {

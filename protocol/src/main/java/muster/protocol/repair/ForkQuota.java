@@ -1,4 +1,4 @@
-package muster.protocol.intake;
+package muster.protocol.repair;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +13,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Quorum;
+import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
@@ -35,7 +36,7 @@ public final class ForkQuota {
 
   private static final long REVIEW_EVERY_MILLIS = 1_000;
 
-  private final Ledger ledger;
+  private final LogsOnDisk onDisk;
   private final Witnesses witnesses;
   private final RandomGenerator random;
   private final Map<Account, Set<Entry>> heads = new HashMap<>();
@@ -45,8 +46,8 @@ public final class ForkQuota {
 
   private @Nullable Long reviewedAtMillis;
 
-  public ForkQuota(Ledger ledger, Witnesses witnesses, RandomGenerator random) {
-    this.ledger = ledger;
+  public ForkQuota(LogsOnDisk onDisk, Witnesses witnesses, RandomGenerator random) {
+    this.onDisk = onDisk;
     this.witnesses = witnesses;
     this.random = random;
   }
@@ -59,7 +60,7 @@ public final class ForkQuota {
     if (offer.spelled().isEmpty()) {
       return List.of();
     }
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     List<Entry> others = new ArrayList<>();
     offer.spelled().values().forEach(others::addAll);
     others.removeIf(entry -> held.ordinalOf(entry.unit()) < 0 || held.isTip(entry));
@@ -67,7 +68,7 @@ public final class ForkQuota {
     return others.stream()
         .limit(MAX_EXAMINED)
         .filter(entry -> hasRoom(offer.hub(), entry.unit()) || isCorroborated(entry))
-        .filter(entry -> !ledger.hasWritten(entry))
+        .filter(entry -> !onDisk.hasWritten(entry))
         .toList();
   }
 
@@ -76,7 +77,7 @@ public final class ForkQuota {
     Set<Entry> brought = heads.isEmpty() ? null : heads.get(account(hub, unit));
     return brought == null
         || brought.size() < Holdings.MAX_BRANCHES
-        || !brought.stream().allMatch(ledger::hasWritten);
+        || !brought.stream().allMatch(onDisk::hasWritten);
   }
 
   /** Whether to take a checked run from that hub, which ends at {@code end}, under this head. */
@@ -96,7 +97,7 @@ public final class ForkQuota {
       return;
     }
     reviewedAtMillis = nowMillis;
-    long maxAgeMillis = ledger.roster().maxAgeMillis();
+    long maxAgeMillis = onDisk.roster().maxAgeMillis();
     for (long unit : heads.keySet().stream().map(Account::unit).distinct().toList()) {
       List<Integer> spent = spentAndNeeded(unit, nowMillis - maxAgeMillis);
       if (!spent.isEmpty()) {
@@ -111,7 +112,7 @@ public final class ForkQuota {
 
   /** The hubs whose quota is spent, if enough are heard for a proof, but too few without them. */
   private List<Integer> spentAndNeeded(long unit, long heardSinceMillis) {
-    Holdings held = ledger.holdings();
+    Holdings held = onDisk.holdings();
     Quorum quorum = held.roster().quorum();
     List<ReceivedInventory> heard =
         quorum.hubs().stream()
@@ -130,7 +131,7 @@ public final class ForkQuota {
   }
 
   private Account account(int hub, long unit) {
-    return new Account(hub, unit, ledger.holdings().cutOff(unit));
+    return new Account(hub, unit, onDisk.holdings().cutOff(unit));
   }
 
   private boolean isCorroborated(Entry entry) {
@@ -143,6 +144,6 @@ public final class ForkQuota {
         listing++;
       }
     }
-    return listing > ledger.roster().quorum().liars() || ledger.roster().expected().contains(entry);
+    return listing > onDisk.roster().quorum().liars() || onDisk.roster().expected().contains(entry);
   }
 }

@@ -9,7 +9,7 @@ import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 
 /** One hub's word on the hand-over of shares. It is signed, so that others can pass it on. */
-record HandOverReport(Claim claim, Signature signature) {
+record HandOverNotice(Claim claim, Signature signature) {
   /**
    * What a hub says.
    *
@@ -25,8 +25,8 @@ record HandOverReport(Claim claim, Signature signature) {
       return new Claim(hub, lineage, allSaved, Unheard.NOBODY, emptied, notedEpoch);
     }
 
-    HandOverReport sign(SigningKey key, Roster roster) {
-      return new HandOverReport(this, key.sign(message(roster)));
+    HandOverNotice sign(SigningKey key, Roster roster) {
+      return new HandOverNotice(this, key.sign(message(roster)));
     }
 
     private byte[] message(Roster roster) {
@@ -41,8 +41,8 @@ record HandOverReport(Claim claim, Signature signature) {
     }
   }
 
-  static HandOverReport read(Decoder in) {
-    return new HandOverReport(
+  static HandOverNotice read(Decoder in) {
+    return new HandOverNotice(
         new Claim(
             in.count(Integer.MAX_VALUE),
             in.i64(),

@@ -1,4 +1,4 @@
-package muster.protocol.wire;
+package muster.protocol.view;
 
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;

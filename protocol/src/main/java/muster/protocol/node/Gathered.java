@@ -1,4 +1,4 @@
-package muster.protocol.confirm;
+package muster.protocol.node;
 
 import java.util.List;
 import muster.proof.file.Confirmation;

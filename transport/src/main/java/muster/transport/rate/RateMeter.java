@@ -1,4 +1,4 @@
-package muster.transport.flow;
+package muster.transport.rate;
 
 /** How fast something has been counted lately, as an average that forgets exponentially. */
 public final class RateMeter {
