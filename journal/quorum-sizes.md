@@ -87,3 +87,19 @@ the small budget buys is the 25% of records on the small side of the split.
 With 18 down, both budgets left 27% unsaved. That is not the quorum: the scenario takes down 18
 neighbours, and lets a unit reach only three neighbouring hubs, so those units had none. It is why
 `init` gives each unit homes that are far apart. Every record was saved once the hubs were back.
+
+## From 30% to 35%
+
+With `f` = 18, a cluster with 30% of its hubs down and one silent liar has exactly `R` witnesses left, so any slow hub
+among them stops dispatch. The table gives the chance that a cluster can both save and prove, if each hub is down 30% of the time.
+It is the binomial distribution, and no measurement. A hub on a thin link can be a witness, but gives no timely receipts at the peak.
+
+| `f` | `W`, `R` | All 60 keep up | Only 40 keep up | A hub's share of an attachment |
+|---|---|---|---|---|
+| 18 | 21, 41 | 67% | 67% | 1/20 |
+| **21** | 24, 38 | 90% | 88% | 1/16 |
+| 23 | 26, 36 | 96% | 80% | 1/12 |
+| 28 | 31, 31 | 99.9% | 20% | 1/2 |
+
+Majorities look best until one counts the hubs that cannot keep up. 21 is near the peak of the fourth column, and costs attachments a quarter more room.
+A scenario keeps 30% as its default, since its figures are compared from release to release.

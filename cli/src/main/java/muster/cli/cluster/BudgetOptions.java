@@ -12,7 +12,8 @@ public final class BudgetOptions {
   @Option(
       names = "--crashes",
       paramLabel = "F",
-      description = "Hubs that may be down or gone (default: the larger of 12 and 30%% of them).")
+      description =
+          "Hubs that may be down or gone (default: 35%% of them, or 30%% in a scenario, and at least 12).")
   private @Nullable Integer crashes;
 
   @Option(
@@ -25,6 +26,12 @@ public final class BudgetOptions {
   /** The budget that the flags ask for. */
   public Quorum quorum(int hubs) {
     return quorum(hubs, crashes == null ? Quorum.defaultCrashes(hubs) : crashes, liars);
+  }
+
+  /** The same, but a scenario's default never changes, so that its runs can be compared. */
+  public Quorum quorumOfScenario(int hubs) {
+    return quorum(
+        hubs, crashes == null ? Math.max(12, Math.ceilDiv(3 * hubs, 10)) : crashes, liars);
   }
 
   /** Refuses a budget that this many hubs cannot carry. With W at most N, R is at least 1. */

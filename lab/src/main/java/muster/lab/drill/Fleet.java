@@ -19,7 +19,7 @@ import muster.io.disk.FolderDisk;
 import muster.io.folder.ClusterPlan;
 import muster.testkit.DiskCopies;
 
-/** Sixty hub processes on this machine, with the default fault budget. Closing it stops them. */
+/** Sixty hub processes on this machine, of which 30% may be down. Closing it stops them. */
 final class Fleet implements AutoCloseable {
   static final int HUBS = 60;
 

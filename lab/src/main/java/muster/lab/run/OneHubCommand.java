@@ -219,7 +219,7 @@ public final class OneHubCommand implements Callable<Integer> {
     return new RunPlan(
         scenario,
         Timeline.of(scenario),
-        budget.quorum(scenario.hubs()),
+        budget.quorumOfScenario(scenario.hubs()),
         NodePlacement.ofOneHub(scenario, real),
         0,
         FreePorts.consecutive(scenario.hubs()),

@@ -257,7 +257,7 @@ public final class RunCommand implements Callable<Integer> {
     return new RunPlan(
         scenario,
         Timeline.of(scenario),
-        budget.quorum(scenario.hubs()),
+        budget.quorumOfScenario(scenario.hubs()),
         placement,
         machine,
         firstPort,

@@ -52,7 +52,8 @@ public final class PlayOptions {
     } catch (BadScenarioException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "docs/scenarios.md has the format.");
     }
-    Playback playback = new Playback(budget.quorum(scenario.hubs()), hardware.hardware(), threads);
+    Playback playback =
+        new Playback(budget.quorumOfScenario(scenario.hubs()), hardware.hardware(), threads);
     RunReport report =
         playback.play(
             text,

@@ -16,9 +16,9 @@ public record Quorum(int epoch, List<Integer> hubs, int crashes, int liars, bool
     hubs = List.copyOf(hubs);
   }
 
-  /** The default f: the larger of 12 and 30% of the hubs. */
+  /** The default f: the larger of 12 and 35% of the hubs. */
   public static int defaultCrashes(int hubCount) {
-    return Math.max(12, Math.ceilDiv(3 * hubCount, 10));
+    return Math.max(12, Math.ceilDiv(35 * hubCount, 100));
   }
 
   /** W: the receipts that save a record. */

@@ -43,11 +43,11 @@ class RosterTest {
   }
 
   @Test
-  void theDefaultBudgetOfSixtyHubsSavesWith21AndProvesWith41() {
+  void theDefaultBudgetOfSixtyHubsSavesWith24AndProvesWith38() {
     Quorum quorum =
         new Quorum(0, IntStream.range(0, 60).boxed().toList(), Quorum.defaultCrashes(60), 1, false);
-    assertThat(quorum.receipts()).isEqualTo(21);
-    assertThat(quorum.witnesses()).isEqualTo(41);
+    assertThat(quorum.receipts()).isEqualTo(24);
+    assertThat(quorum.witnesses()).isEqualTo(38);
   }
 
   @Test
