@@ -61,7 +61,7 @@ public final class SelectParameters {
   }
 
   /** Whether its value would otherwise be read as part of the operator. */
-  static boolean needsQuotes(Comparison one) {
+  public static boolean needsQuotes(Comparison one) {
     return one.expected().matches("\"*[=!<>~].*");
   }
 

@@ -9,7 +9,7 @@ import java.util.Objects;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.RefusedException;
 import muster.client.outbox.IdInUseException;
-import muster.io.folder.BadFolderException;
+import muster.io.disk.BadFolderException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;

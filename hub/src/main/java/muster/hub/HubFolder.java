@@ -3,7 +3,7 @@ package muster.hub;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import muster.io.folder.BadFolderException;
+import muster.io.disk.BadFolderException;
 import muster.io.folder.NodeFolder;
 import muster.proof.roster.HubInfo;
 

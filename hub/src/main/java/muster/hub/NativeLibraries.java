@@ -1,7 +1,7 @@
 package muster.hub;
 
 import com.github.luben.zstd.util.Native;
-import muster.io.folder.BadFolderException;
+import muster.io.disk.BadFolderException;
 import org.rocksdb.RocksDB;
 
 /** The native code without which no hub runs. A build has it for one platform only. */

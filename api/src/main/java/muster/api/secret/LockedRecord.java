@@ -1,6 +1,5 @@
 package muster.api.secret;
 
-import muster.client.read.WantedKey;
 import muster.proof.codec.Bytes;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordProtection;

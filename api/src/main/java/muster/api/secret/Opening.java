@@ -15,6 +15,9 @@ public sealed interface Opening permits Plaintext, Opening.Unopened {
     ERASED("it has been erased"),
     DAMAGED("its writer did not encrypt it properly");
 
+    /** The field of a record's JSON that says so. */
+    public static final String FIELD = "unopened";
+
     private final String why;
 
     Unopened(String why) {
@@ -28,7 +31,7 @@ public sealed interface Opening permits Plaintext, Opening.Unopened {
 
     /** That of a record in an answer's JSON; null if it is plain or open. */
     public static @Nullable Unopened in(JsonNode report) {
-      String said = report.path(ProtectedJson.UNOPENED).asText();
+      String said = report.path(FIELD).asText();
       return said.isEmpty()
           ? null
           : Stream.of(values())

@@ -43,7 +43,7 @@ public record Plaintext(Bytes value, Hash blobHash, List<HiddenFile> files, @Nul
   }
 
   /** The length of a blob whose ciphertext has this one. */
-  static int blobLength(int ciphertextLength) {
+  public static int blobLength(int ciphertextLength) {
     return Math.max(0, ciphertextLength - BodyCipher.TAG_BYTES);
   }
 

@@ -10,8 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import muster.client.read.KeyState;
-import muster.client.read.WantedKey;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.RecordKey;

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
 import muster.api.secret.HiddenFile;
-import muster.api.secret.ProtectedJson;
 import muster.api.secret.RecordOpener;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;

@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.api.Names;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.Details;
 import muster.proof.log.Op;

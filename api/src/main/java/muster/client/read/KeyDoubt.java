@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import muster.api.Names;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;

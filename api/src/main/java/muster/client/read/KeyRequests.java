@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import muster.api.secret.KeyState;
+import muster.api.secret.WantedKey;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;

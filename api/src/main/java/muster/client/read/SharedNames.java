@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.api.secret.ProtectedJson;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.merge.Page;

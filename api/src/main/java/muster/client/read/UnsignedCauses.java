@@ -1,7 +1,6 @@
 package muster.client.read;
 
 import java.time.Instant;
-import muster.api.Names;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.Op;
 import muster.proof.merge.BatchName;

@@ -8,6 +8,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import muster.api.secret.KeyState;
+import muster.api.secret.WantedKey;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordKey;

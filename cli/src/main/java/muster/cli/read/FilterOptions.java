@@ -2,7 +2,7 @@ package muster.cli.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.api.QuestionText;
+import muster.api.print.QuestionText;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

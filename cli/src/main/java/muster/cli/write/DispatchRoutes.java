@@ -39,7 +39,7 @@ import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
-import muster.io.folder.BadFolderException;
+import muster.io.disk.BadFolderException;
 import muster.proof.file.ProofFile;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;

@@ -41,7 +41,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
-import muster.api.ResultJson;
+import muster.api.print.ResultJson;
 import muster.cli.CommandFailure;
 import muster.cli.Durations;
 import muster.cli.Exit;

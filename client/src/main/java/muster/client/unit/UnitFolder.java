@@ -2,9 +2,9 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import muster.io.disk.BadFolderException;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
-import muster.io.folder.BadFolderException;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.RosterFile;
 import muster.proof.codec.MalformedException;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
-import muster.api.ResultJson;
+import muster.api.print.ResultJson;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;

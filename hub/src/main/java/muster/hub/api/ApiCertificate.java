@@ -17,8 +17,8 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import muster.io.disk.BadFolderException;
 import muster.io.disk.BoundedFile;
-import muster.io.folder.BadFolderException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.api.QuestionText;
+import muster.api.print.QuestionText;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiException;
-import muster.hub.read.Caller;
+import muster.hub.index.Caller;
 import muster.hub.read.ReadLimiter;
 
 /**

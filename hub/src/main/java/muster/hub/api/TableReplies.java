@@ -29,7 +29,7 @@ import muster.client.read.LabelledCsv;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.hub.read.Caller;
+import muster.hub.index.Caller;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.hub.read.WrittenJson;

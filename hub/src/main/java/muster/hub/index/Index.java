@@ -5,8 +5,14 @@ import java.util.Map;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import muster.hub.index.answer.Lookup;
+import muster.hub.index.format.Tuning;
+import muster.hub.index.judge.QuerySource;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
+import muster.hub.index.write.ExposedRecords;
+import muster.hub.index.write.IndexCoverage;
+import muster.hub.index.write.IndexHelpers;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
@@ -83,7 +89,7 @@ public final class Index implements AutoCloseable {
     return read(frontier, roster, source -> new Lookup(query, source.answering(query)).answer());
   }
 
-  <T> @Nullable T read(Frontier frontier, Roster roster, Function<QuerySource, T> reader) {
+  public <T> @Nullable T read(Frontier frontier, Roster roster, Function<QuerySource, T> reader) {
     return ifOpen(index -> index.read(frontier, roster, reader));
   }
 
@@ -92,12 +98,12 @@ public final class Index implements AutoCloseable {
     return index == null ? ExposedRecords.NONE : index.exposed();
   }
 
-  /** See {@link HeavySeries#next}. */
+  /** See {@code HeavySeries.next}. */
   @Nullable Series heavyAfter(@Nullable Series after) {
     return ifOpen(index -> index.heavyAfter(after));
   }
 
-  <T> @Nullable T ifOpen(Function<OpenIndex, @Nullable T> reader) {
+  public <T> @Nullable T ifOpen(Function<OpenIndex, @Nullable T> reader) {
     inUse.readLock().lock();
     try {
       OpenIndex index = open;

@@ -4,25 +4,17 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import muster.hub.index.judge.QuerySource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the reads that have many records to judge from holding up any other. They give up their
- * turns, and go on one at a time in slices. {@link VerdictCache} carries each slice's work to the
+ * turns, and go on one at a time in slices. {@code VerdictCache} carries each slice's work to the
  * next, and to all others who read that key. Thread-safe.
  */
 final class LongReads {
   /** Enough to judge 8,192 records, which takes about a tenth of a second. */
   static final long FIRST_SLICE_WORK = 1 << 18;
-
-  /** A read has judged as many records as it may at once. */
-  static final class SliceEnded extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    SliceEnded() {
-      super(null, null, false, false);
-    }
-  }
 
   private final Lock lane = new ReentrantLock(true);
   private final Supplier<? extends QueryIndex.Loan> lendTurn;
@@ -39,7 +31,7 @@ final class LongReads {
   <T> @Nullable T run(LongFunction<@Nullable T> read) {
     try {
       return read.apply(FIRST_SLICE_WORK);
-    } catch (SliceEnded _) {
+    } catch (QuerySource.SliceEnded _) {
       try (var _ = lendTurn.get()) {
         return inSlices(read);
       }
@@ -51,7 +43,7 @@ final class LongReads {
       lane.lock();
       try {
         return read.apply(work);
-      } catch (SliceEnded _) {
+      } catch (QuerySource.SliceEnded _) {
         // The next slice finds what this one has judged.
       } finally {
         lane.unlock();

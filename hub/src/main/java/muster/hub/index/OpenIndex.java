@@ -2,9 +2,24 @@ package muster.hub.index;
 
 import java.util.Map;
 import java.util.function.Function;
+import muster.hub.index.format.IndexedLog;
+import muster.hub.index.format.Tuning;
+import muster.hub.index.judge.QuerySource;
+import muster.hub.index.judge.VerdictCache;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
+import muster.hub.index.scope.Scope;
+import muster.hub.index.scope.Scopes;
+import muster.hub.index.store.BufferedStore;
+import muster.hub.index.store.HeavySeries;
+import muster.hub.index.table.KindTables;
+import muster.hub.index.table.SavedTables;
+import muster.hub.index.table.TableSources;
+import muster.hub.index.write.ExposedRecords;
+import muster.hub.index.write.Follower;
+import muster.hub.index.write.IndexHelpers;
+import muster.hub.index.write.IndexProgress;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
@@ -12,8 +27,9 @@ import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /** One opening of the store, with all that is known or cached of it. They are dropped together. */
-final class OpenIndex implements AutoCloseable {
+public final class OpenIndex implements AutoCloseable {
   private final BufferedStore store;
+  private final VerdictCache judgements = new VerdictCache();
   private final Follower follower;
   private final Scopes scopes;
   private final KindTables tables;
@@ -54,11 +70,11 @@ final class OpenIndex implements AutoCloseable {
     return store;
   }
 
-  KindTables tables() {
+  public KindTables tables() {
     return tables;
   }
 
-  Map<Long, IndexedLog> logs() {
+  public Map<Long, IndexedLog> logs() {
     return follower.logs();
   }
 
@@ -82,7 +98,7 @@ final class OpenIndex implements AutoCloseable {
     if (scope == null) {
       return null;
     }
-    try (QuerySource source = new QuerySource(store, scope, follower.logs(), tables)) {
+    try (QuerySource source = new QuerySource(store, judgements, scope, follower.logs(), tables)) {
       return reader.apply(source);
     } catch (StoreException e) {
       if (!e.corrupt()) {

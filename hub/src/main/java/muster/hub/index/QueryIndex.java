@@ -20,10 +20,26 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import muster.hub.index.CoveredEntries.Growth;
+import muster.hub.index.answer.DeniedSupersedes;
+import muster.hub.index.answer.FieldScan;
+import muster.hub.index.answer.Lookup;
+import muster.hub.index.answer.PagePrefetch;
+import muster.hub.index.feed.ChangeScan;
+import muster.hub.index.feed.FeedEffects;
+import muster.hub.index.feed.FilteredChanges;
+import muster.hub.index.format.HeldRecord;
+import muster.hub.index.format.Tuning;
+import muster.hub.index.judge.CoveredEntries;
+import muster.hub.index.judge.CoveredEntries.Growth;
+import muster.hub.index.judge.QuerySource;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
+import muster.hub.index.store.HeavySeries;
+import muster.hub.index.store.KindScan;
+import muster.hub.index.store.Prefetch;
+import muster.hub.index.write.ExposedRecords;
+import muster.hub.index.write.IndexHelpers;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
@@ -292,7 +308,7 @@ public final class QueryIndex implements AutoCloseable {
   /** Whether one of these request ids of the frontier is also used on another branch. */
   public boolean anyHasRivals(List<ChangeScan.UnitsId> ids, Frontier frontier, Roster roster) {
     return !ids.isEmpty()
-        && read(frontier, roster, Duration.ZERO, source -> source.anyHasRivals(ids));
+        && read(frontier, roster, Duration.ZERO, source -> FeedEffects.anyHasRivals(source, ids));
   }
 
   /** Whether any record has that kind, at the frontier or beyond it. */

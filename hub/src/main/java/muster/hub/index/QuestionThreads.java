@@ -9,14 +9,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import muster.hub.read.Caller;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the reads that may pass over a whole kind, so that they hold up neither writes nor other
  * reads. Their threads give way to all others, and those that turn out long share one core.
  */
-final class QuestionThreads implements AutoCloseable {
+public final class QuestionThreads implements AutoCloseable {
   /** Each may hold a page, or 50,000 groups. */
   private static final int MAX_AT_ONCE = 6;
 
@@ -36,7 +35,7 @@ final class QuestionThreads implements AutoCloseable {
   private final ReentrantLock core = new ReentrantLock(true);
   private final Supplier<? extends QueryIndex.Loan> lendTurn;
 
-  QuestionThreads(Supplier<? extends QueryIndex.Loan> lendTurn) {
+  public QuestionThreads(Supplier<? extends QueryIndex.Loan> lendTurn) {
     this.lendTurn = lendTurn;
   }
 
@@ -45,7 +44,7 @@ final class QuestionThreads implements AutoCloseable {
    *
    * @param read must often run what it is given, which waits for its turn or ends it
    */
-  <T> @Nullable T run(Function<Runnable, @Nullable T> read) {
+  public <T> @Nullable T run(Function<Runnable, @Nullable T> read) {
     Pace pace = new Pace();
     try (var _ = lendTurn.get()) {
       Future<Optional<T>> result = threads.submit(() -> pace.run(read));

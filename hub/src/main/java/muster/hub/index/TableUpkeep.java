@@ -4,11 +4,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import muster.hub.index.format.IndexKeys;
+import muster.hub.index.format.RecordAddress;
+import muster.hub.index.store.KindScan;
+import muster.hub.index.store.KindSeries;
+import muster.hub.index.store.StoreView;
+import muster.hub.index.table.KindTables;
+import muster.hub.index.table.LiveTable;
 import muster.proof.log.Op;
 import muster.proof.merge.RowReport;
 
 /**
- * Spares questions the wait for a {@link KindTable}. It keeps up and saves those that were asked
+ * Spares questions the wait for a {@code KindTable}. It keeps up and saves those that were asked
  * about lately. While the hub is quiet it keeps up the rest too, and makes one for each large kind
  * with fields.
  */
@@ -24,9 +31,6 @@ final class TableUpkeep {
    * A busy hub holds more only as each round of head checks ends, so a shorter pause is no lull.
    */
   private static final Duration LULL = Duration.ofSeconds(2);
-
-  /** A kind with fewer records gets its table within a question. */
-  static final int LARGE_RECORDS = 4096;
 
   private static final class RoundEnded extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -53,8 +57,9 @@ final class TableUpkeep {
     lastRecords = heldRecords;
     KindTables tables = index.tables();
     if (quiet
-        && heldRecords - recordsAtLastLook >= Math.clamp(heldRecords / 20, LARGE_RECORDS, 50_000)
-        && unindexedRecords.getAsLong() < LARGE_RECORDS) {
+        && heldRecords - recordsAtLastLook
+            >= Math.clamp(heldRecords / 20, LiveTable.LARGE_RECORDS, 50_000)
+        && unindexedRecords.getAsLong() < LiveTable.LARGE_RECORDS) {
       recordsAtLastLook = heldRecords;
       KindScan.first(index.store(), null, _ -> true, 4 * KindTables.MAX_TABLES).stream()
           .filter(kind -> !tables.has(kind) && isLargeWithFields(kind, index))
@@ -106,8 +111,8 @@ final class TableUpkeep {
     try (StoreView view = index.store().view()) {
       byte[] series;
       for (int seen = 0;
-          seen < 2 * LARGE_RECORDS
-              && first.size() < LARGE_RECORDS
+          seen < 2 * LiveTable.LARGE_RECORDS
+              && first.size() < LiveTable.LARGE_RECORDS
               && (series = all.next(view)) != null;
           seen++) {
         if (IndexKeys.opOf(series) == Op.SET || IndexKeys.opOf(series) == Op.LOG) {
@@ -116,14 +121,15 @@ final class TableUpkeep {
                   .store()
                   .read(view, series)
                   .visitUnlisted(posting -> {
-                    if (first.size() < LARGE_RECORDS) {
+                    if (first.size() < LiveTable.LARGE_RECORDS) {
                       first.add(new RecordAddress(posting.segment(), posting.position()));
                     }
                   });
         }
       }
     }
-    return first.size() >= (listings > 0 ? 1 : LARGE_RECORDS) && hasFields(first.getLast(), index);
+    return first.size() >= (listings > 0 ? 1 : LiveTable.LARGE_RECORDS)
+        && hasFields(first.getLast(), index);
   }
 
   private static boolean hasFields(RecordAddress address, OpenIndex index) {

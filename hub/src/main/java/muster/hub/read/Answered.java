@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import muster.api.ResultJson;
+import muster.api.print.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.RowTotals;

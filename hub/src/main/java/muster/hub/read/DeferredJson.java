@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import java.io.IOException;
-import muster.api.ResultJson;
+import muster.api.print.ResultJson;
 import muster.proof.merge.Content;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;

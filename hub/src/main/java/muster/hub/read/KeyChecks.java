@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import muster.api.ResultJson;
+import muster.api.print.ResultJson;
 import muster.client.read.KeyDoubt;
 import muster.hub.index.QueryIndex;
 import muster.proof.log.Op;

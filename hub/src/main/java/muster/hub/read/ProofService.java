@@ -10,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import muster.hub.index.Caller;
 import muster.io.os.RunningClock;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;

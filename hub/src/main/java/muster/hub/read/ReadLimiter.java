@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.client.read.ApiException;
+import muster.hub.index.Caller;
 import muster.hub.index.QueryIndex;
 
 /**

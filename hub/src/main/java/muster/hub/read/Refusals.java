@@ -2,8 +2,8 @@ package muster.hub.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.api.Names;
 import muster.api.Words;
+import muster.client.read.Names;
 import muster.proof.roster.Quorum;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;

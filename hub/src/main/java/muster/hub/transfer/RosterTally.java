@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import muster.api.Names;
+import muster.client.read.Names;
 import muster.client.read.RosterCopies;
 import muster.proof.claim.Standing;
 import muster.proof.log.Entry;

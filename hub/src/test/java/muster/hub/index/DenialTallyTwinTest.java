@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.answer.DeniedSupersedes;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;

@@ -13,6 +13,14 @@ import java.util.Set;
 import java.util.function.Function;
 import muster.client.read.FeedCursor;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.answer.Lookup;
+import muster.hub.index.feed.ChangeScan;
+import muster.hub.index.feed.FeedEffects;
+import muster.hub.index.feed.Interest;
+import muster.hub.index.feed.Outlines;
+import muster.hub.index.format.HeldRecord;
+import muster.hub.index.judge.CoveredEntries;
+import muster.hub.index.judge.QuerySource;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -102,7 +110,7 @@ class FollowerModelTest {
               _ -> true);
       var lookback =
           new ChangeScan.Lookback(
-              ids -> ask(hub, source -> source.anyHasRivals(ids)),
+              ids -> ask(hub, source -> FeedEffects.anyHasRivals(source, ids)),
               records ->
                   ask(
                       hub,

@@ -12,8 +12,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.answer.Lookup;
+import muster.hub.index.format.IndexKeys;
+import muster.hub.index.format.Tuning;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.hub.index.write.IndexHelpers;
 import muster.proof.legacy.DoubleCounts;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -31,7 +35,7 @@ import muster.proof.merge.Series;
 import muster.protocol.view.Holdings;
 import org.junit.jupiter.api.Test;
 
-class IndexTest {
+public class IndexTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
   private static final Query EVERYTHING = new Query.History(Keys.all("road"), Page.FIRST);
 
@@ -317,7 +321,7 @@ class IndexTest {
     }
   }
 
-  static void catchUp(Index index, Holdings holdings) {
+  public static void catchUp(Index index, Holdings holdings) {
     for (int steps = 0; index.step(holdings); steps++) {
       assertThat(steps).as("steps to catch up").isLessThan(10_000);
     }
@@ -417,7 +421,7 @@ class IndexTest {
   }
 
   /** Compares the first few pages, and returns their rows. */
-  static List<Result> assertPagesMatch(Index index, Query first, Cut at, String label) {
+  public static List<Result> assertPagesMatch(Index index, Query first, Cut at, String label) {
     Query query = first;
     List<Result> rows = new ArrayList<>();
     for (int pages = 0; pages < 4; pages++) {

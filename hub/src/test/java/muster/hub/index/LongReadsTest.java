@@ -7,7 +7,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.answer.Lookup;
+import muster.hub.index.judge.QuerySource;
 import muster.hub.index.kv.MemoryHome;
+import muster.hub.index.store.HeavySeries;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -58,7 +61,7 @@ class LongReadsTest {
     String answer =
         reads.run(work -> {
           if (work < 100 * LongReads.FIRST_SLICE_WORK) {
-            throw new LongReads.SliceEnded();
+            throw new QuerySource.SliceEnded();
           }
           return "done";
         });

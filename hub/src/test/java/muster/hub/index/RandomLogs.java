@@ -14,7 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import muster.hub.index.format.Tuning;
 import muster.hub.index.kv.StoreHome;
+import muster.hub.index.write.IndexHelpers;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
@@ -58,11 +60,11 @@ public final class RandomLogs {
 
   /** One branch, with the root after each of its records. */
   public record Log(long unit, List<FieldRecord> records, List<Hash> roots) {
-    int size() {
+    public int size() {
       return records.size();
     }
 
-    Log first(int size) {
+    public Log first(int size) {
       return new Log(unit, records.subList(0, size), roots.subList(0, size));
     }
 
@@ -97,7 +99,7 @@ public final class RandomLogs {
       return other.logs.stream().allMatch(log -> logs.stream().anyMatch(it -> it.startsWith(log)));
     }
 
-    Answer merge(Query query) {
+    public Answer merge(Query query) {
       Merge merge = new Merge(query, frontier(), roster);
       for (Log log : logs) {
         log.records().forEach(record -> merge.add(log.entry(), record));
@@ -108,9 +110,9 @@ public final class RandomLogs {
     }
   }
 
-  final Random random;
-  final Set<FieldRecord> damaged = new HashSet<>();
-  final AtomicLong recordsRead = new AtomicLong();
+  public final Random random;
+  public final Set<FieldRecord> damaged = new HashSet<>();
+  public final AtomicLong recordsRead = new AtomicLong();
   private final List<Log> branches = new ArrayList<>();
   private final List<RecordId> ids = new ArrayList<>();
   private final List<FieldRecord> written = new ArrayList<>();
@@ -173,7 +175,7 @@ public final class RandomLogs {
     }
   }
 
-  Cut all() {
+  public Cut all() {
     return cut(branches, ROSTER);
   }
 
@@ -184,7 +186,7 @@ public final class RandomLogs {
   }
 
   /** New logs of these sizes, with no forks. */
-  Cut ofSizes(int... sizes) {
+  public Cut ofSizes(int... sizes) {
     List<Log> logs = new ArrayList<>();
     for (int i = 0; i < sizes.length; i++) {
       logs.add(grow(new Log(ROSTER.units().get(i).id(), List.of(), List.of()), sizes[i]));
@@ -193,7 +195,7 @@ public final class RandomLogs {
   }
 
   /** New logs of just these records. */
-  Cut of(List<List<FieldRecord>> byUnit) {
+  public Cut of(List<List<FieldRecord>> byUnit) {
     List<Log> logs = new ArrayList<>();
     for (List<FieldRecord> records : byUnit) {
       logs.add(new Log(ROSTER.units().get(logs.size()).id(), List.of(), List.of()).plus(records));
@@ -209,7 +211,7 @@ public final class RandomLogs {
   }
 
   /** A hub that has nothing, then has more and more, and at last has everything. */
-  List<Cut> deliveries(int count) {
+  public List<Cut> deliveries(int count) {
     List<Cut> cuts = new ArrayList<>();
     List<Log> held = new ArrayList<>();
     branches.forEach(branch -> held.add(branch.first(0)));
@@ -225,7 +227,7 @@ public final class RandomLogs {
   }
 
   /** A frontier at or below a cut. Its roster may revoke units, at cut-offs on any branch. */
-  Cut below(Cut held) {
+  public Cut below(Cut held) {
     Roster roster = ROSTER;
     while (random.nextInt(3) == 0) {
       roster = withRevocation(roster);
@@ -329,7 +331,7 @@ public final class RandomLogs {
   }
 
   /** An index with epochs and folds small enough for these logs to have many. */
-  Index index(StoreHome home) {
+  public Index index(StoreHome home) {
     Tuning tuning =
         new Tuning(
             pick(List.of(1, 2_000, 10_000)), pick(List.of(1, 12, 60)), pick(List.of(1, 12, 60)), 3);
@@ -357,7 +359,7 @@ public final class RandomLogs {
     return number % 3 == 0 ? "take:%016x:".formatted(number % 2) : "request-" + number;
   }
 
-  <T> T pick(List<T> items) {
+  public <T> T pick(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.api.QuestionText;
+import muster.api.print.QuestionText;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Grouping;
 import muster.proof.merge.Keys;

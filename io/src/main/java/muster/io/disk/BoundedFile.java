@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import muster.io.folder.BadFolderException;
 
 /** Reads a file that a user named, which may be huge, or a pipe or a device with no end. */
 public final class BoundedFile {

@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
+import muster.io.disk.BadFolderException;
 import muster.io.disk.BoundedFile;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;

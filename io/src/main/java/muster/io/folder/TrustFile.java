@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import muster.io.disk.BadFolderException;
 import muster.proof.check.Trust;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;

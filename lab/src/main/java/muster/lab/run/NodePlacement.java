@@ -10,8 +10,8 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import muster.io.disk.BadFolderException;
 import muster.io.disk.BoundedFile;
-import muster.io.folder.BadFolderException;
 import muster.lab.scenario.BadScenarioException;
 import muster.lab.scenario.Scenario;
 

@@ -14,7 +14,6 @@ import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.cluster.BudgetOptions;
 import muster.cli.cluster.FreePorts;
-import muster.lab.LabMain;
 import muster.lab.history.HistoryFile;
 import muster.lab.report.CheckCommand;
 import muster.lab.scenario.BadScenarioException;
@@ -202,7 +201,7 @@ public final class RunCommand implements Callable<Integer> {
         SlowMotion library = SlowMotion.build()) {
       Process run =
           library
-              .java(staging.slow(), staging.loadCores(), LabMain.class, arguments)
+              .java(staging.slow(), staging.loadCores(), "muster.lab.LabMain", arguments)
               .inheritIO()
               .start();
       try {

@@ -60,12 +60,12 @@ final class SlowMotion implements AutoCloseable {
   }
 
   /** Describes a JVM like this one, with slow clocks and with pools sized for so many cores. */
-  ProcessBuilder java(double factor, int cores, Class<?> mainClass, List<String> arguments) {
+  ProcessBuilder java(double factor, int cores, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.add("-XX:ActiveProcessorCount=" + cores);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     long originNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());

@@ -48,7 +48,10 @@ class SlowMotionTest {
     try (SlowMotion library = SlowMotion.build()) {
       long startNanos = System.nanoTime();
       Process child =
-          library.java(FACTOR, 2, Waits.class, List.of()).redirectErrorStream(true).start();
+          library
+              .java(FACTOR, 2, Waits.class.getName(), List.of())
+              .redirectErrorStream(true)
+              .start();
       List<Long> millis =
           new String(child.getInputStream().readAllBytes(), UTF_8)
               .lines()

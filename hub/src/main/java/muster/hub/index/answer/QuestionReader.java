@@ -1,0 +1,164 @@
+package muster.hub.index.answer;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.hub.index.format.IndexKeys;
+import muster.hub.index.format.Slot;
+import muster.hub.index.judge.FirstSlots;
+import muster.hub.index.judge.QuerySource;
+import muster.hub.index.store.StoreView;
+import muster.hub.index.table.DoubtSearch;
+import muster.hub.index.table.KindTable;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.RowCounter;
+import muster.proof.merge.RowSource;
+import muster.proof.merge.SelectedRows;
+import muster.proof.merge.Series;
+
+/**
+ * Answers a {@link Query.Select}. A few series are read from the index. For more, it scans their
+ * kind's table, and reads from the index only what that leaves open.
+ */
+final class QuestionReader implements RowSource {
+  private final QuerySource source;
+  private final IndexedRows index;
+  private final KindTable table;
+  private final RowStates states;
+  private final TableScan scan;
+
+  private QuestionReader(
+      Query.Select query, KindTable table, QuerySource source, RowCounter counter) {
+    this.source = source;
+    this.table = table;
+    index = new IndexedRows(source);
+    states = new RowStates(table, query.keys().kind(), source);
+    scan = new TableScan(query, table, states, source, counter);
+  }
+
+  static Answer answer(Query.Select query, QuerySource source) {
+    Keys keys = query.keys();
+    if (keys.exact() || !keys.text().isEmpty() || !source.tables().hasAtHand(keys.kind())) {
+      try {
+        return SelectedRows.answer(
+            query, new IndexedRows(source, source.store().tuning().postingsPerBlock()));
+      } catch (IndexedRows.TooManyRows _) {
+        // They are worth a table.
+      }
+    }
+    return source
+        .withTable(keys.kind(), table -> answer(query, table.caughtUp(source::pace), source))
+        .orElseGet(() -> SelectedRows.answer(query, new IndexedRows(source)));
+  }
+
+  private static Answer answer(Query.Select query, KindTable table, QuerySource source) {
+    RowCounter counter = new RowCounter(query);
+    QuestionReader reader = new QuestionReader(query, table, source, counter);
+    reader.scan.run();
+    if (query.page().after() == null) {
+      SelectedRows.count(query, reader, counter);
+    }
+    return SelectedRows.answer(query, reader, counter);
+  }
+
+  @Override
+  public void visit(Query.Select query, BiPredicate<Series, Rows> visitor) {
+    open(query, sorted(query.page()), visitor);
+  }
+
+  /** Only those that the scan has not counted. */
+  @Override
+  public void visitAll(Query.Select query, BiConsumer<Series, Rows> visitor) {
+    open(
+        query,
+        scan.undecided().stream(),
+        (series, rows) -> {
+          visitor.accept(series, rows);
+          return true;
+        });
+  }
+
+  @Override
+  public boolean test(Query.Select query, Series series, Predicate<Rows> test) {
+    return index.test(query, series, test);
+  }
+
+  private void open(Query.Select query, IntStream numbers, BiPredicate<Series, Rows> visitor) {
+    try (StoreView view = source.store().view()) {
+      var _ =
+          numbers.allMatch(number -> {
+            source.pace();
+            if (!scan.settle(number, view)) {
+              return true;
+            }
+            Series series = IndexKeys.parse(table.name(number));
+            boolean undecided = scan.undecided().get(number);
+            DoubtSearch search =
+                undecided || states.mayBeInDoubt(number)
+                    ? table.doubtSearch(number)
+                    : DoubtSearch.NOWHERE;
+            return visitor.test(
+                series,
+                index.rowsOf(
+                    query,
+                    series,
+                    view,
+                    search,
+                    undecided ? null : first -> offerListed(number, first)));
+          });
+    }
+  }
+
+  private void offerListed(int series, FirstSlots first) {
+    states
+        .rowsOf(series)
+        .forEach(row -> {
+          Slot slot = states.slotOf(row);
+          if (first.mayTake(slot.unit(), slot.position(), slot.position()) && scan.isListed(row)) {
+            first.add(slot, table.address(row).segment());
+          }
+        });
+  }
+
+  /** It sorts about a page of them at a time. */
+  private IntStream sorted(Page page) {
+    Place after = page.after();
+    Series resumed = after == null ? null : after.series();
+    int count = Math.max(page.limit(), Page.FIRST.limit()) + 2;
+    return Stream.iterate(
+            lowest(resumed == null ? new byte[0] : IndexKeys.series(resumed), count),
+            some -> !some.isEmpty(),
+            some ->
+                some.size() < count
+                    ? Collections.emptyNavigableMap()
+                    : lowest(IndexKeys.pastSeries(some.lastKey()), count))
+        .flatMap(some -> some.values().stream())
+        .mapToInt(Integer::intValue);
+  }
+
+  private NavigableMap<byte[], Integer> lowest(byte[] from, int count) {
+    NavigableMap<byte[], Integer> lowest = new TreeMap<>(Arrays::compareUnsigned);
+    scan.matching().stream()
+        .forEach(number -> {
+          byte[] name = table.name(number);
+          if (Arrays.compareUnsigned(name, from) >= 0
+              && (lowest.size() < count || Arrays.compareUnsigned(name, lowest.lastKey()) < 0)) {
+            lowest.put(name, number);
+            if (lowest.size() > count) {
+              lowest.pollLastEntry();
+            }
+          }
+        });
+    return lowest;
+  }
+}

@@ -1,0 +1,259 @@
+package muster.hub.index.doubt;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import muster.hub.index.format.FactLabel;
+import muster.hub.index.format.ImportBatch;
+import muster.hub.index.format.IndexKeys;
+import muster.hub.index.format.Posting;
+import muster.hub.index.format.RecordAddress;
+import muster.hub.index.format.Subtotal;
+import muster.hub.index.format.Trait;
+import muster.hub.index.judge.AddsAfterCount;
+import muster.hub.index.judge.FactsAtCount;
+import muster.hub.index.judge.ListedLogs;
+import muster.hub.index.judge.Selection;
+import muster.hub.index.judge.Verdicts;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Citations;
+import muster.proof.merge.FormLine;
+import muster.proof.merge.Inclusions;
+import muster.proof.merge.Moves;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.SerialNumbers;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
+import org.jspecify.annotations.Nullable;
+
+/** The selections behind the doubts on a sum's named adds that version 3 brings. */
+final class WaybillSelections {
+  private WaybillSelections() {}
+
+  /** For {@link Cause#UNSURE_NAME}. */
+  record UnsureName(AddsAfterCount onTop) implements Selection {
+    private record Differing(FactLabel label) {}
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.ZERO) ? Rule.NEVER : flaggedNames(onTop, series, all, verdicts);
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      ListedLogs covers = onTop.covers();
+      if (!isLive(add, verdicts) || (covers != null && covers.has(add, verdicts))) {
+        return false;
+      }
+      FieldRecord record = verdicts.source().read(add.address());
+      String name = record.details().name();
+      FormLine line = FormLine.of(record);
+      return (!SerialNumbers.isPlain(name)
+              && differ(
+                  add,
+                  FactLabel.ofName(add.series(), name),
+                  one -> sourceOf(one, verdicts),
+                  verdicts))
+          || (isNamedUnsurely(record)
+              && differ(
+                  add,
+                  FactLabel.ofLine(add.series(), Objects.requireNonNull(line)),
+                  one ->
+                      isNamedUnsurely(verdicts.source().read(one.address()))
+                          ? verdicts.nameOf(one)
+                          : "",
+                  verdicts));
+    }
+
+    private static boolean isNamedUnsurely(FieldRecord add) {
+      FormLine line = FormLine.of(add);
+      return line != null && SerialNumbers.mayBeNamedOtherwise(line, add);
+    }
+
+    private static String sourceOf(Posting add, Verdicts verdicts) {
+      return SerialNumbers.sourceOf(
+          verdicts.identityOf(add), verdicts.source().read(add.address()));
+    }
+
+    /** Whether two live amounts with a label differ in a detail. An empty one is left aside. */
+    private static boolean differ(
+        Posting add, FactLabel label, Function<Posting, String> detail, Verdicts verdicts) {
+      return verdicts
+          .tracer()
+          .keeping(
+              new Differing(label),
+              own ->
+                  own.standingWith(add.series(), label).stream()
+                          .filter(one -> !one.has(Trait.ZERO) && isLive(one, own))
+                          .map(detail)
+                          .filter(text -> !text.isEmpty())
+                          .distinct()
+                          .limit(2)
+                          .count()
+                      > 1);
+    }
+  }
+
+  /** For {@link Cause#PRESUMED_COUNTED}: a sheet had another amount under its name. */
+  record ChangedSinceCount(AddsAfterCount onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return flaggedNames(onTop, series, all, verdicts);
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      FieldRecord record = verdicts.source().read(add.address());
+      ListedLogs covers = Objects.requireNonNull(onTop.covers());
+      return (record.details().row() != null || record.supersedes().isEmpty())
+          && FactsAtCount.anyOfItsFact(
+              add,
+              verdicts,
+              one ->
+                  !one.amount().equals(add.amount())
+                      && verdicts.isLeftOut(add.series(), one.group())
+                      && (!covers.hasItOrACopy(one, verdicts)
+                          || AddsAfterCount.wasThereOrACopy(one, covers, verdicts)))
+          && isLive(add, verdicts)
+          && onTop.takesIn(add, verdicts)
+          && !FactsAtCount.anyOfItsFact(
+              add,
+              verdicts,
+              one ->
+                  one.amount().equals(add.amount())
+                      && AddsAfterCount.wasThereOrACopy(one, covers, verdicts));
+    }
+  }
+
+  /** For {@link Cause#ENTERED_TWICE}: the rows whose load is also on record by itself. */
+  record CitesAnother(AddsAfterCount onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.NAMED)
+              || verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part
+          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
+          : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting row, Verdicts verdicts) {
+      return Citations.labelsOf(verdicts.source().read(row.address())).stream()
+              .flatMap(label -> bearersOf(row.series(), label, verdicts).stream())
+              .anyMatch(other -> !other.equals(row.address()))
+          && onTop.includes(row, verdicts);
+    }
+
+    /** Rows that only cite it have its label too, so the search is made once in a read. */
+    private static List<RecordAddress> bearersOf(byte[] series, String text, Verdicts verdicts) {
+      record Bearers(FactLabel label) {}
+      FactLabel label = FactLabel.ofFold(series, text);
+      return verdicts
+          .tracer()
+          .keeping(
+              new Bearers(label),
+              own ->
+                  own.standingWith(series, label).stream()
+                      .filter(one -> one.isAdd() && !one.has(Trait.ZERO) && isLive(one, own))
+                      .map(Posting::address)
+                      .filter(one ->
+                          Inclusions.textsOf(own.source().read(one))
+                              .anyMatch(its -> Spelling.areAlike(its, text)))
+                      .distinct()
+                      .limit(2)
+                      .toList());
+    }
+  }
+
+  /** For {@link Cause#ENTERED_TWICE}: its number is also there with other punctuation. */
+  record WrittenOtherwise(AddsAfterCount onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.ZERO) ? Rule.NEVER : flaggedNames(onTop, series, all, verdicts);
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      String name = verdicts.nameOf(add);
+      Predicate<Posting> isTwin =
+          other ->
+              other.isAdd()
+                  && !other.has(Trait.ZERO)
+                  && !verdicts.nameOf(other).equals(name)
+                  && SerialNumbers.shareStem(name, verdicts.nameOf(other))
+                  && verdicts.stands(other)
+                  && (verdicts.counts(other) || onTop.takesIn(other, verdicts));
+      FactLabel stem = FactLabel.ofFold(add.series(), SerialNumbers.stemOf(name));
+      return onTop.includes(add, verdicts)
+          && verdicts.tracer().anyWith(add.series(), stem, false, isTwin);
+    }
+  }
+
+  /** For {@link Cause#DISPUTED_MOVE}. */
+  record DisputedMove(AddsAfterCount onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.ZERO) ? Rule.NEVER : flaggedNames(onTop, series, all, verdicts);
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      IndexedMoves moves = new IndexedMoves(verdicts);
+      return !verdicts.source().read(add.address()).supersedes().isEmpty()
+          && onTop.includes(add, verdicts)
+          && moves.isDisputed(moves.versionAt(add.address()));
+    }
+  }
+
+  private record IndexedMoves(Verdicts verdicts) implements Moves {
+    @Override
+    public boolean isElsewhere(RecordId id, Series series) {
+      RecordAddress address = verdicts.tracer().find(id);
+      return address != null && !Series.of(verdicts.source().read(address)).equals(series);
+    }
+
+    @Override
+    public @Nullable Version standing(RecordId id) {
+      RecordAddress address = verdicts.tracer().find(id);
+      return address != null && verdicts.stands(verdicts.source().postingAt(address))
+          ? versionAt(address)
+          : null;
+    }
+
+    @Override
+    public Stream<Version> listing(RecordId id) {
+      List<RecordAddress> found = new ArrayList<>();
+      var _ = verdicts.tracer().any(IndexKeys.superseded(id), link -> !found.add(link.address()));
+      return found.stream().filter(verdicts.tracer()::stands).map(this::versionAt);
+    }
+
+    @Override
+    public Stream<Version> namesakes(Version add) {
+      byte[] series = IndexKeys.series(Series.of(add.record()));
+      return verdicts
+          .standingWith(series, FactLabel.ofName(series, add.record().details().name()))
+          .stream()
+          .filter(one -> isLive(one, verdicts))
+          .map(one -> versionAt(one.address()));
+    }
+
+    Version versionAt(RecordAddress address) {
+      return new Version(verdicts.source().idAt(address), verdicts.source().read(address));
+    }
+  }
+
+  private static Selection.Rule flaggedNames(
+      AddsAfterCount onTop, byte[] series, Subtotal all, Verdicts verdicts) {
+    return all.group().has(Trait.NAMED)
+        ? onTop.ruleFor(series, all, verdicts).and(Selection.Rule.ONLY_IF_FLAGGED)
+        : Selection.Rule.NEVER;
+  }
+
+  private static boolean isLive(Posting add, Verdicts verdicts) {
+    return verdicts.statusByItself(add) == Status.COUNTED;
+  }
+}

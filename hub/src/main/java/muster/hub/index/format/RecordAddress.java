@@ -1,0 +1,4 @@
+package muster.hub.index.format;
+
+/** Where a record lies, in the index's own terms. */
+public record RecordAddress(int segment, long position) {}

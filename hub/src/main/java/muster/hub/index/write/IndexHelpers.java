@@ -1,0 +1,22 @@
+package muster.hub.index.write;
+
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that work for an index beside its own.
+ *
+ * @param writer writes each full epoch to the store while steps fill the next
+ * @param readers read records for a step. On a busy machine they may be slow to run.
+ * @param prefetchers wait for the disk side by side; see {@code Prefetch}
+ * @param maxUnhelpedRecords up to this backlog, steps do not wait for the readers
+ */
+public record IndexHelpers(
+    Executor writer, Executor readers, @Nullable Executor prefetchers, long maxUnhelpedRecords) {
+  /** All the work is done within each step. */
+  public static final IndexHelpers NONE = writingOn(Runnable::run);
+
+  public static IndexHelpers writingOn(Executor writer) {
+    return new IndexHelpers(writer, Runnable::run, null, Long.MAX_VALUE);
+  }
+}
