@@ -66,7 +66,7 @@ The number follows the end of the old note, which 0.4.1 reads without it. The ye
 | Seeds that failed | Why | The test now |
 |---|---|---|
 | 34 of 60 waited | With `f + b` hubs emptied and one more down, an ordinary change waits for that one. Emptied hubs are cleared by `R` whole peers or by all, and neither was to be had | Forces those changes, as the manual says |
-| 6 of 200 lost the file | All had `b = 1` and `k = 2`, and retired the holder that was down. The one running holder said "not yet", and was passed over, as a liar must be | Retires that hub only if more than `b` holders run |
+| 6 of 200 lost the file | All had `b = 1` and `k = 2`, and retired the holder that was down. The one running holder said "not yet", and was passed over, as a liar must be | Was weakened to retire that hub only if more than `b` holders run. That was wrong: it was [a loss](bugs/retired-holder-of-short-file-passed-over.md), and the test draws it again |
 
 ### Runs after both fixes
 
@@ -118,7 +118,7 @@ The tests were written with the fixes, so flaws were put back afterwards to see 
 
 - A liar that lists a leftover share which it lacks can make that file look worth rebuilding, and hold up the hand-over until it is stopped. That cannot be told from `f` emptied disks.
 - After a forced `resolve-fork`, `submit` waits for a stopped hub of the other branch only if it had said that it has more to hand over. That is right, and forcing again ends it.
-- After a declared loss, a change that retires a stopped hub waits if that hub could complete a file. Nothing tells such a file from a leftover. It does not wait if no more than `b` holders of the file are running to say so.
+- After a declared loss, a change that retires a stopped hub waits if that hub could complete a file. Nothing tells such a file from a leftover.
 - A note is cut down to the roster with which it is read. A hub whose damaged roster is cut back past a change would thus forget that hand-over, and learn it again from its peers. That is by the code, and was not run.
 - With `k` = 1 and over 160 hubs, the coding of a file of 100 MiB passes the 4 MiB of a message. By the code, it is then never saved, and stays at its unit. That takes an `f` of half the hubs, and was not run.
 - Lists show that a share is there, and not that it is sound. Rot that nobody has read counts against `f`.

@@ -125,6 +125,7 @@ final class RosterSubmit implements Callable<Integer> {
         : saved
             + " The hand-over is NOT done. "
             + waiting
-            + "\nKeep retired hubs running, start the new ones, and submit again to check, at a hub that stays.";
+            + "\nKeep retired hubs running, start the new ones, and submit again to check, at a hub that stays."
+            + "\nOnly if such a hub is gone for good, force a change of hubs. That gives up what it alone has.";
   }
 }

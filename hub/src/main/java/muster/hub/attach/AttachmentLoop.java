@@ -385,6 +385,11 @@ public final class AttachmentLoop implements AutoCloseable {
     }
 
     @Override
+    public void warn(String problem) {
+      LOG.log(System.Logger.Level.WARNING, problem);
+    }
+
+    @Override
     public void callRetiredHubs() {
       if (clock.get().millis() >= callAtMillis) {
         callAtMillis = clock.get().millis() + 1_000;

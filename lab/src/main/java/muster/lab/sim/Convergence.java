@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
@@ -39,6 +40,7 @@ final class Convergence {
     }
     world.promises.suspendClaimTwo(false);
     writeAndSettle();
+    giveUpDestroyedHubs();
     await("the hand-over of shares does not end", world.attachments::areHandedOver);
     world.attachments.checkKept();
     if (!retired.isEmpty()) {
@@ -96,6 +98,28 @@ final class Convergence {
     for (long left = world.authority.roster().maxAgeMillis(); left > 0; left -= STEP_MILLIS) {
       returning.stream().filter(not(world::isDishonest)).forEach(world.promises::read);
       world.scheduler.runFor(STEP_MILLIS);
+    }
+  }
+
+  /** After a declared loss, a destroyed hub may have had a needed share, so it is forced out. */
+  private void giveUpDestroyedHubs() {
+    Roster roster = world.authority.roster();
+    int forced = roster.lastForcedEpoch();
+    List<SimHub> gone =
+        world.hubs.stream()
+            .filter(world::isDestroyed)
+            .filter(not(world.serving()::contains))
+            .toList();
+    if (forced > 0
+        && !world.attachments.areHandedOver()
+        && IntStream.range(forced, roster.quorum().epoch())
+            .mapToObj(roster::quorum)
+            .flatMap(quorum -> roster.hubs().stream().filter(hub -> quorum.contains(hub.id())))
+            .anyMatch(info -> gone.stream().anyMatch(hub -> hub.is(info)))) {
+      world.authority.declareLoss(survivors().getFirst());
+      awaitTold(world.retired());
+      settle();
+      world.promises.suspendClaimTwo(false);
     }
   }
 

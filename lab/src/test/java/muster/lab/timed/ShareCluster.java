@@ -71,6 +71,7 @@ final class ShareCluster {
     final SigningKey key = SigningKey.generate(random);
     final MemoryShareDisk disk = new MemoryShareDisk();
     final List<AttachmentMessage> heard = new ArrayList<>();
+    final List<String> warnings = new ArrayList<>();
     @Nullable AttachmentNode node;
     long receivedBytes;
     long recordBytes;
@@ -195,6 +196,11 @@ final class ShareCluster {
     @Override
     public void callRetiredHubs() {
       wantsRetiredUntilMillis = millis + 60_000;
+    }
+
+    @Override
+    public void warn(String problem) {
+      warnings.add(problem);
     }
 
     @Override

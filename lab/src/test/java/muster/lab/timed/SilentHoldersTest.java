@@ -12,6 +12,7 @@ import muster.protocol.share.Attached;
 import muster.protocol.share.Keepers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,11 +130,95 @@ class SilentHoldersTest {
           .forEach(Member::start);
       cluster.run(random.nextInt(10));
     }
-    // Only more holders than may lie can speak for the one that is down.
-    int first = needed - 1 > liars ? 0 : 1;
-    cluster.changeHubs(1, List.of(holders.get(random.nextInt(first, needed)).id), 2, liars);
+    cluster.changeHubs(1, List.of(holders.get(random.nextInt(needed)).id), 2, liars);
 
     assertOutlivesTheRetiredHubs(cluster);
+  }
+
+  /** With 3 hubs no other has a share. With 8 one has, which may lie, or be down as well. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, true", "8, 1, true", "8, 1, false"})
+  void aStoppedHolderOfAShortFileIsAwaitedWhoeverSpeaksForIt(
+      int count, int liars, boolean othersRun) {
+    ShareCluster cluster = withTheFirstHolderDownAfterALoss(count, liars);
+    if (!othersRun) {
+      cluster.hubs.get(1).crash();
+    }
+    cluster.changeHubs(1, List.of(0), 1, liars);
+
+    assertThat(cluster.runUntil(() -> isCalledDone(cluster), 60)).isFalse();
+    assertThat(cluster.hubs.getLast().node().awaitedHubs()).containsExactly(0);
+    assertOutlivesTheRetiredHubs(cluster);
+  }
+
+  @Test
+  void norDoHoldersThatRanInTurnEndTheCaution() {
+    ShareCluster cluster = withTheFirstHolderDownAfterALoss(8, 1);
+    cluster.hubs.get(1).crash();
+    cluster.hubs.getFirst().start();
+    cluster.run(30);
+    cluster.hubs.getFirst().crash();
+    cluster.hubs.get(1).start();
+    cluster.changeHubs(1, List.of(0), 1, 1);
+
+    assertOutlivesTheRetiredHubs(cluster);
+  }
+
+  @Test
+  void theOtherHolderNamesTheFileAndTheAuthorityCanGiveItUp() {
+    ShareCluster cluster = withTheFirstHolderDownAfterALoss(8, 1);
+    cluster.changeHubs(1, List.of(0), 1, 1);
+    cluster.run(30);
+    assertThat(cluster.hubs.get(1).warnings)
+        .singleElement()
+        .asString()
+        .contains(cluster.saved.getFirst().file().hash().hex(), "h1");
+
+    cluster.changeHubs(0, List.of(), 1, 1, true);
+
+    assertThat(cluster.runUntil(() -> isCalledDone(cluster), 60)).isTrue();
+  }
+
+  @Test
+  void aLiarThatNeverAnswersCostsOnlyAForcedChange() {
+    ShareCluster cluster = savedAtTheFewestHubs(new ShareCluster(1, 8, 1, 1));
+    cluster.startAll();
+    cluster.hubs.get(7).lie = _ -> null;
+    cluster.changeHubs(0, List.of(), 1, 1, true);
+    cluster.run(30);
+    cluster.changeHubs(1, List.of(7), 1, 1);
+    assertThat(cluster.runUntil(() -> isCalledDone(cluster), 60)).isFalse();
+
+    cluster.changeHubs(0, List.of(), 1, 1, true);
+
+    assertThat(cluster.runUntil(() -> isCalledDone(cluster), 60)).isTrue();
+  }
+
+  @Test
+  void onceEveryHubHasFoundNoShortFileADeadOneCanBeReplacedByHubsThatAreAllNew() {
+    ShareCluster cluster = withTheFirstHolderDownAfterALoss(3, 0);
+    cluster.startAll();
+    cluster.run(30);
+    cluster.hubs.getFirst().destroy();
+    cluster.hubs.subList(1, 3).forEach(Member::start);
+    cluster.changeHubs(3, List.of(0, 1, 2), 1, 0);
+
+    assertThat(cluster.runUntil(() -> isCalledDone(cluster), 60)).isTrue();
+    assertOutlivesTheRetiredHubs(cluster);
+  }
+
+  /** The first hubs have just enough shares, and a forced change has ended without one of them. */
+  private static ShareCluster withTheFirstHolderDownAfterALoss(int count, int liars) {
+    ShareCluster cluster = savedAtTheFewestHubs(new ShareCluster(1, count, 1, liars));
+    int needed = Keepers.of(cluster.roster, 0).needed();
+    assertThat(needed).isEqualTo(liars + 1);
+    cluster.hubs.stream().skip(needed).forEach(hub -> loseShares(hub, false));
+    cluster.startAll();
+    cluster.hubs.getFirst().crash();
+    cluster.changeHubs(0, List.of(), 1, liars, true);
+    assertThat(cluster.runUntil(() -> isCalledDone(cluster), 120)).isTrue();
+    cluster.run(10);
+    return cluster;
   }
 
   /** Six hubs, of which two rebuild a file. Only the holders run. */

@@ -43,6 +43,9 @@ public interface AttachmentHost {
   /** What all records take on this hub's disk. */
   long recordBytes();
 
+  /** Tells the operator. */
+  default void warn(String problem) {}
+
   /** Asks for links with retired hubs for a while, since they may have shares that are needed. */
   void callRetiredHubs();
 }

@@ -18,16 +18,22 @@ import org.jspecify.annotations.Nullable;
  * @param doneEpoch all that was saved before this epoch has been seen saved in it, but for files
  *     that a declared loss left too short to rebuild
  * @param sweptEpoch this hub has no share of such a file from before this epoch
+ * @param allSweptEpoch nor has any hub of this epoch
  * @param excusedEpoch retired hubs of earlier epochs are not waited for unless they are seen to run
  * @param mendedLosses how many losses of its disk this hub had had when it last got its shares back
  * @param owing the hubs whose last word was that they have more to hand over
  */
 record HandOverNote(
-    int doneEpoch, int sweptEpoch, int excusedEpoch, int mendedLosses, List<Integer> owing) {
+    int doneEpoch,
+    int sweptEpoch,
+    int allSweptEpoch,
+    int excusedEpoch,
+    int mendedLosses,
+    List<Integer> owing) {
   /** It matches no count of losses, since shares may have gone with the note. */
   static final int UNMENDED = Integer.MAX_VALUE;
 
-  private static final HandOverNote LOST = new HandOverNote(0, 0, 0, UNMENDED, List.of());
+  private static final HandOverNote LOST = new HandOverNote(0, 0, 0, 0, UNMENDED, List.of());
 
   /**
    * As much of the note as holds on this branch of the roster, or null if it cannot be read now.
@@ -37,7 +43,7 @@ record HandOverNote(
       byte[] bytes = context.disk.readNote();
       // Every start leaves a note, but 0.4.0 kept none, and its retired hubs may be long gone.
       return bytes == null
-          ? new HandOverNote(0, 0, context.host.epochAtStart(), 0, List.of())
+          ? new HandOverNote(0, 0, 0, context.host.epochAtStart(), 0, List.of())
           : Decoder.whole(bytes, in -> read(in, context.roster));
     } catch (MalformedException _) {
       return LOST;
@@ -56,7 +62,8 @@ record HandOverNote(
         .varint(excusedEpoch)
         .varint(mendedLosses)
         .list(owing, (hub, to) -> to.varint(hub))
-        .varint(sweptEpoch);
+        .varint(sweptEpoch)
+        .varint(allSweptEpoch);
     return new Encoder().hash(Hash.of(out)).raw(out.toByteArray()).toByteArray();
   }
 
@@ -77,7 +84,13 @@ record HandOverNote(
     List<Integer> owing = in.list(Roster.MAX_HUBS, from -> from.count(Roster.MAX_HUBS));
     // A note of 0.4.1 ends here.
     int swept = in.remaining() == 0 ? done : Math.min(shared, in.count(Integer.MAX_VALUE));
+    int allSwept = in.remaining() == 0 ? 0 : Math.min(shared, in.count(Integer.MAX_VALUE));
     return new HandOverNote(
-        done, swept, excused, mended, shared < roster.lastForcedEpoch() ? List.of() : owing);
+        done,
+        swept,
+        allSwept,
+        excused,
+        mended,
+        shared < roster.lastForcedEpoch() ? List.of() : owing);
   }
 }

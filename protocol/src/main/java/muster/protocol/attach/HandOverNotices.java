@@ -75,6 +75,11 @@ final class HandOverNotices {
     return yeses.keySet().stream().anyMatch(yes -> yes.hub() == hub);
   }
 
+  /** Whether each of them has said yes of all its files, and has lost none. */
+  boolean leaveNothingOpen(List<Integer> hubs) {
+    return settled.containsAll(hubs);
+  }
+
   List<Claim> yeses() {
     return List.copyOf(yeses.values());
   }

@@ -22,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * emptied hub make up for a silent one.
  *
  * <p>A declared loss may leave a saved file with too few shares to rebuild, until a silent hub
- * returns. Such a file holds up only a change that retires a hub which has or may have a share.
+ * returns. Any one hub may be needed for such a file, and no other may know of it. So until every
+ * hub has said that it has none, only a forced change passes over a hub that it retires.
  */
 final class ShareHandOver {
   private static final long ASK_MILLIS = 300;
+
+  /** While nothing waits for the answer, which a hub that is down may never give. */
+  private static final long IDLE_ASK_MILLIS = 3_000;
 
   /**
    * For so long after a start or a forced change, a hub that is out of reach may only have yet to
@@ -43,9 +47,11 @@ final class ShareHandOver {
   private boolean noteIsUnread = true;
   private int doneEpoch;
   private int sweptEpoch;
+  private int allSweptEpoch;
   private int excusedEpoch;
   private long linkedAtMillis = Long.MAX_VALUE;
   private long askAtMillis = Long.MIN_VALUE;
+  private long idleAskAtMillis = Long.MIN_VALUE;
 
   ShareHandOver(ShareContext context, SigningKey key) {
     this.context = context;
@@ -175,6 +181,9 @@ final class ShareHandOver {
         context.host.callRetiredHubs();
       }
       notices.ask();
+    } else if (awaited.isEmpty() && mayHaveShortFiles() && context.millis >= idleAskAtMillis) {
+      idleAskAtMillis = context.millis + IDLE_ASK_MILLIS;
+      notices.ask();
     }
   }
 
@@ -184,6 +193,7 @@ final class ShareHandOver {
       noteIsUnread = false;
       doneEpoch = Math.max(doneEpoch, note.doneEpoch());
       sweptIn(note.sweptEpoch());
+      allSweptEpoch = Math.max(allSweptEpoch, note.allSweptEpoch());
       excusedEpoch = Math.max(excusedEpoch, note.excusedEpoch());
       note.owing().forEach(this::sawAtWork);
       refill.recall(note);
@@ -197,7 +207,12 @@ final class ShareHandOver {
     }
     HandOverNote note =
         new HandOverNote(
-            doneEpoch, sweptEpoch, excusedEpoch, refill.mendedLosses(), List.copyOf(owing));
+            doneEpoch,
+            sweptEpoch,
+            allSweptEpoch,
+            excusedEpoch,
+            refill.mendedLosses(),
+            List.copyOf(owing));
     if (!note.equals(written) && context.disk.writeNote(note.toBytes(context.roster))) {
       written = note;
       noteIsUnread = false;
@@ -237,6 +252,12 @@ final class ShareHandOver {
             .sorted()
             .toList();
     doneEpoch = awaited.isEmpty() ? epoch : doneEpoch;
+    if (needless
+        || (awaited.isEmpty()
+            && returned().isEmpty()
+            && notices.leaveNothingOpen(context.roster.quorum().hubs()))) {
+      allSweptEpoch = epoch;
+    }
     writeNote();
     if (awaited.isEmpty() && !needless) {
       List<Integer> returned = returned();
@@ -274,7 +295,9 @@ final class ShareHandOver {
     long unvouched = quorum.hubs().stream().filter(hub -> !finished.whole().contains(hub)).count();
     if (unvouched <= quorum.crashes() + quorum.liars()
         && left.stream().filter(this::mayRun).count() <= quorum.liars()) {
-      return List.of();
+      return mayNeedEveryHubOf(quorum)
+          ? left.stream().filter(hub -> !context.serves(hub)).toList()
+          : List.of();
     }
     List<Integer> rest = left.stream().filter(hub -> !isGivenUp(quorum, hub)).toList();
     // After a declared loss too, f of the hubs that stay may be down. Nobody is told to stop those.
@@ -283,6 +306,18 @@ final class ShareHandOver {
             && rest.size() <= context.roster.quorum().crashes()
             && rest.stream().allMatch(hub -> context.serves(hub) && !mayBeInReach(hub));
     return onlyDown ? List.of() : rest;
+  }
+
+  private boolean mayHaveShortFiles() {
+    return allSweptEpoch < context.roster.lastForcedEpoch();
+  }
+
+  /** A new hub has no note of the time before it, and goes by those of the hubs that have one. */
+  private boolean mayNeedEveryHubOf(Quorum quorum) {
+    return mayHaveShortFiles()
+        && quorum.epoch() >= context.roster.lastForcedEpoch()
+        && quorum.hubs().stream().filter(hub -> notices.notedEpoch(hub) > quorum.epoch()).count()
+            <= quorum.liars();
   }
 
   /** Once retired hubs are gone only the notes can tell, so those must outlast the fault budget. */
@@ -305,7 +340,7 @@ final class ShareHandOver {
         .anyMatch(each -> context.roster.quorum(each).contains(hub));
   }
 
-  private boolean mayRun(int hub) {
+  boolean mayRun(int hub) {
     return mayBeInReach(hub) || notices.isSeenRunning(hub);
   }
 

@@ -3,11 +3,14 @@ package muster.protocol.attach;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import muster.proof.crypto.Hash;
+import muster.proof.roster.HubInfo;
 import muster.protocol.attach.ShareCensus.Holders;
 import muster.protocol.attach.ShareOffers.Reason;
 import muster.protocol.share.Keepers;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShareSweep {
   private static final int MAX_REPAIRS = 4;
+
+  /** In one epoch, so that the loss of many files does not fill the log. */
+  private static final int MAX_WARNINGS = 100;
 
   /** The rest between pages, for each hub that is asked, while there is nothing to mend. */
   private static final long REST_MILLIS = 200;
@@ -40,6 +46,7 @@ final class ShareSweep {
   private final ShareHandOver handOver;
   private final List<Repair> queued = new ArrayList<>();
   private final Map<Repair, Long> begunAtMillis = new HashMap<>();
+  private final Set<Hash> warnedOf = new HashSet<>();
   private ShareName after;
   private int epoch = -1;
   private boolean counting;
@@ -89,6 +96,7 @@ final class ShareSweep {
       epoch = context.roster.quorum().epoch();
       nextAtMillis = context.millis;
       ofCleanLap = null;
+      warnedOf.clear();
       unheardInLap = Unheard.NOBODY;
       lapHasShortFile = false;
       lapIsClean = isAwaited();
@@ -176,13 +184,34 @@ final class ShareSweep {
       spoilLap();
     } else if (handOver.lossMayHide(lacked, firstEpoch, holders.certain())) {
       lapHasShortFile = true;
-      if (!handOver.needsOnlyHubsThatStay(holders.of(name), firstEpoch, holders.certain())) {
+      List<Integer> silent = handOver.silentSince(firstEpoch, holders.certain());
+      if (handOver.needsOnlyHubsThatStay(holders.of(name), firstEpoch, holders.certain())) {
+        unheardInLap = unheardInLap.and(Unheard.staying(silent));
+      } else {
+        warnOfShortFile(name.hash(), silent);
         spoilLap();
       }
     } else if (handOver.silenceMayHide(lacked, firstEpoch, holders.certain())) {
       spoilLap();
     } else {
       noteLeftOver(lacked, handOver.silentSince(firstEpoch, holders.certain()));
+    }
+  }
+
+  private void warnOfShortFile(Hash file, List<Integer> silent) {
+    if (handOver.isUnderWay()
+        && silent.stream().noneMatch(handOver::mayRun)
+        && warnedOf.size() < MAX_WARNINGS
+        && warnedOf.add(file)) {
+      context.host.warn(
+          ("The hand-over waits for the attachment %s, which has too few shares without %s."
+                  + " Start what is stopped, or give the file up with a forced change of hubs.")
+              .formatted(
+                  file.hex(),
+                  context.roster.hubs().stream()
+                      .filter(hub -> silent.contains(hub.id()))
+                      .map(HubInfo::name)
+                      .collect(Collectors.joining(", "))));
     }
   }
 

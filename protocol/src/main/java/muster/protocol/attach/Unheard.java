@@ -7,13 +7,19 @@ import muster.proof.codec.Encoder;
 import muster.proof.roster.Roster;
 
 /**
- * What a hub does not know of the files that it has taken for uploads that broke off.
+ * What a hub does not know of the files that have too few shares to be rebuilt.
  *
  * @param hubs those that did not say whether they have shares of them
- * @param lackedShares the fewest further shares that would rebuild one
+ * @param lackedShares the fewest further shares that would rebuild one that it has taken for an
+ *     upload that broke off
  */
 record Unheard(List<Integer> hubs, int lackedShares) {
   static final Unheard NOBODY = new Unheard(List.of(), Roster.MAX_HUBS);
+
+  /** Of a file that a declared loss left short. A hub whose share it may need is not retired. */
+  static Unheard staying(List<Integer> hubs) {
+    return new Unheard(hubs, NOBODY.lackedShares);
+  }
 
   static Unheard read(Decoder in) {
     return new Unheard(
