@@ -19,7 +19,6 @@ import muster.protocol.wire.SampleMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long samples take, in simulated time, at twelve hubs of which any four rebuild a stripe. */
 class SampleTimeTest {
@@ -60,9 +59,6 @@ class SampleTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-fixes-taken-back.md",
-      withExceptions = AssertionError.class)
   void aHubWhosePullsCrawlSpendsNoneOfItsLinkOnChecksOrRebuilds() {
     MadeLog log = rig.preload(0, 3_000_000, hubs.subList(1, 12));
     rig.pullDelayMillis = 800;

@@ -65,7 +65,9 @@ class KnownLimitsTest {
   void aLiarThatSpendsEachRenewedQuotaKeepsReadsProvisionalUntilItsUnitIsRevoked() {
     LiarsBranches attack = new LiarsBranches(16);
 
-    assertThat(attack.goOnFor(90_000)).isLessThan(9_000);
+    assertThat(attack.goOnFor(90_000)).isLessThanOrEqualTo(ScriptedCluster.MAX_AGE_MILLIS);
+    // After 5, 10, 20, 40 and 80 s.
+    assertThat(attack.renewals).isBetween(4, 5);
 
     SimAuthority authority = attack.stage.world.authority;
     authority.change(new RosterChange.Revoke(Entry.empty(attack.stage.unit(1).id)));

@@ -16,7 +16,7 @@ class LastCopyTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 0", "3, 0", "2, 1"})
   void hubsWaitUntilTheAuthorityGivesItUpAndThenGoOn(int left, int crashes) {
-    ScriptedCluster stage = new ScriptedCluster(3, 1, 0);
+    ScriptedCluster stage = whoseUnitKeepsItsRecords();
     SimAuthority authority = stage.world.authority;
     List<SimHub> hubs = stage.world.hubs.subList(0, left);
     List<FieldRecord> records = stage.add(stage.unit(0), 1, 20, 300);
@@ -24,6 +24,8 @@ class LastCopyTest {
     stage.settle();
     stage.world.hubs.subList(left, 3).forEach(stage.world::switchOff);
     force(stage, List.of(0, 1, 2).subList(left, 3), crashes);
+    // Until a hub has followed that change, which expects nothing, it may give up any damage.
+    stage.until(() -> hubs.stream().allMatch(hub -> hub.view().standing().settledEpoch() == 1));
     stage.until(() -> stage.isComplete(0));
     Expect all = new Expect(stage.view(0).holdings().frontier().entriesOf(stage.unit(0).id), false);
     stage.unit(0).cutPower();
@@ -49,6 +51,32 @@ class LastCopyTest {
     stage.add(stage.unit(0), 50_000);
     stage.awaitSaved(stage.unit(0));
     stage.until(() -> stage.total(0) == 54_321);
+  }
+
+  @Test
+  void aDeclaredLossCoversWhatRotsBeforeAHubHasFollowedIt() {
+    ScriptedCluster stage = whoseUnitKeepsItsRecords();
+    List<SimHub> hubs = stage.world.hubs.subList(0, 2);
+    List<FieldRecord> records = stage.add(stage.unit(0), 1, 20, 300);
+    stage.settle();
+    stage.unit(0).cutPower();
+    stage.world.switchOff(stage.hub(2));
+    stage.hub(1).cutPower();
+    force(stage, List.of(2), 1);
+    stage.until(() -> stage.isComplete(0));
+
+    for (SimHub hub : hubs) {
+      stage.world.harm(hub);
+      hub.cutPower();
+      hub.rot(records.get(1));
+      hub.start();
+      hub.scrub();
+    }
+
+    stage.until(() -> hubs.stream().allMatch(hub -> stage.isComplete(hub.id)));
+    assertThat(stage.total(0)).isEqualTo(1);
+    stage.unit(0).start();
+    stage.until(() -> stage.total(0) == 321);
   }
 
   @Test
@@ -101,6 +129,15 @@ class LastCopyTest {
     assertThat(stage.total(0)).isEqualTo(1);
     stage.hub(2).start();
     stage.until(() -> stage.total(0) == 321);
+  }
+
+  /** Otherwise its log has a gap, and it must write its newer records again. */
+  private static ScriptedCluster whoseUnitKeepsItsRecords() {
+    ScriptedCluster stage = new ScriptedCluster(3, 1, 0);
+    stage.unit(0).cutPower();
+    stage.unit(0).setKeptBytes(1 << 20);
+    stage.unit(0).start();
+    return stage;
   }
 
   private static void force(ScriptedCluster stage, List<Integer> retired, int crashes) {

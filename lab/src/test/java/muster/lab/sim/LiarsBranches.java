@@ -11,27 +11,34 @@ final class LiarsBranches {
   private final StolenUnit thief = new StolenUnit(stage.world, stage.unit(1));
   private int givenToEach;
 
+  /** In the last {@link #goOnFor}. */
+  int renewals;
+
   LiarsBranches(int branchesAtEach) {
     give(branchesAtEach);
     stage.world.hubs.subList(2, 4).forEach(stage.world::destroy);
   }
 
   /**
-   * Gives each hub another quota of branches whenever its quotas have been renewed. Returns for how
-   * long the first hub was complete meanwhile.
+   * Gives each hub another quota of branches whenever its quotas have been renewed. Returns the
+   * longest time after such a gift at which the first hub was still complete.
    */
   long goOnFor(long millis) {
-    long completeMillis = 0;
-    int renewals = 0;
+    long longestMillis = 0;
+    long givenAtMillis = 0;
+    renewals = 0;
     for (long passed = 0; passed < millis; passed += 50) {
       stage.run(50);
-      completeMillis += stage.isComplete(0) ? 50 : 0;
+      if (stage.isComplete(0)) {
+        longestMillis = Math.max(longestMillis, passed - givenAtMillis);
+      }
       if (held(0) - givenToEach > Holdings.MAX_BRANCHES * (renewals + 1)) {
         renewals++;
+        givenAtMillis = passed;
         give(Holdings.MAX_BRANCHES);
       }
     }
-    return completeMillis;
+    return longestMillis;
   }
 
   int held(int hub) {

@@ -65,16 +65,19 @@ class LogSendingTest {
   @Test
   void thenItSendsEachRecordOnceInOrderAndInLongerRuns() {
     losePushes();
+    // A run is a tenth of a window, so the window needs enough records to grow on.
+    write(busy);
+    write(busy);
     stage.run(10_000);
     lost = _ -> false;
     pushed.clear();
 
     stage.awaitSaved(busy);
 
-    assertThat(pushed.stream().mapToInt(run -> run.records().size()).sum()).isEqualTo(2 * RECORDS);
+    List<Integer> lengths = pushed.stream().map(run -> run.records().size()).toList();
+    assertThat(lengths.stream().mapToInt(length -> length).sum()).isEqualTo(2 * 3 * RECORDS);
     assertThat(pushed).map(Run::start).isSorted();
-    assertThat(pushed)
-        .anyMatch(run -> run.records().size() > 4 * pushed.getFirst().records().size());
+    assertThat(lengths).filteredOn(length -> length > 4 * lengths.getFirst()).hasSizeGreaterThan(8);
     assertThat(stage.view(1).sync().pulledRecords()).isZero();
   }
 

@@ -44,8 +44,10 @@ class TimedRunTest {
     RunReport quick = Plays.play(light(), Hardware.MEASURED, 1, out.resolve("a"));
     RunReport slow = Plays.play(light(), new Hardware(1, 200, 300), 1, out.resolve("b"));
 
-    assertThat(quick.slowestAcks().meanStagesMs().get("queued_to_accepted")).isLessThan(300);
-    assertThat(slow.slowestAcks().meanStagesMs().get("queued_to_accepted")).isGreaterThan(500);
+    // A record waits for its own sync, and for what is left of the one before.
+    assertThat(quick.stagesMs().get("queued_to_accepted").max()).isLessThan(150);
+    assertThat(slow.stagesMs().get("queued_to_accepted").p50()).isBetween(300.0, 750.0);
+    assertThat(slow.slowestAcks().meanStagesMs().get("queued_to_accepted")).isGreaterThan(300);
   }
 
   @Test

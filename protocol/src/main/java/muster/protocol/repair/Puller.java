@@ -208,9 +208,11 @@ public final class Puller {
       patience.answeredInBulk(tookMillis);
       crawledAtMillis = tookMillis > PullTimeout.LEAST_MILLIS ? turn.millis() : crawledAtMillis;
     }
-    if (!late && bytes == 0) {
+    if (late) {
+      window.late(tookMillis);
+    } else if (bytes == 0) {
       window.abandoned(asked.bytes());
-    } else if (!late) {
+    } else {
       window.answered(
           asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
     }

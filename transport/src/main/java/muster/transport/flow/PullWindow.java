@@ -149,6 +149,11 @@ public final class PullWindow {
     return askedBytes;
   }
 
+  /** An answer that came after it was given up shows that the hub is too impatient. */
+  public void late(long tookMillis) {
+    answerMillis = Math.max(answerMillis, tookMillis / 3.0);
+  }
+
   public void abandoned(int bytes) {
     askedBytes -= bytes;
   }

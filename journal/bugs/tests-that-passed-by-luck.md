@@ -1,0 +1,18 @@
+# Six simulated tests passed by the luck of their timing
+
+Status: four were wrong, and are replaced. Two had found a product with no margin.
+
+One more message from a hub to a unit that says hello shifts every random delay after it. That alone failed six tests. Each was traced with that message in place.
+
+| Test | Cause | Now |
+|---|---|---|
+| `LastCopyTest`, two hubs of which one may crash | The test forced a change that expects no records, waited until hub 0 could prove, and then rotted every copy. With `R = 1`, hub 1 had not always followed that change yet. It then gave up the damage, as the authority had allowed, and hub 0 followed it | It waits until every hub has followed. A new test plays the other order |
+| The same, on other seeds | A coin decides whether a simulated unit keeps its saved records. One that has not cannot fill the gap, which is a stated limit | The unit keeps them |
+| `KnownLimitsTest`, a liar that spends each quota | It summed the time for which reads were complete. Each renewal gives either nothing or a whole maximum age, by whether an inventory falls between it and the liar's next branches | No read is complete later than the maximum age after those branches, and there are at most five renewals in 90 s |
+| `TimedRunTest`, a slow disk | "The slowest" was one of three sampled records, which waits one to two syncs of 300 ms. The test wanted over 500 | Between one sync and two with the way there. The quick disk's bound is halved |
+| `LogSendingTest`, longer runs | A run is a tenth of the window. With 2 MB to send, runs grew from 4 records to 14, and only a last remainder passed 16 | With 6 MB, more than eight runs must be over four times the first |
+| `CatchUpTest`, the satellite | The pull window overflowed the link: 9,300 packets were dropped | See [the window](../one-window-for-catching-up.md) |
+| `CatchUpTest`, both ways | The holder's uplink was two thirds used for three seconds | See [its note](backlogs-beside-units-that-stayed.md) |
+
+**`LastCopyTest` showed no hole in safety.** Only a hub that has yet to follow a forced change gives up records on its word. Such a hub's receipts count for nothing in the new epoch, and it
+settles only once it holds all that `R` hubs list. So a record that was saved after the change still holds it up. My first guess, that a hub which can prove has followed, was wrong: it proves by another hub's inventory.
