@@ -24,7 +24,7 @@ import muster.api.secret.RecordOpener;
 import muster.api.secret.WantedKey;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
-import muster.proof.claim.ErasureReport;
+import muster.proof.claim.ErasureNotice;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -385,11 +385,11 @@ public final class HubClient implements HubReads {
    * What this hub, and each that it has a link with, signs now of the orders that it has carried
    * out.
    */
-  public List<ErasureReport> erasureReports(long nonce) throws IOException {
+  public List<ErasureNotice> erasureReports(long nonce) throws IOException {
     byte[] reply =
         whole(connection.open("/v1/erased", Map.of("nonce", nonce), null, Duration.ofSeconds(10)));
     try {
-      return Decoder.whole(reply, in -> in.list(Roster.MAX_HUBS, ErasureReport::read));
+      return Decoder.whole(reply, in -> in.list(Roster.MAX_HUBS, ErasureNotice::read));
     } catch (MalformedException e) {
       throw new IOException(NOT_A_HUB, e);
     }

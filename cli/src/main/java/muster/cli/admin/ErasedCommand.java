@@ -22,7 +22,7 @@ import muster.cli.read.Hubs;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.io.transfer.SignedRoster;
-import muster.proof.claim.ErasureReport;
+import muster.proof.claim.ErasureNotice;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.Erasures;
@@ -113,7 +113,7 @@ public final class ErasedCommand implements Callable<Integer> {
 
   private Tally ask(List<KeysToErase.Named> keys) throws IOException {
     long nonce = new SecureRandom().nextLong(Long.MAX_VALUE);
-    List<ErasureReport> reports = new ArrayList<>();
+    List<ErasureNotice> reports = new ArrayList<>();
     List<Roster> branches = new ArrayList<>();
     for (Path hub : hubs) {
       reports.addAll(Hubs.use(hub, client -> client.erasureReports(nonce)));
@@ -124,7 +124,7 @@ public final class ErasedCommand implements Callable<Integer> {
     List<Roster> tips = Roster.tips(branches.getFirst(), branches);
     Map<VerifyingKey, Erasures> wiped = new HashMap<>();
     for (Roster tip : tips) {
-      for (ErasureReport report : reports) {
+      for (ErasureNotice report : reports) {
         Erasures said = report.wiped(tip, nonce);
         if (said != null) {
           wiped.put(tip.hubs().get(report.hub()).key(), said);

@@ -14,7 +14,7 @@ import muster.hub.api.Request;
 import muster.hub.api.Role;
 import muster.hub.api.Route;
 import muster.hub.read.KeyReader;
-import muster.proof.claim.ErasureReport;
+import muster.proof.claim.ErasureNotice;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
 
@@ -47,9 +47,9 @@ public record ErasureRoutes(AttachmentLoop loop) {
 
   private Reply reports(Request request) throws IOException {
     long nonce = request.requiredNumber("nonce", Long.MAX_VALUE);
-    List<ErasureReport> reports =
-        loop.<List<ErasureReport>>ask((node, answer) -> node.erasureReports(nonce, answer));
+    List<ErasureNotice> reports =
+        loop.<List<ErasureNotice>>ask((node, answer) -> node.erasureReports(nonce, answer));
     return Reply.binary(
-        new Encoder().list(Objects.requireNonNull(reports), ErasureReport::write).toByteArray());
+        new Encoder().list(Objects.requireNonNull(reports), ErasureNotice::write).toByteArray());
   }
 }

@@ -189,7 +189,7 @@ public final class ReadService implements Reads, AutoCloseable {
     }
     Moment now = clock.get();
     HubGauges measured = gauges.get();
-    return new StatusReport(state.view(), now)
+    return new StatusDocument(state.view(), now)
         .with(
             Labelling.of(basis, state, now, pauses),
             measured,

@@ -123,7 +123,7 @@ public final class Sampler implements AutoCloseable {
     }
     try {
       Survey.Result found = result.get(SURVEY_SECONDS, TimeUnit.SECONDS);
-      return new SampleReport(Objects.requireNonNull(view), clock.get()).of(found);
+      return new SampleSummary(Objects.requireNonNull(view), clock.get()).of(found);
     } catch (ExecutionException _) {
       throw busy();
     } catch (TimeoutException _) {
@@ -143,7 +143,7 @@ public final class Sampler implements AutoCloseable {
   /** Null until the hub has a view. */
   HubStatus.@Nullable Sampling status() {
     HubView seen = view;
-    return seen == null ? null : new SampleReport(seen, clock.get()).of(status);
+    return seen == null ? null : new SampleSummary(seen, clock.get()).of(status);
   }
 
   /** Waits for the thread, since it reads the store. An interrupt would close the store's files. */

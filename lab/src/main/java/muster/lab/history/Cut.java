@@ -8,25 +8,25 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.StateTrees;
 
-/** The records of the ledger that lie at or below a proof's frontier. */
+/** The written records that lie at or below a proof's frontier. */
 final class Cut {
-  private final WrittenLogs ledger;
+  private final WrittenLogs truth;
   private final Proved proof;
 
-  Cut(WrittenLogs ledger, Proved proof) {
-    this.ledger = ledger;
+  Cut(WrittenLogs truth, Proved proof) {
+    this.truth = truth;
     this.proof = proof;
   }
 
   /** The frontier's entries for this unit, without empty ones and any that it never wrote. */
   List<Prefix> branches(int unit) {
     if (unit < proof.sizes().length && proof.sizes()[unit] > 0) {
-      Prefix only = ledger.unit(unit).find(proof.sizes()[unit], ShortHash.NONE);
+      Prefix only = truth.unit(unit).find(proof.sizes()[unit], ShortHash.NONE);
       return only == null ? List.of() : List.of(only);
     }
     List<Prefix> branches = new ArrayList<>();
     for (Tip tip : proof.named()) {
-      Prefix branch = tip.unit() == unit ? ledger.unit(unit).find(tip.size(), tip.mark()) : null;
+      Prefix branch = tip.unit() == unit ? truth.unit(unit).find(tip.size(), tip.mark()) : null;
       if (branch != null) {
         branches.add(branch);
       }
@@ -47,7 +47,7 @@ final class Cut {
     return fact.position() < endIn(fact.stretch());
   }
 
-  /** Whether the ledger's own log roots give the state root that the hub signed. */
+  /** Whether the written logs' own roots give the state root that the hub signed. */
   boolean matchesRoot(ClusterFacts cluster, StateTrees roots) {
     List<Entry> entries = new ArrayList<>(proof.roster());
     for (int unit = 0; unit < proof.sizes().length; unit++) {

@@ -11,7 +11,7 @@ import muster.lab.history.Violation.Kind;
 /** Judges the run as a whole: nothing saved is lost, and work got done where faults allowed it. */
 final class EndChecks {
   private final List<History> histories;
-  private final WrittenLogs ledger;
+  private final WrittenLogs truth;
   private final RecordSource source;
   private final Conditions conditions;
   private final Violations violations;
@@ -19,12 +19,12 @@ final class EndChecks {
 
   EndChecks(
       List<History> histories,
-      WrittenLogs ledger,
+      WrittenLogs truth,
       RecordSource source,
       Conditions conditions,
       Violations violations) {
     this.histories = histories;
-    this.ledger = ledger;
+    this.truth = truth;
     this.source = source;
     this.conditions = conditions;
     this.violations = violations;
@@ -37,9 +37,9 @@ final class EndChecks {
     checkService();
     List<Cut> survivors = survivors();
     long lost = 0;
-    for (int unit = 0; unit < ledger.units(); unit++) {
+    for (int unit = 0; unit < truth.units(); unit++) {
       checkSaved(unit);
-      for (Stretch stretch : ledger.stretches(unit)) {
+      for (Stretch stretch : truth.stretches(unit)) {
         checkAccepted(stretch);
         lost += lostOf(stretch, survivors);
       }
@@ -69,7 +69,7 @@ final class EndChecks {
       }
       history.all(Proved.class).stream()
           .filter(proof -> proofs.contains(proof.id()))
-          .forEach(proof -> cuts.add(new Cut(ledger, proof)));
+          .forEach(proof -> cuts.add(new Cut(truth, proof)));
     }
     return cuts;
   }
@@ -98,9 +98,9 @@ final class EndChecks {
   }
 
   private void checkSaved(int unit) {
-    Prefix log = ledger.unit(unit).lastLog();
+    Prefix log = truth.unit(unit).lastLog();
     if (log != null
-        && ledger.unit(unit).wroteInRun()
+        && truth.unit(unit).wroteInRun()
         && conditions.units().get(unit).mustSave()
         && log.last().reachedMillis(Stage.SAVED, log.size() - 1) == Stretch.NEVER) {
       String what = "u%d never had position %d saved".formatted(unit, log.size() - 1);
@@ -156,13 +156,13 @@ final class EndChecks {
     }
     boolean due = false;
     boolean written = false;
-    for (int unit = 0; unit < ledger.units(); unit++) {
+    for (int unit = 0; unit < truth.units(); unit++) {
       Spans diskFull = conditions.units().get(unit).diskFull();
       due |=
           source.planned(unit) > 0
               && diskFull.spans().isEmpty()
               && conditions.units().get(unit).mustSave();
-      written |= !ledger.stretches(unit).isEmpty();
+      written |= !truth.stretches(unit).isEmpty();
     }
     if (due && !written) {
       violations.add(Kind.NO_SERVICE, endMillis, "no unit took a record");

@@ -19,11 +19,11 @@ public final class HistoryChecker {
   public static Judgement check(
       List<History> histories, RecordSource source, Conditions conditions) {
     Violations violations = new Violations();
-    WrittenLogs ledger = WrittenLogs.replay(histories, source, keysAsked(histories), violations);
+    WrittenLogs truth = WrittenLogs.replay(histories, source, keysAsked(histories), violations);
     ClusterFacts cluster = histories.getFirst().origin().cluster();
-    ReadChecks reads = new ReadChecks(cluster, ledger, source, conditions, violations);
+    ReadChecks reads = new ReadChecks(cluster, truth, source, conditions, violations);
     histories.forEach(reads::check);
-    long lost = new EndChecks(histories, ledger, source, conditions, violations).check();
+    long lost = new EndChecks(histories, truth, source, conditions, violations).check();
     FileFates files =
         new FileFates(
             all(histories, Observation.OfFile.class), all(histories, Observation.Opened.class));
@@ -31,7 +31,7 @@ public final class HistoryChecker {
     if (!histories.getFirst().origin().links().equals("simulated")) {
       files.checkReadBack(conditions, violations);
     }
-    return new Judgement(violations.list(), lost, reads.tally(histories), ledger);
+    return new Judgement(violations.list(), lost, reads.tally(histories), truth);
   }
 
   private static Set<Read.Key> keysAsked(List<History> histories) {

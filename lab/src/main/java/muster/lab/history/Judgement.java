@@ -8,7 +8,7 @@ import muster.lab.history.Observation.Proved;
  *
  * @param lost saved records that no surviving honest hub holds, even where faults excuse that
  */
-public record Judgement(List<Violation> violations, long lost, Tally tally, WrittenLogs ledger) {
+public record Judgement(List<Violation> violations, long lost, Tally tally, WrittenLogs truth) {
   /**
    * How much was judged.
    *
@@ -20,6 +20,6 @@ public record Judgement(List<Violation> violations, long lost, Tally tally, Writ
 
   /** Whether the proof's frontier holds the record at this position of the stretch. */
   public boolean holds(Proved proof, Stretch stretch, int position) {
-    return position < new Cut(ledger, proof).endIn(stretch);
+    return position < new Cut(truth, proof).endIn(stretch);
   }
 }

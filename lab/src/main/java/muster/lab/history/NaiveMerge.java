@@ -15,7 +15,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
-/** The merge rules, applied afresh to the ledger. No answer is made from an earlier one. */
+/** The merge rules, applied afresh to what was written. No answer is made from an earlier one. */
 final class NaiveMerge {
   private record Share(BigInteger sum, long count) {
     static final Share NONE = new Share(BigInteger.ZERO, 0);
@@ -26,7 +26,7 @@ final class NaiveMerge {
   }
 
   private final ClusterFacts cluster;
-  private final WrittenLogs ledger;
+  private final WrittenLogs truth;
   private final RecordSource source;
   private final Comparator<Fact> byId;
 
@@ -37,13 +37,13 @@ final class NaiveMerge {
   private final Map<RecordId, List<Fact>> superseders = new HashMap<>();
   private final Map<RecordId, Map.Entry<Fact, RecordId>> restatements = new HashMap<>();
 
-  NaiveMerge(ClusterFacts cluster, WrittenLogs ledger, RecordSource source) {
+  NaiveMerge(ClusterFacts cluster, WrittenLogs truth, RecordSource source) {
     this.cluster = cluster;
-    this.ledger = ledger;
+    this.truth = truth;
     this.source = source;
     this.byId = Comparator.comparing(fact -> fact.id(cluster));
-    for (int unit = 0; unit < ledger.units(); unit++) {
-      Facts facts = ledger.unit(unit).facts();
+    for (int unit = 0; unit < truth.units(); unit++) {
+      Facts facts = truth.unit(unit).facts();
       facts.bySeries().forEach((series, own) -> addAll(runs, series, own));
       facts.bySuperseded().forEach((id, own) -> addAll(superseders, id, own));
       facts.originals().entrySet().forEach(one -> restatements.put(one.getKey().id(cluster), one));
@@ -67,7 +67,7 @@ final class NaiveMerge {
   /** The digest of a unit's records from a position on. */
   long recordsOf(Read.Log log, Cut cut) {
     List<Fact> held = new ArrayList<>();
-    for (Stretch stretch : ledger.stretches(log.unit())) {
+    for (Stretch stretch : truth.stretches(log.unit())) {
       int end = cut.endIn(stretch);
       for (int position = Math.max(log.from(), stretch.start()); position < end; position++) {
         held.add(Fact.of(stretch, position, source.record(log.unit(), stretch.serialAt(position))));
@@ -166,7 +166,7 @@ final class NaiveMerge {
 
   private boolean isRepeat(Fact fact, Cut cut) {
     return !fact.requestId().isEmpty()
-        && ledger.unit(fact.stretch().unit()).facts().withRequestId(fact.requestId()).stream()
+        && truth.unit(fact.stretch().unit()).facts().withRequestId(fact.requestId()).stream()
             .anyMatch(other -> cut.holds(other) && byId.compare(other, fact) < 0);
   }
 

@@ -23,7 +23,7 @@ public sealed interface Observation
         Read {
   long atMillis();
 
-  /** Part of the ledger of one unit's log. */
+  /** Part of what one unit wrote. */
   sealed interface OfUnit extends Observation {
     int unit();
   }

@@ -21,7 +21,7 @@ final class ReadChecks {
   private record Lacking(int unit, int position, long savedMillis, long demandedMillis) {}
 
   /**
-   * A frontier as the ledger sees it.
+   * A frontier in terms of what was written.
    *
    * @param values the digests worked out so far, since many reads ask for one key at one proof
    */
@@ -35,7 +35,7 @@ final class ReadChecks {
   private record Question(long rootMark, Read.Subject subject) {}
 
   private final ClusterFacts cluster;
-  private final WrittenLogs ledger;
+  private final WrittenLogs truth;
   private final NaiveMerge merge;
   private final Conditions conditions;
   private final Violations violations;
@@ -46,13 +46,13 @@ final class ReadChecks {
 
   ReadChecks(
       ClusterFacts cluster,
-      WrittenLogs ledger,
+      WrittenLogs truth,
       RecordSource source,
       Conditions conditions,
       Violations violations) {
     this.cluster = cluster;
-    this.ledger = ledger;
-    this.merge = new NaiveMerge(cluster, ledger, source);
+    this.truth = truth;
+    this.merge = new NaiveMerge(cluster, truth, source);
     this.conditions = conditions;
     this.violations = violations;
   }
@@ -75,11 +75,11 @@ final class ReadChecks {
   }
 
   private Judged judge(Proved proof, int machine, StateTrees roots) {
-    Cut cut = new Cut(ledger, proof);
+    Cut cut = new Cut(truth, proof);
     Lacking first = null;
-    for (int unit = 0; unit < ledger.units(); unit++) {
-      long slack = ledger.machineOf(unit) == machine ? 0 : HistoryChecker.CLOCK_TOLERANCE_MILLIS;
-      for (Stretch stretch : ledger.stretches(unit)) {
+    for (int unit = 0; unit < truth.units(); unit++) {
+      long slack = truth.machineOf(unit) == machine ? 0 : HistoryChecker.CLOCK_TOLERANCE_MILLIS;
+      for (Stretch stretch : truth.stretches(unit)) {
         int position = cut.endIn(stretch);
         long saved =
             stretch.has(position) ? stretch.reachedMillis(Stage.SAVED, position) : Stretch.NEVER;
@@ -122,7 +122,7 @@ final class ReadChecks {
     }
     int last = sampled.to() - 1;
     List<Stretch> written =
-        ledger.stretches(sampled.unit()).stream().filter(each -> each.has(last)).toList();
+        truth.stretches(sampled.unit()).stream().filter(each -> each.has(last)).toList();
     String stripe = "the stripe of u" + sampled.unit() + " that ends at " + last;
     if (sampled.verdict() != Read.Verdict.UNAVAILABLE && written.isEmpty()) {
       blame(Kind.WRONG_VERDICT, read, "found " + stripe + ", which was never written");
@@ -190,7 +190,7 @@ final class ReadChecks {
   private void checkAnswer(Read read, Answered answered, Judged judged, Kind kind, long expected) {
     answersChecked.increment();
     if (answered.digest() != expected) {
-      blame(kind, read, "answered " + read.subject() + " otherwise than the ledger");
+      blame(kind, read, "answered " + read.subject() + " otherwise than the written records");
     }
     if (conditions.atLiar(read)) {
       return;

@@ -4,7 +4,7 @@ import muster.proof.crypto.Hash;
 
 /** The first 64 bits of a hash: enough to catch a mistake, at a quarter of the size. */
 public final class ShortHash {
-  /** Stands where the ledger can tell without a hash, because the log has only one branch. */
+  /** Stands where the checker can tell without a hash, because the log has only one branch. */
   public static final long NONE = 0;
 
   private ShortHash() {}

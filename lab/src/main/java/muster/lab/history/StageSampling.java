@@ -2,7 +2,7 @@ package muster.lab.history;
 
 /**
  * Which records have the time of every {@link Stage} in a history. All have the time at which they
- * were accepted and saved; for the other stages, the ledger has only an upper bound for the rest.
+ * were accepted and saved; for the other stages, the checker has only an upper bound for the rest.
  */
 public final class StageSampling {
   private static final int ONE_IN = 32;

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What every unit wrote, where in its log, and when it was told that each record was saved. */
 public final class WrittenLogs {
-  private final List<UnitLedger> units;
+  private final List<WrittenLog> units;
   private final int[] machines;
 
-  private WrittenLogs(List<UnitLedger> units, int[] machines) {
+  private WrittenLogs(List<WrittenLog> units, int[] machines) {
     this.units = units;
     this.machines = machines;
   }
@@ -30,9 +30,9 @@ public final class WrittenLogs {
         machines[observation.unit()] = history.origin().machine();
       }
     }
-    List<UnitLedger> units =
+    List<WrittenLog> units =
         IntStream.range(0, machines.length)
-            .mapToObj(unit -> new UnitLedger(unit, source, new Facts(asked), violations))
+            .mapToObj(unit -> new WrittenLog(unit, source, new Facts(asked), violations))
             .toList();
     IntStream.range(0, machines.length)
         .parallel()
@@ -59,7 +59,7 @@ public final class WrittenLogs {
     return null;
   }
 
-  UnitLedger unit(int unit) {
+  WrittenLog unit(int unit) {
     return units.get(unit);
   }
 

@@ -28,22 +28,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A dispatcher that trusts nothing: each proof goes through the checker, and each answer is
- * compared with the ledger. A method that asks returns the nanoseconds that the hub took.
+ * compared with what was written. A method that asks returns the nanoseconds that the hub took.
  */
 final class CheckingReader {
   static final ReadOptions FRESH = ReadOptions.RECENT.withFresh(Duration.ofSeconds(30));
 
   private final SoleHub hub;
-  private final ExpectedAnswers ledger;
+  private final ExpectedAnswers truth;
   private final Checker checker;
   private String proofHash = "";
   private @Nullable Frontier proved;
   private long rowsChecked;
   private int asked;
 
-  CheckingReader(Hash cluster, SoleHub hub, ExpectedAnswers ledger) {
+  CheckingReader(Hash cluster, SoleHub hub, ExpectedAnswers truth) {
     this.hub = hub;
-    this.ledger = ledger;
+    this.truth = truth;
     this.checker = new Checker(cluster);
   }
 
@@ -98,7 +98,7 @@ final class CheckingReader {
         client,
         unlikeTheLast(Question.ofKey(series.kind(), series.key())),
         at,
-        (sizes, limit) -> ledger.rows(series, true, false, sizes, limit));
+        (sizes, limit) -> truth.rows(series, true, false, sizes, limit));
   }
 
   long history(Series series, ReadOptions at) throws IOException {
@@ -106,7 +106,7 @@ final class CheckingReader {
         hub.client(),
         unlikeTheLast(Question.historyOf(series.kind(), series.key())),
         at,
-        (sizes, limit) -> ledger.rows(series, true, true, sizes, limit));
+        (sizes, limit) -> truth.rows(series, true, true, sizes, limit));
   }
 
   long prefix(Series first, ReadOptions at) throws IOException {
@@ -114,7 +114,7 @@ final class CheckingReader {
         hub.client(),
         unlikeTheLast(Question.ofPrefix(first.kind(), first.key())),
         at,
-        (sizes, limit) -> ledger.rows(first, false, false, sizes, limit));
+        (sizes, limit) -> truth.rows(first, false, false, sizes, limit));
   }
 
   long unit(int unit, long from, ReadOptions at) throws IOException {

@@ -91,10 +91,10 @@ public final class LargeStoreCommand implements Callable<Integer> {
 
   private void measure(ClusterPlan plan, SoleHub hub, SurveyRows rows)
       throws IOException, InterruptedException {
-    ExpectedAnswers ledger = new ExpectedAnswers();
-    var workload = new LargeWorkload(ledger, rows, payloadBytes, zeros);
+    ExpectedAnswers truth = new ExpectedAnswers();
+    var workload = new LargeWorkload(truth, rows, payloadBytes, zeros);
     Writers writers = new Writers(plan, hub, workload);
-    CheckingReader reader = new CheckingReader(hub.folder().node().cluster(), hub, ledger);
+    CheckingReader reader = new CheckingReader(hub.folder().node().cluster(), hub, truth);
     hub.start();
     reader.prove();
     writers.resumeAt(reader.proved(), workload);

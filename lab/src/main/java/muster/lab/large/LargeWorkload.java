@@ -7,7 +7,7 @@ import muster.proof.log.Op;
  * The records of {@code large-store}: {@link Draw}s with a survey among them, all noted for
  * checking.
  */
-record LargeWorkload(ExpectedAnswers ledger, SurveyRows survey, int payloadBytes, boolean zeros)
+record LargeWorkload(ExpectedAnswers truth, SurveyRows survey, int payloadBytes, boolean zeros)
     implements Writers.Author {
   static final long FULL_SIZE = 280_000_000;
 
@@ -23,7 +23,7 @@ record LargeWorkload(ExpectedAnswers ledger, SurveyRows survey, int payloadBytes
           .at(unit, position);
     }
     Draw next = Draw.at(unit, position);
-    ledger.add(next);
+    truth.add(next);
     return next.record(payloadBytes, zeros);
   }
 
@@ -32,7 +32,7 @@ record LargeWorkload(ExpectedAnswers ledger, SurveyRows survey, int payloadBytes
     if (Draw.isOfSurvey(position)) {
       at(unit, position);
     } else {
-      ledger.add(Draw.at(unit, position));
+      truth.add(Draw.at(unit, position));
     }
   }
 }

@@ -124,7 +124,7 @@ public final class Readers {
     long id = script.cluster().unitIds().get(unit);
     long size =
         checked.verdict().frontier().entriesOf(id).stream().mapToLong(Entry::size).max().orElse(0);
-    // The checker then demands exactly the ledger's records from here on, with no gap.
+    // The checker then demands exactly the written records from here on, with no gap.
     note(read, new Read.Log(unit, (int) Math.max(0, size - AUTHOR_RECORDS)), attempt);
   }
 

@@ -38,7 +38,7 @@ final class Recorder implements ObservationSink {
   public void add(Observation observation) {
     waiting.add(observation);
     if (observation instanceof Observation.Began) {
-      // Without it, a power cut would leave hubs with records that the ledger cannot place.
+      // Without it, a power cut would leave hubs with records that the checker cannot place.
       syncWanted.release();
     }
   }

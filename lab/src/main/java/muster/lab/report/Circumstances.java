@@ -74,7 +74,7 @@ final class Circumstances {
     for (int unit = 0; unit < returns.size(); unit++) {
       for (Spans.Span back : returns.get(unit).spans()) {
         int serial = run.workload().firstDueFrom(unit, back.fromMillis()) - 1;
-        Stretch stretch = run.judgement().ledger().stretchOf(unit, serial);
+        Stretch stretch = run.judgement().truth().stretchOf(unit, serial);
         long savedMillis =
             stretch == null ? 0 : stretch.reachedMillis(Stage.SAVED, stretch.positionOf(serial));
         if (savedMillis > back.fromMillis()) {

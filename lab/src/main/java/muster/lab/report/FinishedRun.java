@@ -109,7 +109,7 @@ record FinishedRun(
         histories.getFirst().origin().cluster(),
         all(Observation.Started.class),
         IntStream.range(0, scenario.units())
-            .mapToObj(unit -> RecordTimes.of(unit, workload, timeline, judgement.ledger()))
+            .mapToObj(unit -> RecordTimes.of(unit, workload, timeline, judgement.truth()))
             .toList(),
         (int) Math.min(scenario.endMillis(), lastMillis));
   }

@@ -114,9 +114,9 @@ final class ReadFigures {
             && setAside.unit(unit, read.dueMillis(), doneMillis));
   }
 
-  /** The later of saved and proved. The ledger, not the reader, says what the frontier holds. */
+  /** The later of saved and proved. The checker, not the reader, says what the frontier holds. */
   private double reportToProof(Read read, Read.Covering record, @Nullable Proved proof) {
-    Stretch stretch = run.judgement().ledger().stretchOf(record.unit(), record.serial());
+    Stretch stretch = run.judgement().truth().stretchOf(record.unit(), record.serial());
     if (proof == null || stretch == null || !read.complete()) {
       return Samples.NEVER;
     }
@@ -127,7 +127,7 @@ final class ReadFigures {
 
   /** How long after it was due the record was saved. */
   private double savedMillis(Read read, Read.Covering record) {
-    Stretch stretch = run.judgement().ledger().stretchOf(record.unit(), record.serial());
+    Stretch stretch = run.judgement().truth().stretchOf(record.unit(), record.serial());
     int atMillis =
         stretch == null
             ? Stretch.NEVER

@@ -51,7 +51,7 @@ final class WriteFigures {
   }
 
   private void count(int unit, int serial, long dueMillis) {
-    Stretch stretch = run.judgement().ledger().stretchOf(unit, serial);
+    Stretch stretch = run.judgement().truth().stretchOf(unit, serial);
     int savedMillis =
         stretch == null
             ? Stretch.NEVER

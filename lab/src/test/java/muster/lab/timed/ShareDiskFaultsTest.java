@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.lab.timed.ShareCluster.Member;
-import muster.proof.claim.ErasureReport;
+import muster.proof.claim.ErasureNotice;
 import muster.proof.codec.Bytes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.ErasedKey;
@@ -264,7 +264,7 @@ class ShareDiskFaultsTest {
 
   private int doneOrders() {
     return Objects.requireNonNull(
-            cluster.<List<ErasureReport>>await(then -> hub.node().erasureReports(1, then)))
+            cluster.<List<ErasureNotice>>await(then -> hub.node().erasureReports(1, then)))
         .stream()
         .filter(report -> report.hub() == hub.id)
         .findAny()

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import muster.proof.claim.ErasureReport;
+import muster.proof.claim.ErasureNotice;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -235,7 +235,7 @@ public final class AttachmentNode {
   }
 
   /** Has this hub, and all in reach, sign for the orders to erase that they have carried out. */
-  public void erasureReports(long nonce, Consumer<? super List<ErasureReport>> then) {
+  public void erasureReports(long nonce, Consumer<? super List<ErasureNotice>> then) {
     eraser.gather(nonce, then);
   }
 

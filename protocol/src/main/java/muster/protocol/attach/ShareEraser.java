@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import muster.proof.claim.ErasureReport;
+import muster.proof.claim.ErasureNotice;
 import muster.proof.crypto.SigningKey;
 import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage;
@@ -67,19 +67,19 @@ final class ShareEraser {
     context.answer(
         hub,
         request,
-        ErasureReport.sign(context.self, key, context.roster, orders, request.nonce())::write);
+        ErasureNotice.sign(context.self, key, context.roster, orders, request.nonce())::write);
   }
 
   /** Asks this hub and all in reach. The reports are not checked. */
-  void gather(long nonce, Consumer<? super List<ErasureReport>> then) {
+  void gather(long nonce, Consumer<? super List<ErasureNotice>> then) {
     Set<Integer> awaited = new TreeSet<>(context.hubsInReach());
-    List<ErasureReport> reports = new ArrayList<>();
+    List<ErasureNotice> reports = new ArrayList<>();
     for (int hub : List.copyOf(awaited)) {
       context.ask(
           hub,
           id -> new AttachmentMessage.AskErased(id, nonce),
           ShareContext.PROMPT_MILLIS,
-          ErasureReport::read,
+          ErasureNotice::read,
           report -> {
             if (report != null && report.hub() == hub) {
               reports.add(report);

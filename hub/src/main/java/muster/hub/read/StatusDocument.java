@@ -35,7 +35,7 @@ import muster.protocol.wire.PreviousRelease;
 import org.jspecify.annotations.Nullable;
 
 /** Describes one view of the hub to its operator. */
-final class StatusReport {
+final class StatusDocument {
   private static final int MAX_DENIED_UNITS = 100;
   private static final int MAX_WAITING_UNITS = 20;
 
@@ -44,7 +44,7 @@ final class StatusReport {
   private final Roster roster;
   private final Names names;
 
-  StatusReport(HubView view, Moment now) {
+  StatusDocument(HubView view, Moment now) {
     this.view = view;
     this.now = now;
     this.roster = view.roster();

@@ -15,12 +15,12 @@ import muster.protocol.sample.Survey;
 import muster.protocol.view.HubView;
 
 /** Puts findings into the terms of the API. */
-final class SampleReport {
+final class SampleSummary {
   private final HubView view;
   private final Moment now;
   private final Names names;
 
-  SampleReport(HubView view, Moment now) {
+  SampleSummary(HubView view, Moment now) {
     this.view = view;
     this.now = now;
     this.names = new Names(view.roster());

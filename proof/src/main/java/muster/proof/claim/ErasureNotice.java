@@ -17,17 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param orders how many of that roster's orders, from the first
  */
-public record ErasureReport(int hub, Entry roster, int orders, Signature signature) {
-  public static ErasureReport sign(int hub, SigningKey key, Roster roster, int orders, long nonce) {
-    return new ErasureReport(
+public record ErasureNotice(int hub, Entry roster, int orders, Signature signature) {
+  public static ErasureNotice sign(int hub, SigningKey key, Roster roster, int orders, long nonce) {
+    return new ErasureNotice(
         hub,
         roster.entry(),
         orders,
         key.sign(message(roster.cluster(), roster.entry(), orders, nonce)));
   }
 
-  public static ErasureReport read(Decoder in) {
-    return new ErasureReport(
+  public static ErasureNotice read(Decoder in) {
+    return new ErasureNotice(
         Roster.readHubId(in), Entry.read(in), in.count(Integer.MAX_VALUE), Signature.read(in));
   }
 

@@ -14,7 +14,7 @@ import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Every branch that one unit wrote, rebuilt from the generator's records, with its roots. */
-final class UnitLedger {
+final class WrittenLog {
   private final int unit;
   private final RecordSource source;
   private final Violations violations;
@@ -28,7 +28,7 @@ final class UnitLedger {
   private boolean mayFork;
   private boolean wroteInRun;
 
-  UnitLedger(int unit, RecordSource source, Facts facts, Violations violations) {
+  WrittenLog(int unit, RecordSource source, Facts facts, Violations violations) {
     this.unit = unit;
     this.source = source;
     this.facts = facts;
