@@ -8,13 +8,23 @@
   </parent>
   <artifactId>testkit</artifactId>
   <name>muster-testkit</name>
-  <description>Disks that fail on purpose, for tests and the lab</description>
+  <description>Disks that fail on purpose and forms as phones fill them, for tests and the lab</description>
 
   <dependencies>
     <dependency>
       <groupId>muster</groupId>
       <artifactId>io</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.getodk</groupId>
+      <artifactId>javarosa</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <optional>true</optional>
     </dependency>
   </dependencies>
 </project>

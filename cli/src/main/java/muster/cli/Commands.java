@@ -29,7 +29,7 @@ public final class Commands {
     commands.add("carry", muster.cli.write.CarryCommand.class);
     commands.add("import", muster.cli.write.ImportCommand.class);
     commands.add("unit", muster.cli.write.UnitCommand.class);
-    commands.add("device", muster.cli.phone.DeviceCommand.class);
+    commands.add("device", muster.cli.write.DeviceCommand.class);
 
     // Reading and checking.
     commands.add("status", muster.cli.read.StatusCommand.class);

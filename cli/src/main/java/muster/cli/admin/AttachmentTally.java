@@ -7,6 +7,7 @@ import java.util.List;
 import muster.api.Words;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
+import muster.client.input.RefusedException;
 import muster.protocol.share.Attached;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ final class AttachmentTally {
           case ABSENT -> absent++;
           case GIVEN_UP -> givenUp.add(attached);
         }
-      } catch (IOException | CommandFailure e) {
+      } catch (IOException | CommandFailure | RefusedException e) {
         fail(e);
       }
     }

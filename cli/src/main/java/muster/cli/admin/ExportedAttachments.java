@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
-import muster.cli.NewFile;
+import muster.client.input.NewFile;
 import muster.io.disk.FolderDisk;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.Decoder;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import muster.api.ApiJson;
 import muster.cli.CommandFailure;
-import muster.cli.NewFile;
+import muster.client.input.NewFile;
 import muster.proof.codec.MalformedException;
 import muster.proof.codec.Utf8Text;
 import muster.proof.merge.Spelling;

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import muster.cli.CommandFailure;
-import muster.cli.NewFile;
+import muster.client.input.NewFile;
 import muster.client.read.HubClient;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;

@@ -19,10 +19,11 @@ import muster.api.Words;
 import muster.api.secret.RecordOpener;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
-import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.admin.ExportVerification;
 import muster.client.read.Names;
+import muster.client.input.NewFile;
+import muster.client.input.RefusedException;
 import muster.io.disk.TemporaryScratch;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.ExportChain;
@@ -163,7 +164,7 @@ public final class VerifyCommand implements Callable<Integer> {
       report.fail(String.valueOf(e.getMessage()));
       print(report, false);
       return Exit.FAILED;
-    } catch (CommandFailure e) {
+    } catch (CommandFailure | RefusedException e) {
       throw e;
     } catch (RuntimeException | VirtualMachineError e) {
       report.giveUp(e instanceof OutOfMemoryError ? OUT_OF_MEMORY : "the check failed with " + e);

@@ -10,17 +10,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import muster.api.ApiJson;
+import muster.api.PrivateJson;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.ServiceStreams;
 import muster.cli.Sudo;
-import muster.cli.http.UnitServer;
-import muster.cli.phone.Gateway;
-import muster.cli.phone.GatewayOptions;
 import muster.cli.read.Hubs;
 import muster.client.unit.UnitFolder;
-import muster.hub.api.PrivateJson;
+import muster.depot.http.UnitServer;
+import muster.depot.phone.Gateway;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +92,7 @@ public final class UnitCommand implements Callable<Integer> {
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
     DispatchRoutes dispatch = new DispatchRoutes(folder, handle.unit(), hub);
     try (Gateway gateway =
-            phones == null ? null : new Gateway(handle.unit(), phones, hub, output::progress);
+            phones == null ? null : phones.start(handle.unit(), hub, output::progress);
         UnitServer server =
             new UnitServer(
                 new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import muster.cli.read.ChoiceList;
 import muster.client.read.HubClient;
+import muster.depot.phone.ChoiceList;
 import org.junit.jupiter.api.Test;
 
 class PhoneListsTest extends OnAFreshCluster {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import muster.hub.index.Caller;
+import muster.api.serve.UnauthenticatedConnections;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's connection: answers its requests one at a time, in order, off the event loop. */

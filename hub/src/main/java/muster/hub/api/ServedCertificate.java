@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import muster.api.serve.ApiCertificate;
 import muster.io.disk.BoundedFile;
 import muster.proof.codec.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class ServedCertificate {
     this.files = files;
     this.clock = clock;
     this.newestContent = content();
-    this.newest = ApiCertificate.load(files);
+    this.newest = ApiCertificate.load(files.certificate(), files.key());
     this.served = newest;
   }
 
@@ -52,7 +53,7 @@ final class ServedCertificate {
     try {
       List<Bytes> content = content();
       if (!content.equals(newestContent)) {
-        newest = ApiCertificate.load(files);
+        newest = ApiCertificate.load(files.certificate(), files.key());
         newestContent = content;
       }
     } catch (IOException e) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import muster.api.ApiJson;
+import muster.api.PrivateJson;
 import muster.api.TokenGrant;
 import muster.client.read.ApiException;
 import muster.io.disk.FolderDisk;

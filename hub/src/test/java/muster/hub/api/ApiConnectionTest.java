@@ -11,6 +11,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import muster.api.serve.UnauthenticatedConnections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

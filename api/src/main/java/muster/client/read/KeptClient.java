@@ -1,0 +1,23 @@
+package muster.client.read;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running unit's client, which remembers its last proof and the hub that it has moved to. It is
+ * made again when its file changes, as when a hub restarts at a new address.
+ */
+public final class KeptClient {
+  private @Nullable ApiAccess access;
+  private @Nullable HubClient client;
+
+  public synchronized HubClient of(Path hub) throws IOException {
+    ApiAccess now = ApiAccess.read(hub);
+    if (client == null || access == null || !access.isLike(now)) {
+      client = HubClient.open(hub);
+      access = now;
+    }
+    return client;
+  }
+}

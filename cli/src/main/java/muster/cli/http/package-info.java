@@ -1,5 +1,0 @@
-/** A unit's HTTP server, for local apps and for phones. */
-@NullMarked
-package muster.cli.http;
-
-import org.jspecify.annotations.NullMarked;
