@@ -3,6 +3,7 @@ package muster.api;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -81,5 +82,10 @@ public final class Words {
     int shown = Math.min(names.size(), MAX_NAMES);
     return String.join(", ", names.subList(0, shown))
         + (shown < count ? " and " + (count - shown) + " more" : "");
+  }
+
+  /** As much of a hash as a person needs to tell it from others. */
+  public static String brief(Hash hash) {
+    return hash.hex().substring(0, 12);
   }
 }

@@ -28,8 +28,8 @@ public final class Commands {
     commands.add("backup", muster.cli.write.BackupCommand.class);
     commands.add("carry", muster.cli.write.CarryCommand.class);
     commands.add("import", muster.cli.write.ImportCommand.class);
-    commands.add("unit", muster.cli.write.UnitCommand.class);
-    commands.add("device", muster.cli.write.DeviceCommand.class);
+    commands.add("unit", muster.cli.serve.UnitCommand.class);
+    commands.add("device", muster.cli.serve.DeviceCommand.class);
 
     // Reading and checking.
     commands.add("status", muster.cli.read.StatusCommand.class);
@@ -42,7 +42,7 @@ public final class Commands {
     commands.add("decide", muster.cli.read.DecideCommand.class);
     commands.add("count", muster.cli.read.CountCommand.class);
     commands.add("resolve", muster.cli.read.ResolveCommand.class);
-    commands.add("token", muster.cli.read.TokenCommand.class);
+    commands.add("token", muster.cli.admin.TokenCommand.class);
 
     // Administration.
     commands.add("keygen", muster.cli.admin.KeygenCommand.class);
@@ -50,8 +50,8 @@ public final class Commands {
     commands.add("join", muster.cli.admin.JoinCommand.class);
     commands.add("erase", muster.cli.admin.EraseCommand.class);
     commands.add("erased", muster.cli.admin.ErasedCommand.class);
-    commands.add("export", muster.cli.admin.ExportCommand.class);
-    commands.add("ingest", muster.cli.admin.IngestCommand.class);
+    commands.add("export", muster.cli.transfer.ExportCommand.class);
+    commands.add("ingest", muster.cli.transfer.IngestCommand.class);
     return commands;
   }
 

@@ -1,6 +1,6 @@
 /**
- * The frame of the {@code muster} command: the list of commands, exit codes, output for people or
- * as JSON, and errors that name their cause and the way out. The commands are in the subpackages.
+ * The frame of the {@code muster} command: the list of commands, and errors that name their cause
+ * and the way out. The commands are in the subpackages.
  */
 @NullMarked
 package muster.cli;

@@ -124,8 +124,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void theProofsPackagesFormNoCycle() {
-    slices().matching("muster.proof.(*)..").should().beFreeOfCycles().check(SOURCE);
+  void packagesFormNoCycle() {
+    slices().matching("muster.(**)").should().beFreeOfCycles().check(SOURCE);
   }
 
   @Test

@@ -4,7 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.io.disk.FolderLock;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;

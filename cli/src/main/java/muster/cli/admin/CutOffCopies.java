@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.api.Words;
-import muster.cli.read.Hubs;
+import muster.cli.source.Hubs;
 import muster.client.read.Evidence;
 import muster.client.read.ReadOptions;
 import muster.proof.check.Checker;

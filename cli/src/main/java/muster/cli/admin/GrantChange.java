@@ -6,8 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import muster.cli.CommandFailure;
-import muster.cli.read.Hubs;
+import muster.cli.shell.CommandFailure;
+import muster.cli.source.Hubs;
+import muster.client.authority.CutOffMove;
+import muster.client.authority.GrantPreview;
+import muster.client.authority.ListedUnit;
 import muster.client.read.ReadOptions;
 import muster.proof.log.Entry;
 import muster.proof.roster.Grants;
@@ -86,7 +89,7 @@ final class GrantChange {
     if (narrows && keep == null) {
       requireCurrent(sources.hub());
     }
-    ListedUnit records = ListedUnit.find(sources, own.cluster(), unit);
+    ListedUnit records = UnitListings.find(sources, own.cluster(), unit);
     if (records == null) {
       throw CommandFailure.badInput(
           "The records of "
@@ -97,7 +100,7 @@ final class GrantChange {
     }
     if (narrows
         && keep == null
-        && records instanceof ListedUnit.InFile file
+        && records instanceof UnitListings.InFile file
         && !file.isComplete()) {
       throw CommandFailure.failed(
           "The listing is not complete, so it may lack some of the unit's past. Nothing was signed.",

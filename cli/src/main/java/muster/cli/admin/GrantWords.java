@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.proof.roster.KeyArea;
 import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;

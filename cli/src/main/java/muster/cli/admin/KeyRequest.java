@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import muster.api.ApiJson;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 

@@ -13,7 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import muster.api.ApiJson;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.client.input.NewFile;
 import muster.proof.codec.MalformedException;
 import muster.proof.codec.Utf8Text;

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;

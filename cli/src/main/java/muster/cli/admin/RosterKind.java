@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import muster.cli.CommandFailure;
+import muster.cli.cluster.ProtectableKinds;
+import muster.cli.shell.CommandFailure;
+import muster.client.authority.KindChanges;
 import muster.io.folder.NodeFolder;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
@@ -84,7 +86,7 @@ final class RosterKind extends SigningCommand {
           "The protection of " + now.kind() + " covers that spelling too.",
           "Name it as " + now.kind() + ".");
     }
-    KindChanges.requireProtectable(kind);
+    ProtectableKinds.require(kind);
     List<String> fields =
         clear == null
             ? (now == null ? List.of() : now.clear())

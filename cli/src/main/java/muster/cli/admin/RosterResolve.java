@@ -5,7 +5,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.api.Words;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
+import muster.cli.shell.RosterText;
+import muster.client.authority.ForkResolution;
+import muster.client.authority.KindChanges;
+import muster.client.authority.ListedUnit;
 import muster.io.folder.NodeFolder;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
@@ -82,7 +86,7 @@ final class RosterResolve extends SigningCommand {
 
   private List<Entry> logEnds(UnitInfo unit, Roster kept) {
     try {
-      ListedUnit records = ListedUnit.find(sources, kept.cluster(), unit);
+      ListedUnit records = UnitListings.find(sources, kept.cluster(), unit);
       if (records == null) {
         throw CommandFailure.badInput(
             "The branches gave %s grants that clash, so its records are needed to keep its past."

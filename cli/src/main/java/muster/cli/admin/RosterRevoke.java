@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
+import muster.client.authority.ListedUnit;
+import muster.client.authority.RevocationPreview;
+import muster.client.carry.CarriedSheets;
 import muster.client.read.Names;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
@@ -67,7 +70,7 @@ final class RosterRevoke extends SigningCommand {
               .formatted(unit.name()),
           "Give a --keep of at most " + unit.cutOff().size() + ".");
     }
-    ListedUnit records = ListedUnit.find(sources, own.cluster(), unit);
+    ListedUnit records = UnitListings.find(sources, own.cluster(), unit);
     if (records == null || records.from() > Math.max(0, keep - 1)) {
       throw CommandFailure.badInput(
           "The records of " + name + " are needed, to fix the cut-off and to show its effect.",
@@ -80,7 +83,10 @@ final class RosterRevoke extends SigningCommand {
     UnitInfo successor = lastSuccessor(own, unit);
     if (unit.cutOff() != null && successor != null) {
       CarriedSheets.requireWhole(
-          records, keep, unit.cutOff().size(), ListedUnit.find(sources, own.cluster(), successor));
+          records,
+          keep,
+          unit.cutOff().size(),
+          UnitListings.find(sources, own.cluster(), successor));
     }
     Entry cutOff = records.cutOff(keep, root);
     List<String> notes = new ArrayList<>(new RevocationPreview(records, unit, cutOff).lines());

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.api.Words;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import muster.api.Words;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.proof.log.Frontier;

@@ -1,6 +1,6 @@
 /**
- * The administrator's commands: {@code keygen}, {@code roster}, {@code join}, {@code export} and
- * {@code ingest}. No private key leaves the machine that made it, and the authority needs no
+ * The administrator's commands: {@code keygen}, {@code roster}, {@code join}, {@code token} and
+ * {@code erase}. No private key leaves the machine that made it, and the authority needs no
  * network.
  */
 @NullMarked

@@ -17,7 +17,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import muster.cli.Main;
 import muster.hub.HubLock;
 import muster.io.disk.NodeOwner;
 
@@ -32,12 +31,14 @@ public final class BackgroundHubs {
   private BackgroundHubs() {}
 
   /** Starts the hubs, and returns when each serves or has failed. It returns the failures. */
-  public static List<String> start(List<Path> hubs, List<String> options)
+  public static List<String> start(Class<?> main, List<Path> hubs, List<String> options)
       throws IOException, InterruptedException {
     // Starting more than the cores can carry only makes each slower.
     int atOnce = Runtime.getRuntime().availableProcessors();
     List<Callable<Optional<String>>> starts =
-        hubs.stream().<Callable<Optional<String>>>map(hub -> () -> start(hub, options)).toList();
+        hubs.stream()
+            .<Callable<Optional<String>>>map(hub -> () -> start(main, hub, options))
+            .toList();
     List<String> failures = new ArrayList<>();
     try (ExecutorService starters = Executors.newFixedThreadPool(atOnce)) {
       for (Future<Optional<String>> outcome : starters.invokeAll(starts)) {
@@ -72,13 +73,13 @@ public final class BackgroundHubs {
   }
 
   /** A hub prints one line on standard output, once it serves. */
-  private static Optional<String> start(Path hub, List<String> options)
+  private static Optional<String> start(Class<?> main, Path hub, List<String> options)
       throws IOException, InterruptedException {
     Path log = hub.resolve(LOG);
     if (Files.exists(log) && Files.size(log) > ROTATE_LOG_BYTES) {
       Files.move(log, hub.resolve(LOG + ".1"), StandardCopyOption.REPLACE_EXISTING);
     }
-    ProcessBuilder builder = HubProcess.builder(Main.class, "hub", hub.toAbsolutePath().toString());
+    ProcessBuilder builder = HubProcess.builder(main, "hub", hub.toAbsolutePath().toString());
     builder.command().addAll(options);
     // So that closing the terminal does not stop the hub.
     builder.command().addFirst("nohup");

@@ -1,7 +1,7 @@
 package muster.cli.cluster;
 
 import java.util.stream.IntStream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import muster.cli.admin.KindChanges;
+import muster.client.authority.KindChanges;
 import muster.hub.FirstStart;
 import muster.io.disk.BadFolderException;
 import muster.io.disk.FolderDisk;

@@ -10,10 +10,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import muster.api.Words;
-import muster.cli.CommandFailure;
-import muster.cli.Exit;
-import muster.cli.Output;
-import muster.cli.admin.KindChanges;
+import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Exit;
+import muster.cli.shell.Output;
 import muster.io.disk.BoundedFile;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
@@ -90,7 +89,7 @@ public final class InitCommand implements Callable<Integer> {
     CommandFailure.requireWithin("--hubs", hubs, 1, Roster.MAX_HUBS);
     CommandFailure.requireWithin("--units", units, 0, Roster.MAX_UNITS);
     CommandFailure.requireWithin("--base-port", basePort, 1, MAX_PORT - hubs + 1);
-    sealed.forEach(KindChanges::requireProtectable);
+    sealed.forEach(ProtectableKinds::require);
     String tooMany = Roster.objectionToSize(hubs, units);
     if (tooMany != null) {
       throw CommandFailure.badInput(tooMany + ".", "Use fewer hubs or fewer units.");

@@ -3,7 +3,7 @@ package muster.cli.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import picocli.CommandLine.Option;
 
 /** The option of {@code hub} and {@code up} that lets web pages call the API. */

@@ -5,14 +5,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import muster.cli.CommandFailure;
-import muster.cli.Exit;
-import muster.cli.Output;
+import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Exit;
+import muster.cli.shell.Output;
 import muster.hub.HubLock;
 import muster.hub.NativeLibraries;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code muster up}. */
 @Command(
@@ -24,6 +26,7 @@ public final class UpCommand implements Callable<Integer> {
 
   @Mixin private OriginOptions origins;
   @Mixin private Output output;
+  @Spec private CommandSpec command;
 
   private record Up(List<String> started, List<String> alreadyRunning) {}
 
@@ -37,7 +40,8 @@ public final class UpCommand implements Callable<Integer> {
       (HubLock.isHeld(hub) ? running : stopped).add(hub);
     }
     output.progress("Starting " + count(stopped) + ".");
-    List<String> failures = BackgroundHubs.start(stopped, options);
+    List<String> failures =
+        BackgroundHubs.start(command.root().userObject().getClass(), stopped, options);
     if (!failures.isEmpty()) {
       throw CommandFailure.failed(
           String.join("\n", failures),

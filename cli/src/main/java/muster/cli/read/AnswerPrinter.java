@@ -10,7 +10,7 @@ import muster.api.ApiJson;
 import muster.api.print.AnswerLabel;
 import muster.api.print.AnswerRows;
 import muster.api.print.TablePrinter;
-import muster.cli.Output;
+import muster.cli.shell.Output;
 import org.jspecify.annotations.Nullable;
 
 /** Prints an answer page by page, so that one of any length takes little memory. */

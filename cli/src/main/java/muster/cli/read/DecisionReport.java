@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import muster.api.Words;
+import muster.client.decision.FileDecisions;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
 import muster.client.read.Names;

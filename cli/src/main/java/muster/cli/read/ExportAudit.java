@@ -2,6 +2,7 @@ package muster.cli.read;
 
 import java.io.IOException;
 import java.util.List;
+import muster.cli.source.Exports;
 import muster.io.transfer.ExportChain;
 import muster.proof.audit.AuditSource;
 import muster.proof.check.RecordProof;

@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.hub.api.Grant;
 import muster.hub.api.Kinds;
 import muster.hub.api.Role;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say what a new token allows. */
-final class GrantOptions {
+public final class GrantOptions {
   private static final Duration CLUSTER_TOKEN_LIFE = Duration.ofDays(90);
 
   private static final String ROLES =
@@ -42,7 +42,7 @@ final class GrantOptions {
   private @Nullable Duration given;
 
   /** Nothing but its expiry stops a cluster token at a hub that is cut off. */
-  Grant grantTo(String name, boolean atEveryHub) {
+  public Grant grantTo(String name, boolean atEveryHub) {
     Duration life = given == null && atEveryHub ? CLUSTER_TOKEN_LIFE : given;
     Role role = Role.granted(roleWord);
     if (role == null) {

@@ -2,7 +2,7 @@ package muster.cli.read;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.SigningKey;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.api.Words;
 import muster.api.print.AnswerLabel;
-import muster.cli.Exit;
+import muster.cli.shell.Exit;
 import muster.client.read.Reading;
 
 /** A reading's label as text, as JSON and as an exit code. */

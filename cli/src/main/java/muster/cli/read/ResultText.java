@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import muster.api.Words;
 import muster.api.print.AnswerRows;
 import muster.api.secret.Opening;
-import muster.cli.Output;
+import muster.cli.shell.Output;
 
 /** Turns a result's JSON into lines such as "R12 closed, from u7, 14 min ago". */
 final class ResultText {

@@ -3,7 +3,7 @@ package muster.cli.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Objects;
 import java.util.stream.Stream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.client.read.ChangeFilter;
 import muster.client.read.Question;
 import muster.proof.codec.MalformedException;

@@ -17,13 +17,19 @@ import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.Words;
 import muster.api.secret.RecordOpener;
-import muster.cli.CommandFailure;
-import muster.cli.Exit;
-import muster.cli.Output;
-import muster.cli.admin.ExportVerification;
-import muster.client.read.Names;
+import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Exit;
+import muster.cli.shell.Output;
+import muster.cli.source.Exports;
+import muster.cli.source.Hubs;
+import muster.cli.source.ProofFiles;
+import muster.cli.transfer.ExportVerification;
+import muster.client.decision.FileAnswers;
+import muster.client.decision.FileDecisions;
 import muster.client.input.NewFile;
 import muster.client.input.RefusedException;
+import muster.client.read.Names;
+import muster.client.read.OnlineAudit;
 import muster.io.disk.TemporaryScratch;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.ExportChain;
@@ -241,7 +247,7 @@ public final class VerifyCommand implements Callable<Integer> {
             Hubs.use(
                 hub,
                 client -> {
-                  OnlineAudit auditor = new OnlineAudit(client, output);
+                  OnlineAudit auditor = new OnlineAudit(client, output::progress);
                   Verdict.Valid reply = auditor.challenge(checker, trust);
                   report.challenge(reply, offline);
                   return new Audited(

@@ -14,6 +14,7 @@ import muster.api.ApiJson;
 import muster.api.Words;
 import muster.api.print.ResultJson;
 import muster.api.secret.RecordOpener;
+import muster.client.decision.FileAnswers;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.ProtectedJson;

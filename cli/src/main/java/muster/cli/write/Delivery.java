@@ -3,7 +3,7 @@ package muster.cli.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import muster.cli.Output;
+import muster.cli.shell.Output;
 import muster.client.unit.UnitOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

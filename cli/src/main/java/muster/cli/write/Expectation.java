@@ -15,7 +15,7 @@ import picocli.CommandLine.TypeConversionException;
  *
  * @param last the last record that the app was told of, or null if there is none
  */
-record Expectation(@Nullable RecordId last) {
+public record Expectation(@Nullable RecordId last) {
   private static final String NONE = "none";
 
   static final class Converter implements ITypeConverter<Expectation> {
@@ -29,11 +29,11 @@ record Expectation(@Nullable RecordId last) {
     }
   }
 
-  static Expectation parse(String text) {
+  public static Expectation parse(String text) {
     return new Expectation(text.equals(NONE) ? null : RecordId.parse(text));
   }
 
-  void check(UnitHandle unit) throws IOException {
+  public void check(UnitHandle unit) throws IOException {
     if (last != null) {
       // The first look at the end lets a restored unit move up past what the hubs have saved.
       long size = unit.end().size();
@@ -43,7 +43,7 @@ record Expectation(@Nullable RecordId last) {
   }
 
   /** What to expect once an append has succeeded. */
-  String next(UnitHandle unit) {
+  public String next(UnitHandle unit) {
     try {
       Entry end = unit.end();
       return end.size() == 0 ? NONE : new RecordId(end.unit(), end.size() - 1, end.root()).text();

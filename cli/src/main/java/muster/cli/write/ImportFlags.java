@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import muster.cli.CommandFailure;
-import muster.cli.read.ProofFiles;
+import muster.cli.shell.CommandFailure;
+import muster.cli.source.ProofFiles;
 import muster.client.count.CountBasis;
 import muster.client.sheet.ImportRequest;
 import muster.client.sheet.ImportRequest.Treatment;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of an import, which the command and the unit's HTTP API share. */
-final class ImportFlags {
+public final class ImportFlags {
   @Option(names = "--kind", required = true, paramLabel = "K", description = "The records' kind.")
   private String kind;
 
@@ -178,7 +178,8 @@ final class ImportFlags {
   private boolean dryRun;
 
   /** Imports the file or takes it back, as the options say. */
-  Imported runOn(Importer importer, UnitFolder unit, @Nullable TableFile file, ZoneId localZone)
+  public Imported runOn(
+      Importer importer, UnitFolder unit, @Nullable TableFile file, ZoneId localZone)
       throws IOException {
     ImportRequest request =
         new ImportRequest(kind)
@@ -239,7 +240,7 @@ final class ImportFlags {
     return undo && (sheet != null || replaces != null);
   }
 
-  boolean dryRun() {
+  public boolean dryRun() {
     return dryRun;
   }
 

@@ -6,7 +6,7 @@ import muster.client.sheet.Imported;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON that tells how an import ended. */
-record ImportReport(
+public record ImportReport(
     @JsonProperty("import") String id,
     long rows,
     long skipped,
@@ -16,7 +16,7 @@ record ImportReport(
     String state,
     int copies) {
   /** With nothing sent, it was a dry run. */
-  static ImportReport of(Imported imported, @Nullable Sent sent) {
+  public static ImportReport of(Imported imported, @Nullable Sent sent) {
     return new ImportReport(
         imported.id(),
         imported.rows(),

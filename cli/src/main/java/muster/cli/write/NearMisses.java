@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import muster.cli.Output;
+import muster.cli.shell.Output;
 import muster.client.outbox.KeptRecords;
 import muster.client.read.KeyDoubt;
 import muster.client.unit.UnitFolder;
@@ -39,7 +39,7 @@ public final class NearMisses {
   }
 
   /** The first few warnings, by the index of their record. */
-  synchronized Map<Long, String> in(Iterable<FieldRecord> records) {
+  public synchronized Map<Long, String> in(Iterable<FieldRecord> records) {
     Map<Long, String> warnings = new TreeMap<>();
     Iterator<FieldRecord> each = records.iterator();
     for (long index = 0; warnings.size() < MAX_WARNINGS && each.hasNext(); index++) {

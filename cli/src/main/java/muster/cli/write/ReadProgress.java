@@ -2,7 +2,7 @@ package muster.cli.write;
 
 import java.time.Duration;
 import java.util.function.LongConsumer;
-import muster.cli.Output;
+import muster.cli.shell.Output;
 
 /** Says every two seconds how much of a long input has been checked. */
 public final class ReadProgress implements LongConsumer {

@@ -12,6 +12,7 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.function.BooleanSupplier;
 import muster.api.ApiJson;
 import muster.client.input.RefusedException;
@@ -23,12 +24,13 @@ import muster.client.outbox.Outbox.Span;
 import muster.client.read.ApiException;
 import muster.client.unit.UnitStatus;
 import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
 import muster.proof.log.Entry;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /** A unit that a running {@code muster unit} has open, reached through its local API. */
-record RemoteUnit(UnitAccess access) implements UnitHandle {
+public record RemoteUnit(UnitAccess access) implements UnitHandle {
   private static final Duration ANSWER_WAIT = Duration.ofSeconds(20);
   private static final Duration APPEND_WAIT = Duration.ofMinutes(10);
 
@@ -46,13 +48,13 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
     }
   }
 
-  UnitStatus status() throws IOException {
+  public UnitStatus status() throws IOException {
     return status("", Duration.ZERO);
   }
 
   @Override
   public void makeRoom() throws IOException {
-    HttpURLConnection http = request(LocalRoutes.ROOM, Duration.ZERO);
+    HttpURLConnection http = request(UnitPaths.ROOM, Duration.ZERO);
     http.setRequestMethod("POST");
     answer(http);
   }
@@ -60,7 +62,7 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
   @Override
   public void attach(InputStream file, String kind) throws IOException {
     HttpURLConnection http =
-        request(LocalRoutes.ATTACHMENTS + "?kind=" + URLEncoder.encode(kind, UTF_8), APPEND_WAIT);
+        request(UnitPaths.ATTACHMENTS + "?kind=" + URLEncoder.encode(kind, UTF_8), APPEND_WAIT);
     http.setDoOutput(true);
     http.setChunkedStreamingMode(64 << 10);
     try (OutputStream out = http.getOutputStream()) {
@@ -71,19 +73,19 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
 
   @Override
   public Entry end() throws IOException {
-    return Decoder.whole(answer(request(LocalRoutes.LOG, APPEND_WAIT)), Entry::read);
+    return Decoder.whole(answer(request(UnitPaths.LOG, APPEND_WAIT)), Entry::read);
   }
 
   @Override
   public Lineage place(Entry entry) throws IOException {
-    String target = LocalRoutes.LOG + "?place=" + LocalRoutes.text(entry);
+    String target = UnitPaths.LOG + "?place=" + text(entry);
     return ApiJson.MAPPER.readValue(answer(request(target, APPEND_WAIT)), Lineage.class);
   }
 
   @Override
   public Span append(@Nullable Entry after, Spool records) throws IOException {
-    String query = after == null ? "" : "?after=" + LocalRoutes.text(after);
-    HttpURLConnection http = request(LocalRoutes.RECORDS + query, APPEND_WAIT);
+    String query = after == null ? "" : "?after=" + text(after);
+    HttpURLConnection http = request(UnitPaths.RECORDS + query, APPEND_WAIT);
     http.setDoOutput(true);
     // Streaming also keeps the JDK from repeating the request when its answer is lost.
     http.setFixedLengthStreamingMode(records.bytes());
@@ -117,9 +119,9 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
 
   @Override
   public Settled settle(Duration wait, BooleanSupplier wanted) throws IOException {
-    long millis = Math.min(wait.toMillis(), LocalRoutes.MAX_WAIT.toMillis());
+    long millis = Math.min(wait.toMillis(), UnitPaths.MAX_WAIT.toMillis());
     HttpURLConnection http =
-        request(LocalRoutes.SETTLE + "?wait=" + millis + "ms", Duration.ofMillis(millis));
+        request(UnitPaths.SETTLE + "?wait=" + millis + "ms", Duration.ofMillis(millis));
     http.setRequestMethod("POST");
     return ApiJson.MAPPER.readValue(answer(http), Settled.class);
   }
@@ -128,7 +130,7 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
   public void close() {}
 
   private UnitStatus status(String query, Duration wait) throws IOException {
-    byte[] json = answer(request(LocalRoutes.STATUS + query, wait));
+    byte[] json = answer(request(UnitPaths.STATUS + query, wait));
     return ApiJson.MAPPER.readValue(json, UnitStatus.class);
   }
 
@@ -152,5 +154,11 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
       }
       return body;
     }
+  }
+
+  private static String text(Entry entry) {
+    Encoder out = new Encoder();
+    entry.write(out);
+    return HexFormat.of().formatHex(out.toByteArray());
   }
 }

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.api.Words;
-import muster.cli.Exit;
-import muster.cli.Output;
+import muster.cli.shell.Exit;
+import muster.cli.shell.Output;
 import muster.client.attach.FileState;
 import muster.client.unit.UnitStatus;
 import muster.client.unit.WriteState;
@@ -28,7 +28,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
   }
 
   /** With so many more attachments that are not saved. */
-  Sent lacking(long files) {
+  public Sent lacking(long files) {
     return new Sent(folder, from, to, status, unsavedAttachments + files);
   }
 
@@ -45,7 +45,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
   }
 
   /** As a unit's API answers. */
-  int httpStatus() {
+  public int httpStatus() {
     return switch (outcome()) {
       case SAVED -> HttpURLConnection.HTTP_OK;
       case UNSAVED, UNJUDGED, FILES_UNSAVED, FILES_LOST -> HttpURLConnection.HTTP_ACCEPTED;
@@ -146,7 +146,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
   }
 
   /** A line of JSON for each record, with its line feed. Warnings go by the record's index. */
-  Stream<String> lines(Map<Long, String> warnings, @Nullable String expect) {
+  public Stream<String> lines(Map<Long, String> warnings, @Nullable String expect) {
     String start = "{\"unit\": " + CanonicalJson.string(status.unit()) + ", \"seq\": ";
     return LongStream.range(from, to)
         .mapToObj(position -> {

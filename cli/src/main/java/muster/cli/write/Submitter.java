@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.api.Words;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.client.attach.AttachmentFolder;
 import muster.client.attach.FileState;
 import muster.client.outbox.DiskRefusedException;
@@ -50,12 +50,12 @@ public final class Submitter implements Closeable {
   private boolean hasAppended;
 
   /** Checks the folder and the hub's name, and opens nothing yet. */
-  Submitter(Path path, @Nullable String via, Consumer<String> progress) throws IOException {
+  public Submitter(Path path, @Nullable String via, Consumer<String> progress) throws IOException {
     this(path, UnitOptions.defaults(), via, Duration.ZERO, progress);
   }
 
   /** On a full disk, a write waits up to {@code roomWait} for earlier records to be saved. */
-  Submitter(
+  public Submitter(
       Path path,
       UnitOptions defaults,
       @Nullable String via,
@@ -219,7 +219,7 @@ public final class Submitter implements Closeable {
   }
 
   /** The unit, once it is free or is served by {@code muster unit}. */
-  UnitHandle handle() throws IOException {
+  public UnitHandle handle() throws IOException {
     long startNanos = RunningClock.PROCESS.nanos();
     boolean told = false;
     while (true) {

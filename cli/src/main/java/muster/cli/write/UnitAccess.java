@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises when those routes do or tell more, but still serve earlier commands. It is
  *     0 up to release 0.4.0, whose units say nothing of denied records.
  */
-record UnitAccess(String url, String token, @Nullable String via, int version, int revision) {
+public record UnitAccess(
+    String url, String token, @Nullable String via, int version, int revision) {
   private static final int VERSION = 1;
   private static final int REVISION = 1;
-  static final String FILE_NAME = ApiAccess.FILE_NAME;
+  public static final String FILE_NAME = ApiAccess.FILE_NAME;
 
   /** Of a unit of this release. */
-  UnitAccess(String url, String token, @Nullable String via) {
+  public UnitAccess(String url, String token, @Nullable String via) {
     this(url, token, via, VERSION, REVISION);
   }
 

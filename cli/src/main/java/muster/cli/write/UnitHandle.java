@@ -14,7 +14,7 @@ import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** An open unit: in this process, or in a running {@code muster unit}. */
-interface UnitHandle extends Closeable {
+public interface UnitHandle extends Closeable {
   /** See {@link Unit#end}. */
   Entry end() throws IOException;
 

@@ -1,5 +1,5 @@
 /**
- * The commands that write through a unit, and its local API. Input is checked whole into a {@link
+ * The commands that write through a unit. Input is checked whole into a {@link
  * muster.cli.write.Spool}; a {@link muster.cli.write.Submitter} then queues it, in this process or
  * through a running {@code muster unit}, and waits for it to be saved.
  */

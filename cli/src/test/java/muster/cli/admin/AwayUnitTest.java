@@ -27,6 +27,7 @@ import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.source.TransferFiles;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Ruling;

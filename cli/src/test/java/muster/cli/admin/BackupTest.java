@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import muster.cli.admin.ApiProxy.Route;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.source.TransferFiles;
 import muster.client.read.HubClient;
 import muster.io.transfer.TransferReader;
 import muster.proof.log.Run;

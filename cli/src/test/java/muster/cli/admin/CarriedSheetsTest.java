@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.client.authority.ListedUnit;
+import muster.client.carry.CarriedSheets;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import muster.api.secret.KeyState;
 import muster.api.secret.WantedKey;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.source.ExportedAttachments;
 import muster.client.read.ApiAccess;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.source.TransferFiles;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Copier;
 import muster.client.outbox.Outbox;

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.source.TransferFiles;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.hub.HubOptions;

@@ -14,8 +14,8 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import muster.hub.index.Caller;
 import muster.api.serve.UnauthenticatedConnections;
+import muster.hub.index.Caller;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's connection: answers its requests one at a time, in order, off the event loop. */

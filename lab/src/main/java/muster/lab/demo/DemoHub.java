@@ -2,8 +2,8 @@ package muster.lab.demo;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import muster.cli.Exit;
 import muster.cli.cluster.HubProcess;
+import muster.cli.shell.Exit;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;

@@ -1,8 +1,8 @@
 package muster.lab.draw;
 
 import java.util.concurrent.Callable;
-import muster.cli.Exit;
-import muster.cli.Output;
+import muster.cli.shell.Exit;
+import muster.cli.shell.Output;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -2,7 +2,7 @@ package muster.lab.draw;
 
 import java.util.EnumSet;
 import java.util.Set;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -3,7 +3,7 @@ package muster.lab.draw;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 
 /**
  * A draw, as the text of a scenario file.

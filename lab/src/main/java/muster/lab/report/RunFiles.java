@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.lab.history.History;
 import muster.lab.history.HistoryFile;
 import muster.lab.scenario.BadScenarioException;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import muster.cli.Output;
+import muster.cli.shell.Output;
 import muster.client.outbox.Outbox;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;

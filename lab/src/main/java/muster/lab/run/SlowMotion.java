@@ -13,7 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 
 /**
  * Runs a program with slow clocks. Its CPU time stays real, so each core does the work of several.

@@ -3,7 +3,7 @@ package muster.lab.scenario;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 
 /** Seeds from the first to the last, as a flag gives them. */
 public record SeedRange(long first, long last) {

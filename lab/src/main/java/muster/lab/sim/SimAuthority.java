@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import muster.cli.admin.ForkResolution;
+import muster.client.authority.ForkResolution;
 import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;

@@ -1,6 +1,6 @@
 package muster.lab.timed;
 
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import picocli.CommandLine.Option;
 
 /** The flags that say what simulated hubs run on. */

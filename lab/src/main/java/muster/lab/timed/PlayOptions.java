@@ -2,9 +2,9 @@ package muster.lab.timed;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import muster.cli.CommandFailure;
-import muster.cli.Output;
 import muster.cli.cluster.BudgetOptions;
+import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Output;
 import muster.lab.report.CheckCommand;
 import muster.lab.report.RunReport;
 import muster.lab.scenario.BadScenarioException;

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.io.disk.FolderDisk;
 import muster.lab.history.History;
 import muster.lab.history.HistoryFile;

@@ -7,7 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.lab.scenario.SeedRange;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
-import muster.cli.Durations;
-import muster.cli.Exit;
-import muster.cli.Output;
+import muster.cli.shell.Durations;
+import muster.cli.shell.Exit;
+import muster.cli.shell.Output;
 import org.junit.jupiter.api.Test;
 
 class CommandFrameTest {

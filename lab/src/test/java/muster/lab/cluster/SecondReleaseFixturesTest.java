@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import muster.cli.Exit;
+import muster.cli.shell.Exit;
 import muster.client.read.ApiAccess;
 import muster.client.read.HubClient;
 import muster.client.read.Question;

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.Stream;
-import muster.cli.Exit;
+import muster.cli.shell.Exit;
 import muster.lab.LabMain;
 
 /** A command as a user would type it, and what came back. */

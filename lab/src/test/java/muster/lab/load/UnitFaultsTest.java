@@ -7,7 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import muster.cli.Exit;
+import muster.cli.shell.Exit;
 import muster.lab.LabMain;
 import muster.lab.history.History;
 import muster.lab.history.HistoryFile;

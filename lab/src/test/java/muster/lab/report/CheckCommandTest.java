@@ -16,7 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import muster.cli.CommandFailure;
+import muster.cli.shell.CommandFailure;
 import muster.io.disk.FolderDisk;
 import muster.lab.history.History;
 import muster.lab.history.HistoryBuilder;

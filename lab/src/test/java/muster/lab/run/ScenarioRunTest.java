@@ -10,7 +10,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import muster.cli.Exit;
+import muster.cli.shell.Exit;
 import muster.lab.LabMain;
 import muster.testkit.DiskCopies;
 import org.junit.jupiter.api.Test;

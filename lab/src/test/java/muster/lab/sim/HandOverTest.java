@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import muster.cli.admin.ForkResolution;
+import muster.client.authority.ForkResolution;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.roster.Roster;

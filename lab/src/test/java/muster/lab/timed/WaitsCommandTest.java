@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import muster.cli.Exit;
+import muster.cli.shell.Exit;
 import muster.lab.LabMain;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

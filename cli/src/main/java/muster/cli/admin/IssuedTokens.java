@@ -1,0 +1,122 @@
+package muster.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import muster.api.ClusterToken;
+import muster.api.PrivateJson;
+import muster.api.TokenGrant;
+import muster.cli.shell.CommandFailure;
+import muster.client.input.NewFile;
+import muster.client.read.ApiAccess;
+import muster.client.read.ClusterHubs;
+import muster.hub.api.Grant;
+import muster.hub.api.Kinds;
+import muster.hub.api.Role;
+import muster.io.disk.BadFolderException;
+import muster.io.disk.BoundedFile;
+import muster.io.disk.FolderDisk;
+import muster.io.folder.NodeFolder;
+import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster tokens that one copy of the authority's folder has signed. It keeps no secrets. */
+public final class IssuedTokens {
+  private final NodeFolder authority;
+  private final Roster roster;
+  private final Path folder;
+
+  private IssuedTokens(NodeFolder authority, Roster roster) {
+    this.authority = authority;
+    this.roster = roster;
+    this.folder = authority.path().resolve("tokens");
+  }
+
+  /** Null unless that is the authority's folder. */
+  public static @Nullable IssuedTokens in(Path path) throws IOException {
+    try {
+      NodeFolder node = NodeFolder.open(path);
+      Roster roster = node.roster();
+      return roster.authority().equals(node.key().verifyingKey())
+          ? new IssuedTokens(node, roster)
+          : null;
+    } catch (BadFolderException _) {
+      return null;
+    }
+  }
+
+  /** Those of that name that are not revoked. */
+  public List<TokenGrant> named(String name) throws IOException {
+    return all().stream().filter(grant -> grant.name().equals(name) && !isRevoked(grant)).toList();
+  }
+
+  List<TokenGrant> all() throws IOException {
+    List<TokenGrant> grants = new ArrayList<>();
+    for (String name :
+        Files.isDirectory(folder) ? FolderDisk.at(folder).list() : List.<String>of()) {
+      if (TokenGrant.idIn(name) == null) {
+        continue;
+      }
+      Path file = folder.resolve(name);
+      ClusterToken token =
+          ClusterToken.parse(new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), UTF_8));
+      if (token == null || !token.isSignedFor(roster)) {
+        throw CommandFailure.failed(
+            file + " is damaged.",
+            "Restore or delete it. The token still works, and `muster roster revoke-token` takes the file's name.");
+      }
+      grants.add(token.grant());
+    }
+    return grants;
+  }
+
+  boolean isRevoked(TokenGrant grant) {
+    return grant.isRevokedIn(roster);
+  }
+
+  /** Returns the holder's copy, and writes it to {@code file} if there is one. */
+  String add(Grant wanted, @Nullable String home, @Nullable Path file) throws IOException {
+    ClusterHubs hubs = ClusterHubs.of(roster);
+    if (home != null && hubs.hubs().stream().noneMatch(hub -> hub.name().equals(home))) {
+      throw CommandFailure.badInput(
+          "No hub in service is named " + home + ".", "`muster roster show` lists them.");
+    }
+    SigningKey secret = SigningKey.generate(new SecureRandom());
+    var grant =
+        new TokenGrant(
+            wanted.name(),
+            secret.verifyingKey(),
+            roster.revokedTokens().generation(),
+            wanted.role() == Role.AUDIT,
+            wanted.kinds() instanceof Kinds.Only(List<String> names) ? names : null,
+            wanted.expires());
+    ClusterToken token = ClusterToken.sign(grant, roster.cluster(), authority.key());
+    String text = token.textWith(secret);
+    if (text.length() > ClusterToken.MAX_LENGTH) {
+      throw CommandFailure.badInput(
+          "Those kinds do not fit in a cluster token.", "Name fewer, or use --all-kinds.");
+    }
+    // The note comes first, so that no token gets out that cannot be revoked by its name.
+    FolderDisk.at(folder);
+    Path noted = folder.resolve(grant.fullName());
+    try (NewFile note = new NewFile(noted)) {
+      note.out().write(token.text().getBytes(UTF_8));
+      note.commit();
+    }
+    try {
+      if (file != null) {
+        PrivateJson.replace(NewFile.behindLink(file), new ApiAccess("", text, null, home, hubs));
+      }
+    } catch (IOException e) {
+      Files.delete(noted);
+      throw e;
+    }
+    return text;
+  }
+}

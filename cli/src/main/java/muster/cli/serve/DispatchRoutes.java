@@ -1,0 +1,256 @@
+package muster.cli.serve;
+
+import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import muster.api.ApiJson;
+import muster.api.Times;
+import muster.cli.read.DecisionText;
+import muster.cli.write.Sent;
+import muster.client.carry.SuccessorCarry;
+import muster.client.count.CountRequest;
+import muster.client.count.Counter;
+import muster.client.count.Resolver;
+import muster.client.count.Settled;
+import muster.client.count.Stocktake;
+import muster.client.decision.Cancellation;
+import muster.client.decision.Decision;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.Item;
+import muster.client.decision.OwnLog;
+import muster.client.decision.Ruling;
+import muster.client.decision.Take;
+import muster.client.decision.Terms;
+import muster.client.input.RefusedException;
+import muster.client.outbox.Outbox;
+import muster.client.read.HubClient;
+import muster.client.read.KeptClient;
+import muster.client.read.Reading;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.depot.phone.InheritedForms;
+import muster.io.disk.BadFolderException;
+import muster.proof.file.ProofFile;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of a unit's HTTP API that read a hub, such as {@code decide} and {@code count}. */
+final class DispatchRoutes {
+  static final String DECIDE = "/v1/decide";
+  static final String RESOLVE = "/v1/resolve";
+  static final String CANCEL = "/v1/cancel";
+  static final String BEGIN_COUNT = "/v1/begin-count";
+  static final String COUNT = "/v1/count";
+  static final String CARRY = "/v1/carry";
+  static final List<String> PATHS = List.of(DECIDE, RESOLVE, CANCEL, BEGIN_COUNT, COUNT, CARRY);
+
+  private static final Duration CARRY_PATIENCE = Duration.ofSeconds(30);
+
+  /** No success, so an app that looks at nothing else sends no truck. */
+  private static final int HTTP_NO_GO = 422;
+
+  /** Each holds a proof. */
+  private static final int MAX_DECIDING = 16;
+
+  record JsonReply(int status, JsonNode body) {}
+
+  /** Waits, as long as the app asked, for queued records to be saved. */
+  interface Saving {
+    Sent await(long from, long to) throws IOException;
+  }
+
+  private final OwnLog log;
+  private final Unit unit;
+  private final @Nullable Path hub;
+  private final KeptClient client = new KeptClient();
+  private final Dispatcher dispatcher;
+  private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
+
+  DispatchRoutes(Path folder, Unit unit, @Nullable Path hub) throws IOException {
+    this.log = OwnLog.of(unit);
+    this.unit = unit;
+    this.hub = hub;
+    this.dispatcher = new Dispatcher(folder, unit);
+  }
+
+  /** For one of {@link #PATHS}. */
+  JsonReply answer(String path, InputStream body, Duration fresh, Saving saving)
+      throws IOException {
+    unit.requireNotRevoked();
+    return switch (path) {
+      case DECIDE -> decide(body, fresh, saving);
+      case RESOLVE -> resolve(body, fresh, saving);
+      case CANCEL -> cancel(body, fresh, saving);
+      case BEGIN_COUNT -> beginCount(body, fresh);
+      case COUNT -> count(body, fresh, saving);
+      case CARRY -> carry(body, saving);
+      default -> throw new IllegalArgumentException(path + " is no route");
+    };
+  }
+
+  private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
+    var fields =
+        new RequestFields(
+            body, "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
+    boolean dryRun = fields.flag("dry_run");
+    Terms terms =
+        Terms.parse(
+                dryRun && fields.optionalText("ref") == null
+                    ? DecisionText.NO_REF
+                    : fields.text("ref"),
+                fields.texts("require"),
+                fields.texts("read"),
+                fields.texts("take"),
+                fields.optionalText("override"))
+            .withDespite(fields.texts("despite"))
+            .withOneHub(fields.flag("one_hub"));
+    Dispatcher.Recorded recorded;
+    deciding.acquireUninterruptibly();
+    try {
+      if (dryRun) {
+        Ruling ruling = dispatcher.dryRun(terms, this::openHub, fresh);
+        return new JsonReply(
+            isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, DecisionText.dryRunJson(ruling));
+      }
+      recorded = dispatcher.decide(terms, this::openHub, fresh);
+    } finally {
+      deciding.release();
+    }
+    Sent sent = saving.await(recorded.from(), recorded.to());
+    return new JsonReply(
+        isNoGo(recorded.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
+        DecisionText.json(recorded.ruling(), sent));
+  }
+
+  private static boolean isNoGo(Ruling ruling) {
+    return ruling.decision().verdict().equals(Decision.NO_GO);
+  }
+
+  private JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {
+    var fields = new RequestFields(body, "kind", "key", "value", "seen");
+    Settled settled =
+        new Resolver(
+                fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
+            .resolve(log, openHub(), fresh);
+    Sent sent = saving.await(settled.from(), settled.to());
+    return new JsonReply(
+        settled.complete() ? sent.httpStatus() : HTTP_ACCEPTED, json(settled, sent));
+  }
+
+  private JsonReply cancel(InputStream body, Duration fresh, Saving saving) throws IOException {
+    var fields = new RequestFields(body, "ref", "taken_by", "despite");
+    List<Item> despite = fields.texts("despite").stream().map(Item::parse).toList();
+    Cancellation.Cancelled done =
+        new Cancellation(log, fields.text("ref"), fields.texts("taken_by"), despite)
+            .cancel(hub == null ? null : openHub(), fresh);
+    Sent sent = saving.await(done.from(), done.to());
+    ObjectNode json = json(sent).put("receipts_checked", done.receiptsChecked());
+    done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
+    done.standingAt().forEach(json.putArray("standing_at")::add);
+    return new JsonReply(sent.httpStatus(), json);
+  }
+
+  private JsonReply beginCount(InputStream body, Duration fresh) throws IOException {
+    var fields = new RequestFields(body, "kind", "key");
+    Keys keys = Keys.one(fields.text("kind"), fields.text("key"));
+    byte[] proof = new Counter(log).proofNow(keys, openHub(), fresh).toBytes();
+    return new JsonReply(HTTP_OK, ApiJson.MAPPER.createObjectNode().put("seen", proof));
+  }
+
+  private JsonReply count(InputStream body, Duration fresh, Saving saving) throws IOException {
+    CountRequest request =
+        countRequest(
+            new RequestFields(
+                body,
+                "kind",
+                "key",
+                "value",
+                "seen",
+                "includes",
+                "rest_later",
+                "time",
+                "replaces"));
+    HubClient client = hub == null ? null : openHub();
+    Settled settled = new Counter(log).count(request, client, fresh);
+    Sent sent = saving.await(settled.from(), settled.to());
+    ObjectNode json = json(settled, sent);
+    if (client != null && sent.saved()) {
+      try {
+        json.putPOJO("doubts", new Counter(log).doubts(request.found().keys(), client, fresh));
+      } catch (IOException _) {
+        // The count is saved, and an error would invite the app to send it again.
+      }
+    }
+    return new JsonReply(sent.httpStatus(), json);
+  }
+
+  private static CountRequest countRequest(RequestFields fields) {
+    String proof = fields.optionalText("seen");
+    String time = fields.optionalText("time");
+    ProofFile seen = proof == null ? null : ProofFile.fromBytes(Base64.getDecoder().decode(proof));
+    return new CountRequest(
+        Stocktake.parse(
+            fields.optionalText("kind"),
+            fields.optionalText("key"),
+            fields.json("value"),
+            fields.texts("includes"),
+            seen),
+        seen,
+        fields.flag("rest_later"),
+        time == null ? null : Times.ISO_UTC.millis(time),
+        fields.texts("replaces").stream().map(RecordId::parse).toList());
+  }
+
+  private JsonReply carry(InputStream body, Saving saving) throws IOException {
+    UnitFolder old;
+    try {
+      old =
+          UnitFolder.read(
+              Path.of(new RequestFields(body, "from").text("from")), UnitOptions.defaults());
+    } catch (BadFolderException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()), e.wayOut());
+    }
+    List<String> notes = new ArrayList<>();
+    SuccessorCarry carrier =
+        new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add);
+    Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
+    InheritedForms.pass(old, unit.folder().readAgain(), notes::add);
+    Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());
+    ObjectNode json = json(sent).put("records", span.to() - span.from());
+    notes.forEach(json.putArray("notes")::add);
+    return new JsonReply(sent.httpStatus(), json);
+  }
+
+  private static ObjectNode json(Settled settled, Sent sent) {
+    ObjectNode json =
+        json(sent).put("status", settled.complete() ? Reading.COMPLETE : Reading.PROVISIONAL);
+    settled.superseded().stream().map(RecordId::text).forEach(json.putArray("superseded")::add);
+    return json;
+  }
+
+  private static ObjectNode json(Sent sent) {
+    ObjectNode json = ApiJson.MAPPER.createObjectNode();
+    return json.put("unit", sent.status().unit())
+        .put("seq", sent.from())
+        .put("state", sent.state());
+  }
+
+  HubClient openHub() throws IOException {
+    if (hub == null) {
+      throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
+    }
+    return client.of(hub);
+  }
+}

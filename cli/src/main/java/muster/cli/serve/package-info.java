@@ -1,0 +1,5 @@
+/** {@code muster unit}, with the routes of its API for apps, and {@code device} for its phones. */
+@NullMarked
+package muster.cli.serve;
+
+import org.jspecify.annotations.NullMarked;

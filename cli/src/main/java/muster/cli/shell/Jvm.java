@@ -1,0 +1,64 @@
+package muster.cli.shell;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Command lines for child JVMs. The flags are in the {@code .options} files beside this class,
+ * which the launcher script reads too.
+ */
+public final class Jvm {
+  /** Names the hubs' start-up archive, if the build made one. */
+  private static final String ARCHIVE_PROPERTY = "muster.archive";
+
+  private static final List<String> INHERITED_PROPERTIES =
+      List.of(
+          "java.library.path",
+          "java.io.tmpdir",
+          "com.amazon.corretto.crypto.provider.useExternalLib");
+
+  private Jvm() {}
+
+  /** Runs a main class of this program with a hub's flags. The caller appends its arguments. */
+  public static List<String> forHub(Class<?> mainClass) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options("common"));
+    command.addAll(options("hub"));
+    for (String name : INHERITED_PROPERTIES) {
+      String value = System.getProperty(name);
+      if (value != null) {
+        command.add("-D" + name + "=" + value);
+      }
+    }
+    String archive = System.getProperty(ARCHIVE_PROPERTY);
+    if (archive != null) {
+      command.add("-XX:AOTCache=" + archive);
+    }
+    String extra = System.getenv("MUSTER_JAVA_OPTIONS");
+    if (extra != null && !extra.isBlank()) {
+      command.addAll(List.of(extra.strip().split("\\s+")));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    return command;
+  }
+
+  private static List<String> options(String name) {
+    try (InputStream in =
+        Objects.requireNonNull(Jvm.class.getResourceAsStream("/muster/cli/" + name + ".options"))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
