@@ -1,14 +1,26 @@
 # A new column in an undated sheet reopens a closed road
 
-Status: open
+Status: fixed
 
 **Found by** a trial of ordinary depot work, by the manual alone.
 
-**How it shows.** A `set` sheet with no `--time` and no `--value` has E1 open, and the unit then reports it closed. The clerk adds a column for the district, and imports the sheet again. Nothing is listed,
-E1 is open with no doubt, and `decide` gives a go. Tidying `Open` to `open` does the same.
+**How it showed.** A `set` sheet with no `--time` and no `--value` has E1 open, and the unit then reports it closed. The clerk adds a column for the district, and imports the sheet again. Nothing was listed,
+E1 was open with no doubt, and `decide` gave a go. Tidying `Open` to `open` did the same. So did such an edit of a row that had been withdrawn or skipped, and of a dated row whose closure had the same date.
 
-**Cause.** Under `set`, a changed row is a new report, and the value is the whole row.
+**Cause.** Any changed row was a new report, as old as its file. But a file's time is that of its last edit, in any row. All that is known of a changed row is that it was typed after the last version.
+So no changed row can be known to be newer than a report that came in between, not even `open` to `flooded`.
 
-**Left to try.** If a key has been reported otherwise since its row was imported, compare the row by the columns that both versions have, with case folded. If those agree, list it as an unchanged row is listed.
+| Weighed | Outcome |
+|---|---|
+| Compare by the columns that both versions have, with case folded | Our first plan. It passes `opne` to `open`, `open` to `passable`, a renamed column and an edited remark, each of which reopens the road |
+| List every changed row whose key has any later report | Needless where patrols confirm the sheet each day, or have already reported what the clerk now types |
+| List it only if the later report is neither its old value nor its new one | Chosen. It is the conflict of a three-way merge, and needs no notion of what a cell means |
 
-**Test.** `ImportedReportsTest.norDoesANewColumnOfAValue`, which is expected to fail.
+**Fix.** `ReportRows` marks an edited row with the time and the fingerprint of the row before it, and `OlderRows` treats it as it does a row that may not have changed.
+`--older skip` never drops such a row, since it may be a true closure, unless the file is older than the report.
+
+**What it costs.** A true change from `open` to `flooded`, after a report of `closed`, needs `--accept`. So does the correction of a row that was withdrawn.
+With no `--hub`, another unit's report is still not seen, and leaves the key contested.
+
+**Tests.** `ImportedReportsTest.norDoesANewColumnOfAValue` and the three after it. `theNewerOfARowAndAReportWinsWhateverWasSkipped` now also demands that exactly those rows are listed.
+Four other tests had such a row pass unasked, and now accept it or expect the list.

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,6 +70,7 @@ final class CheckedRows implements Closeable {
   private final Map<Label, Fingerprint> prints = new EnumMap<>(Label.class);
   private final List<String> problems = new ArrayList<>();
   private final TreeSet<Long> namedTotals = new TreeSet<>();
+  private final BitSet balances = new BitSet();
   private final TreeMap<Long, TableRow> firstRows = new TreeMap<>();
   private final MinHashSample someRows = new MinHashSample(SOME_ROWS);
 
@@ -409,6 +411,11 @@ final class CheckedRows implements Closeable {
     }
   }
 
+  /** Whether the row's words say that it brings a balance forward. */
+  boolean isBalance(TableRow row) {
+    return balances.get(Math.toIntExact(row.number()));
+  }
+
   String path() {
     return file.path();
   }
@@ -502,6 +509,9 @@ final class CheckedRows implements Closeable {
     }
     if (label == Label.TOTAL) {
       return;
+    }
+    if (op == Op.ADD && !value.equals("0") && TotalLabel.isBalance(row)) {
+      balances.set(Math.toIntExact(row.number()));
     }
     String key = mapping.key(row);
     long millis = mapping.timeMillis(row);

@@ -172,6 +172,11 @@ final class ImportPlanner {
       if (twin.equals(replaced)) {
         continue;
       }
+      if (twin.kind().equals(request.kind) && twin.sheet().equals(sheet)) {
+        throw new ImportRefusedException(
+            "Another import of the sheet %s has just come.".formatted(sheet),
+            "Run the command again, to compare the file with it.");
+      }
       if (twin.isNamedLike(request.kind, sheet)) {
         throw new ImportRefusedException(
             "The name %s looks like that of import %s. Both would count."

@@ -1,11 +1,14 @@
 package muster.client.sheet;
 
+import static muster.client.sheet.ReportRows.EDITED;
+import static muster.client.sheet.ReportRows.ENDED;
+import static muster.client.sheet.ReportRows.UNCHANGED;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.api.secret.KeptOpener;
@@ -18,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stops reports that are older than another on their key. A unit's last record of a key is its
- * word, so such a row would hide the unit's later report, or make it old if they agree. An
- * unchanged row must not contradict anybody's later report, nor come back if it was withdrawn.
+ * word, so such a row would hide the unit's later report, or make it old if they agree. An earlier
+ * version's row, edited or not, must not contradict anybody's report since then, nor come back if
+ * it was withdrawn.
  *
  * <p>Counts must not be older than the unit's others, nor than their proof.
  */
@@ -35,6 +39,7 @@ final class OlderRows {
   private final CheckedRows rows;
   private final @Nullable Treatment treatment;
   private final Consumer<TableRow> taken;
+  private final boolean asSaved;
 
   /** By key, and the latest first. Each is named by the id of its import, if it has one. */
   private final SortedRows reports;
@@ -61,6 +66,7 @@ final class OlderRows {
     this.rows = with.rows();
     this.treatment = with.request().older;
     this.taken = taken;
+    asSaved = rows.description().reportsAsSaved();
     reports =
         with.sorts()
             .by(Comparator.comparing(TableRow::key).thenComparingLong(one -> -one.timeMillis()));
@@ -139,25 +145,33 @@ final class OlderRows {
               .formatted(rows.path(), rows.at(row), Instant.ofEpochMilli(rows.timeOf(row))),
           "Give a proof from before the counting. If nothing came between, give --older keep.");
     }
-    if (rows.description().reportsAsSaved() && row.has(ReportRows.UNCHANGED | ReportRows.UNSURE)) {
-      addUnchanged(row);
-      return;
+    TableRow news = asSaved ? row.dated(0) : row;
+    if (row.tag() == 0 || (row.has(EDITED) && isLater(latestOwn, news))) {
+      addNews(news);
+    } else if (asSaved) {
+      addUndated(row);
+    } else {
+      addDated(row);
     }
-    if (row.has(ReportRows.ENDED) && (latest == null || !latest.value().equals(row.value()))) {
-      addStale(row, null);
-      return;
-    }
+  }
+
+  private void addDated(TableRow row) {
     // To write it again would make it the unit's last word.
     TableRow word = lastWord;
-    if (row.has(ReportRows.UNCHANGED)
-        && word != null
+    if (row.has(ENDED) && (latest == null || !latest.value().equals(row.value()))) {
+      addStale(row, null);
+    } else if (word != null
         && !word.value().equals(row.value())
         && (row.cells() < 0
             ? word.timeMillis() >= row.timeMillis()
             : word.number() > row.cells())) {
       addStale(row, word);
-      return;
+    } else {
+      addNews(row);
     }
+  }
+
+  private void addNews(TableRow row) {
     boolean isOlder = isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
     older = isOlder && treatment == null ? row : null;
     if (isOlder && treatment == Treatment.SKIP) {
@@ -192,15 +206,17 @@ final class OlderRows {
     return skippedRows;
   }
 
-  private void addUnchanged(TableRow row) {
-    boolean isSure = row.has(ReportRows.UNCHANGED);
+  private void addUndated(TableRow row) {
+    boolean isSure = row.has(UNCHANGED);
+    // A report that only confirmed the earlier row does not stand against its edit.
     TableRow otherwise =
         Stream.of(latestOwn, latest)
             .filter(report ->
-                isLater(report, row) && !Objects.requireNonNull(report).value().equals(row.value()))
+                report != null && isLater(report, row) && !report.value().equals(row.value()))
+            .filter(report -> !row.has(EDITED) || CheckedRows.fingerprintOf(report) != row.cells())
             .findFirst()
             .orElse(null);
-    boolean isStale = otherwise != null || (row.has(ReportRows.ENDED) && !isLater(latest, row));
+    boolean isStale = otherwise != null || (row.has(ENDED) && !isLater(latest, row));
     if (treatment == Treatment.KEEP || (!isStale && !isSure)) {
       taken.accept(row.dated(0));
     } else if (!isStale) {
@@ -213,7 +229,7 @@ final class OlderRows {
 
   /** Takes a row that contradicts a later report or, if there is none, was withdrawn. */
   private void addStale(TableRow row, @Nullable TableRow later) {
-    boolean isSure = row.has(ReportRows.UNCHANGED);
+    boolean isSure = row.has(UNCHANGED);
     older = null;
     if (treatment == Treatment.SKIP && isSure) {
       skip(row);
@@ -224,7 +240,9 @@ final class OlderRows {
           "%s %s, and %s."
               .formatted(
                   with.at(row),
-                  isSure ? "has not changed" : "may not have changed",
+                  isSure
+                      ? "has not changed"
+                      : row.has(EDITED) ? "may only have been tidied" : "may not have changed",
                   later == null
                       ? "its report of \"" + row.key() + "\" was withdrawn or left out"
                       : "would contradict a later report: " + changes.textOf(later)),
@@ -232,16 +250,16 @@ final class OlderRows {
               ? WAY_OUT
               : "A row that may have changed is never left out. If it is not true now, correct it or take it out.");
     }
-    taken.accept(rows.description().timed() ? row : row.dated(0));
+    taken.accept(asSaved ? row.dated(0) : row);
   }
 
   private void skip(TableRow row) {
     skipped++;
-    if (rows.description().reportsAsSaved() && skippedRows.size() < SkippedRow.MOST_LISTED) {
+    if (asSaved && skippedRows.size() < SkippedRow.MOST_LISTED) {
       SkippedRow left = SkippedRow.of(row, rows.timeOf(row));
       if (!rows.hidesValues()) {
         skippedRows.add(left);
-      } else if (row.has(ReportRows.UNCHANGED)) {
+      } else if (row.has(UNCHANGED)) {
         skippedRows.add(left.withoutHash());
       }
     }

@@ -74,16 +74,18 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
     KeptParts kept = new KeptParts(sorts, reused);
     boolean areReports = request.op == Op.SET || request.op == Op.COUNT;
     OlderRows older = new OlderRows(with, sorted::add);
+    List<KnownImport> others =
+        known.standing().stream()
+            .filter(other -> other.kind().equals(request.kind))
+            .filter(other -> !other.equals(plan.replaced()) && !heads.contains(other))
+            .toList();
     if (areReports && request.older != Treatment.KEEP) {
-      older.readReports(
-          own,
-          hub,
-          known.standing().stream()
-              .filter(other -> !other.equals(plan.replaced()) && !heads.contains(other))
-              .toList());
+      older.readReports(own, hub, others);
     }
+    Balances balances = new Balances(with);
     Consumer<TableRow> toWrite = areReports ? older::add : sorted::add;
-    Consumer<TableRow> compared = reused == null ? toWrite : kept::addNewRow;
+    Consumer<TableRow> named = reused == null ? toWrite : kept::addNewRow;
+    Consumer<TableRow> compared = named.andThen(balances::add);
     Absences absent = null;
     if (adds != null) {
       absent = adds.forEach(with, seed, reused != null, unseenMillis, compared);
@@ -97,6 +99,7 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
       kept.forEachMissing(toWrite);
     }
     older.finish();
+    balances.list(own, others);
     KnownImport last = versions.last();
     if (request.op == Op.ADD && !changes.isEmpty() && (last == null || earlier.hasWhole(last))) {
       with.listSums();

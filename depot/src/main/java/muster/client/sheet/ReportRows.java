@@ -13,8 +13,8 @@ import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares reports and counts with their sheet's earlier versions, key by key. A changed row is a
- * new report. An unchanged one says nothing new, so it keeps its time.
+ * Compares reports and counts with their sheet's earlier versions, key by key. An unchanged row
+ * says nothing new, so it keeps its time. {@link OlderRows} decides which rows may be written.
  */
 final class ReportRows {
   /** The tag of a report that the file has had since the time that it now has. */
@@ -23,8 +23,11 @@ final class ReportRows {
   /** The same, but its earlier value cannot be read, so it may as well have changed. */
   static final int UNSURE = 2;
 
-  /** Added to either, if the earlier row was withdrawn, overruled or left out. */
+  /** Added to any, if the earlier row was withdrawn, overruled or left out. */
   static final int ENDED = 4;
+
+  /** It was edited at some time since then, which may only have tidied it. */
+  static final int EDITED = 8;
 
   private final SheetComparison with;
   private final ChangeList changes;
@@ -61,6 +64,10 @@ final class ReportRows {
               supersededMillis = Math.max(supersededMillis, old.timeMillis());
             }
           });
+    }
+
+    int endedSince(TableRow row) {
+      return supersededMillis >= row.timeMillis() ? ENDED : 0;
     }
 
     private static TableRow later(@Nullable TableRow one, TableRow other) {
@@ -126,34 +133,35 @@ final class ReportRows {
       listIfStale(row, past);
     }
     if (!asSaved) {
-      TableRow same = past.same;
-      return same == null || same.timeMillis() != row.timeMillis()
+      boolean isKept = past.same != null && past.same.timeMillis() == row.timeMillis();
+      TableRow old = isKept ? past.same : last;
+      return old == null || old.timeMillis() != row.timeMillis()
           ? row
-          : row.writtenAt(same.writer() == holders.getLast() ? same.number() : -1)
-              .tagged(UNCHANGED | (past.supersededMillis >= row.timeMillis() ? ENDED : 0));
-    }
-    if (last == null && !skippedMore) {
-      return row;
+          : row.withCells(old.writer() == holders.getLast() ? old.number() : -1)
+              .tagged((isKept ? UNCHANGED : EDITED) | past.endedSince(row));
     }
     if (last == null) {
-      return row.dated(1).tagged(UNSURE);
+      return skippedMore ? row.dated(1).tagged(UNSURE) : row;
     }
-    int ended = past.supersededMillis >= last.timeMillis() ? ENDED : 0;
-    return isSame || last.value().isEmpty()
-        ? row.dated(last.timeMillis()).tagged((isSame ? UNCHANGED : UNSURE) | ended)
-        : row;
+    return comparedWith(last, row.dated(last.timeMillis()), past.endedSince(last));
   }
 
   private static TableRow skippedAgain(TableRow row, SkippedRow left, @Nullable TableRow written) {
-    boolean isHidden = left.cells() == SkippedRow.AS_WRITTEN;
-    if (isHidden && (written == null || written.value().isEmpty())) {
-      return row.dated(left.sinceMillis()).tagged(UNSURE | ENDED);
-    }
-    long cells =
-        isHidden ? CheckedRows.fingerprintOf(Objects.requireNonNull(written)) : left.cells();
-    return cells == CheckedRows.fingerprintOf(row)
-        ? row.dated(left.sinceMillis()).tagged(UNCHANGED | ENDED)
-        : row;
+    TableRow dated = row.dated(left.sinceMillis());
+    return left.cells() == SkippedRow.AS_WRITTEN
+        ? comparedWith(written, dated, ENDED)
+        : comparedWith(left.cells(), dated, ENDED);
+  }
+
+  private static TableRow comparedWith(@Nullable TableRow old, TableRow row, int ended) {
+    return old == null || old.value().isEmpty()
+        ? row.tagged(UNSURE | ended)
+        : comparedWith(CheckedRows.fingerprintOf(old), row, ended);
+  }
+
+  private static TableRow comparedWith(long fingerprint, TableRow row, int ended) {
+    return row.withCells(fingerprint)
+        .tagged((fingerprint == CheckedRows.fingerprintOf(row) ? UNCHANGED : EDITED) | ended);
   }
 
   /** Lists a row that only seems to have changed, since the file has missed a later version. */

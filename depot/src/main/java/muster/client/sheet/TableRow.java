@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis 0 if it is as old as a file that has no times
  * @param name what it counts once under, or ""
  * @param number its line or feature
- * @param cells a hash of all its cells or, for a row from a log, the unit that wrote it. An
- *     unchanged report with a time has its last position in this unit's log, or -1.
+ * @param cells a hash of all its cells or, for a row from a log, the unit that wrote it. A report
+ *     that its sheet had has that row's fingerprint or, with a time, its position in this log or
+ *     -1.
  * @param tag what the step that sorts it needs to know of it
  * @param place null unless it is an add with no name from a column
  */
@@ -102,8 +103,8 @@ record TableRow(
         Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(message).toArray(), 15)));
   }
 
-  TableRow writtenAt(long position) {
-    return new TableRow(key, value, timeMillis, name, number, position, tag, place);
+  TableRow withCells(long other) {
+    return new TableRow(key, value, timeMillis, name, number, other, tag, place);
   }
 
   TableRow tagged(int other) {

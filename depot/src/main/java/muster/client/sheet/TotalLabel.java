@@ -4,7 +4,7 @@ import java.util.regex.Pattern;
 import muster.client.table.Table.Row;
 import org.jspecify.annotations.Nullable;
 
-/** The words by which spreadsheets, in many languages, label a total. */
+/** The words by which spreadsheets, in many languages, label a total or a balance. */
 final class TotalLabel {
   private static final String WORDS =
       "(?:grand |sub[- ]?|sous[- ])?(?:total(?:s|es?|i)?|totaux|totaal)|^sum$|(?:gesamt|zwischen)?summe"
@@ -23,12 +23,28 @@ final class TotalLabel {
   private static final Pattern OUTRIGHT =
       Pattern.compile("\\W*(?:(?:grand |sub[- ]?|sous[- ])total|zwischensumme)\\W*", FLAGS);
 
+  /** What is brought forward from other rows, anywhere in a cell. */
+  private static final Pattern BALANCE =
+      Pattern.compile(
+          "(?<![a-z0-9/])(?=\\p{L})(?:(?:brought|carried|carry|balance)[- ]?(?:forward|fwd|over|down)|[bc][/.]f(?:wd)?(?![\\p{L}\\p{N}])"
+              + "|(?:opening|closing|beginning|starting|ending|initial|previous)[- _](?:bal|stock|inventory)"
+              + "|^(?:opening|balance|saldo|solde|остаток|залишок)\\W*$|bal(?:ance)?\\.? [bc]/?[df]\\b|[àa] reporter|report à nouveau"
+              + "|(?:solde|saldo|stock|stok|estoque|existencias?|inventario|giacenza) (?:ini[ctz]|final|anterior|pr[ée]c[ée]dent|report|d.ouverture|awal|akhir)"
+              + "|suma y sigue|riporto|(?:begin|eind)(?:saldo|voorraad)|[üu]bertrag\\b|(?:saldo)?vortrag|(?:anfangs|end)bestand"
+              + "|dev(?:ir|reden)\\b|pindahan|сальдо|(?:входящий|начальный) остаток|остаток на|залишок на"
+              + "|رصيد (?:ال)?(?:افتتاحي|سابق|مرحل|أول)|अ\\.?ल्या|(?:प्रारंभिक|पिछला) शेष|প্রারম্ভিক (?:জের|মজুদ)|期初|结转|結轉|繰越|이월)",
+          FLAGS);
+
   private static final Pattern MARKS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
 
   private TotalLabel() {}
 
   static boolean isIn(String text) {
     return mayHaveWord(text) && LABEL.matcher(text).find();
+  }
+
+  static boolean isBalance(Row row) {
+    return row.texts().stream().anyMatch(cell -> BALANCE.matcher(cell).find());
   }
 
   /** Spares the pattern numbers, times and codes. No word has under three ASCII letters alone. */

@@ -1,6 +1,7 @@
 package muster.client.sheet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.io.folder.ClusterPlan;
@@ -46,6 +48,9 @@ final class ImportSite implements SavedRecords {
   static final String KIND = "any";
 
   int historyReads;
+
+  /** Is run once, when a unit has next read a sheet's versions. */
+  Callable<?> afterVersionsRead = () -> "";
 
   final Path temp;
   final Seal seal;
@@ -240,6 +245,9 @@ final class ImportSite implements SavedRecords {
   public void visitVersions(Keys sheets, Consumer<Report> visitor) {
     answer(new Query.Sheets(sheets, Page.FIRST.withBlobs()))
         .forEach(row -> visitor.accept((Report) row));
+    Callable<?> next = afterVersionsRead;
+    afterVersionsRead = () -> "";
+    assertThatCode(next::call).doesNotThrowAnyException();
   }
 
   static Entry entryOf(long unit, List<FieldRecord> log) {

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
@@ -58,15 +57,49 @@ class ImportedReportsTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-column-reopens-road.md",
-      withExceptions = AssertionError.class)
   void norDoesANewColumnOfAValue() throws IOException {
     String options = "set --sheet roads --whole-row";
     u0.load(site.table("k,v~R12,open~R13,open"), options);
     u0.report("R12", "closed");
     TableFile wider = site.table("k,v,district~R12,open,north~R13,open,north");
     assertThat(u0.refusal(wider, options)).contains("R12");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "open, set --sheet roads",
+    "passable, set",
+    "passable, set --sheet roads --older skip",
+    "open, set --sheet roads --time t"
+  })
+  void norDoesAnyOtherEditOfItsOwnRow(String tidied, String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v,t~R12,Open,2027-01-31"), options);
+    if (options.endsWith("--time t")) {
+      u0.load(site.table("k,v,t~R12,closed,2027-01-31"), "set --time t --sheet patrol");
+    } else {
+      u0.report("R12", "closed");
+    }
+    TableFile edited = site.table("roads.csv", "k,v,t~R12," + tidied + ",2027-01-31");
+    assertThat(u0.refusal(edited, options)).contains("Line 2 may only have been", "\"closed\"");
+    u0.agree(edited, options);
+    assertThat(site.sureValues()).isEqualTo("R12=" + tidied);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set --sheet roads --hub", "set --sheet roads --hub --time t"})
+  void norDoesAnEditBringBackAWithdrawnRow(String options) throws IOException {
+    u0.load(site.table("k,v,t~R12,Open,2027-01-31"), options);
+    u1.report("R21", "open", u0.idAt(0));
+    assertThat(u0.refusal(site.table("k,v,t~R12,open,2027-01-31"), options)).contains("withdrawn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "closed"})
+  void anEditIsNewsIfTheReportSinceAgreesWithEitherVersion(String said) throws IOException {
+    u0.load("R12,open", "set --sheet roads");
+    u0.report("R12", said);
+    u0.load("R12,closed", "set --sheet roads");
+    assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
 
   @Test
@@ -97,17 +130,26 @@ class ImportedReportsTest extends OnAnImportSite {
     u1.report("R21", "open");
     for (int version = 0; version < 12; version++) {
       String next = version == 0 || random.nextBoolean() ? states.get(random.nextInt(3)) : row;
+      boolean isListed =
+          version > 0 && !next.equals(row) && !truth.equals(row) && !truth.equals(next);
       truth = next.equals(row) ? truth : next;
       row = next;
       TableFile file = site.table("roads.csv", "k,v~R12," + row + "~R13,v" + version);
       if (random.nextInt(3) == 0) {
         truth = states.get(random.nextInt(3));
         u0.report("R12", truth);
+        isListed = false;
       }
       if (mishaps && random.nextInt(4) == 0) {
         u0.restore(backup);
       }
-      u0.load(file, needsHub ? options + " --hub" : options);
+      String given = needsHub ? options + " --hub" : options;
+      if (isListed) {
+        assertThat(u0.refusal(file, given)).contains("Line 2 may only have been tidied");
+        u0.agree(file, given);
+      } else {
+        u0.load(file, given);
+      }
       assertThat(site.sureValues())
           .isEqualTo(
               (truth.isEmpty() ? "" : "R12=" + truth + " ") + "R13=v" + version + " R21=open");
@@ -164,7 +206,7 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(u0.refusal("R12,open~R13,mud", "set --sheet roads")).contains("or left out");
     u0.load("R12,open~R13,mud", "set --sheet roads --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=mud");
-    u0.load("R12,slow~R13,dry", "set --sheet roads");
+    u0.agree("R12,slow~R13,dry", "set --sheet roads");
     assertThat(site.sureValues()).isEqualTo("R12=slow R13=dry");
   }
 
@@ -291,7 +333,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "open");
     TableFile edited = site.sheet("R12,closed");
     assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("cannot compare");
-    u0.load(edited, "set --sheet roads --hub");
+    u0.agree(edited, "set --sheet roads --hub --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
 

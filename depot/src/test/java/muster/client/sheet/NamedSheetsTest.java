@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sheets and rows that the user names. */
 class NamedSheetsTest extends OnAnImportSite {
@@ -175,13 +174,82 @@ class NamedSheetsTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/brought-forward-counts-twice.md",
-      withExceptions = AssertionError.class)
   void aBalanceThatIsBroughtForwardNeedsAWord() throws IOException {
     u0.load(site.table("k,v,note~water,70,port"), "add --sheet january");
     TableFile february = site.table("k,v,note~water,70,Balance brought forward~water,5,port");
     assertThat(u0.refusal(february, "add --sheet february")).contains("ine 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "B/F",
+        "Bal. b/d",
+        "Opening stock",
+        "carried forward",
+        "Balance",
+        "Report à nouveau",
+        "Saldo anterior",
+        "Übertrag",
+        "Остаток на 1.02",
+        "رصيد افتتاحي",
+        "上月结转"
+      })
+  void soDoesOneUnderOtherWordsAtAUnitThatSeesNoOtherSheet(String words) throws IOException {
+    u0.load(site.table("k,v,note~water,70,port"), "add --sheet january");
+    TableFile february = site.table("k,v,note~water,5,port~water,70," + words);
+    assertThat(u1.refusal(february, "add --sheet february")).contains("Line 3 looks like a bal");
+    u1.load(february, "add --sheet february --totals-at 3");
+    assertThat(site.sureValues()).isEqualTo("water=75");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"balance of order", "Block A/B/F", "forwarded", "report", "reopening"})
+  void aDeliveryIsNoBalance(String words) throws IOException {
+    assertThat(u0.load(site.table("k,v,note~water,5," + words), LEDGER).rows()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "add --sheet ledger, false",
+    "add --sheet ledger, true",
+    "add --sheet ledger --time t, false",
+    "add --sheet ledger --time t, true",
+    "add --sheet ledger --name-by w, false",
+    "add --sheet ledger --name-by w, true",
+    "add --name-by w, false"
+  })
+  void eachBalanceIsAskedAboutOnce(String options, boolean trimmed) throws IOException {
+    String rows = "k,v,t,w,note~water,70,2027-01-01,WB-1,opening balance";
+    u0.agree(site.table(rows), options);
+    if (trimmed) {
+      u0.trim();
+    }
+    rows += "~water,5,2027-01-02,WB-2,port";
+    u0.load(site.table(rows), options);
+    assertThat(u0.refusal(site.table(rows + "~water,60,2027-01-03,WB-3,c/f"), options))
+        .containsOnlyOnce("looks like a balance")
+        .contains("Line 4");
+  }
+
+  @Test
+  void aSheetThatOpensWithTheSumsOfAnotherIsListedThoughItHasNoSuchWords() throws IOException {
+    u0.load("water,100~rice,9~water,-30~rice,4~soap,5~soap,5", "add --sheet january");
+    assertThat(u0.refusal("water,70~rice,13~soap,10~water,6", "add --sheet february"))
+        .contains("Line 2 looks", "Line 3 looks", "Line 4 looks", "(the sheet january)")
+        .doesNotContain("Line 5");
+    u0.load("water,70~rice,12~soap,10", "add --sheet february");
+  }
+
+  @Test
+  void aFirstVersionThatAnotherOvertakesIsToBeRunAgain() throws IOException {
+    site.afterVersionsRead = () -> u1.load("water,1", "add --sheet north");
+    TableFile file = site.sheet("water,1~rice,2");
+    assertThat(u0.refusal(file, "add --sheet north --hub"))
+        .contains("Run the command again")
+        .doesNotContain("--separate");
+    u0.load(file, "add --sheet north --hub");
+    assertThat(site.sureValues()).isEqualTo("rice=2 water=1");
   }
 
   @Test

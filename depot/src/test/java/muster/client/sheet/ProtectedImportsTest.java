@@ -147,7 +147,7 @@ class ProtectedImportsTest extends OnAnImportSite {
           .extracting(SkippedRow::cells)
           .containsExactly(SkippedRow.AS_WRITTEN);
     }
-    assertThat(u0.load("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
+    assertThat(u0.agree("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
   }
 
   @Test
@@ -161,10 +161,19 @@ class ProtectedImportsTest extends OnAnImportSite {
   }
 
   @Test
-  void aChangedRowReplacesALaterReportUnasked() throws IOException {
+  void aChangedRowReplacesALaterReportUnaskedOnlyIfThatConfirmedTheOldRow() throws IOException {
     protect();
     u0.load("R12,slow", "set --sheet roads");
-    u0.report("R12", "open");
+    u0.report("R12", "slow");
     assertThat(u0.load("R12,closed", "set --sheet roads").rows()).isEqualTo(1);
+    u0.report("R12", "open");
+    assertThat(u0.refusal("R12,Closed", "set --sheet roads --older skip")).contains("tidied");
+  }
+
+  @Test
+  void balancesAreFoundByTheirAmounts() throws IOException {
+    protect();
+    u0.load("water,70~water,3~rice,9~rice,-2", "add --sheet january");
+    assertThat(u0.refusal("water,73~rice,7", "add --sheet february")).contains("a balance");
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A released version of a query must get the bytes that its release signed, for good. The hashes
- * were taken from the merges of 0.4.0 and 0.4.1, on the same logs, so neither they nor the
+ * were taken from the merges of 0.4.0, 0.4.1 and 0.5.0, on the same logs, so neither they nor the
  * generators may change. Only audits still answer by version 1.
  */
 class FrozenAnswersTest {
@@ -39,7 +39,14 @@ class FrozenAnswersTest {
     "V2, details, 100, aab7506196bcbfa4da6a7a5791db0ccc",
     "V2, details, 150, 66dc4c25a15d96bfcab3e0a189e4ef81",
     "V2, fields, 0, b76ba323bea9303e278bd8c78ef30d52",
-    "V2, fields, 50, ad750064bb41325d269748ec092bdd75"
+    "V2, fields, 50, ad750064bb41325d269748ec092bdd75",
+    "V3, plain, 0, bb51a4803554b284a57480a9c4e866b9",
+    "V3, details, 0, adf5e9963db93d915e45ad49f0553ed2",
+    "V3, details, 50, e08e417e2e62aa433e6b566f7aa92807",
+    "V3, details, 100, 5b56a8af46fcf79a61e3826e7392031d",
+    "V3, details, 150, 4bc32ab33eff4cc438d6baf2d057dfe4",
+    "V3, fields, 0, 7b47642faf4d7cb86566dc662c1f6b7f",
+    "V3, fields, 50, 114c7a85d496e83c1d88f2812aee8170"
   })
   void theMergeAndTheIndexAnswerAsThatReleaseDid(
       QueryVersion version, String family, int firstSeed, String frozen) {

@@ -1,0 +1,103 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import muster.proof.log.Op;
+
+/** Lists the added rows that may bring a balance forward, whose goods would count twice. */
+final class Balances {
+  /** A sheet opens with its balances. */
+  private static final int TOP_LINES = 10_000;
+
+  /** Of a key in another import, beside its first row here. It is mixed if its loads differ. */
+  private record Sum(TableRow first, BigInteger amount, BigInteger load, boolean isMixed) {
+    Sum plus(Sum next) {
+      return new Sum(first, amount.add(next.amount), load, isMixed || !load.equals(next.load));
+    }
+  }
+
+  private final SheetComparison with;
+  private final SortedRows worded;
+  private final Map<String, TableRow> firstRows = new HashMap<>();
+
+  /** The lines of first rows that another import has under the same name. */
+  private final Set<Long> countedOnce = new HashSet<>();
+
+  Balances(SheetComparison with) {
+    this.with = with;
+    worded = with.sorts().by(TableRow.BY_FACT);
+  }
+
+  /** Takes each row once it has its name. */
+  void add(TableRow row) {
+    if (with.rows().isBalance(row)) {
+      worded.add(row);
+    }
+    if (with.request().op == Op.ADD && with.last() == null && row.number() <= TOP_LINES) {
+      firstRows.merge(row.key(), row, BinaryOperator.minBy(TableRow.BY_LINE));
+    }
+  }
+
+  /** The others are the imports of its kind whose rows will still count. */
+  void list(OwnRecords own, List<KnownImport> others) throws IOException {
+    Map<Integer, Map<String, Sum>> sums = new TreeMap<>();
+    RowOwners owners = new RowOwners(others);
+    if (!firstRows.isEmpty() && !others.isEmpty()) {
+      own.visitKept((record, _) -> {
+        int owner = owners.indexOf(record);
+        TableRow first = owner < 0 || record.op() != Op.ADD ? null : firstRows.get(record.key());
+        if (first != null && first.name().equals(record.details().name())) {
+          countedOnce.add(first.number());
+        } else if (first != null) {
+          BigInteger amount = new BigInteger(record.valueText());
+          sums.computeIfAbsent(owner, _ -> new TreeMap<>())
+              .merge(first.key(), new Sum(first, amount, amount, false), Sum::plus);
+        }
+      });
+    }
+    sums.forEach((owner, its) -> listIfOpensWith(its, others.get(owner)));
+    KnownImport last = with.last();
+    long unseenMillis =
+        last == null || with.earlier().hasWhole(last) ? Long.MIN_VALUE : last.about().lastMillis();
+    if (worded.size() > 0) {
+      with.forEachFact(
+          worded,
+          (row, olds) -> {
+            if (row != null
+                && olds.isEmpty()
+                && !countedOnce.contains(row.number())
+                && with.rows().timeOf(row) > unseenMillis) {
+              list(row, "by its words");
+            }
+          });
+    }
+  }
+
+  /** One key, or a sum of equal loads, matches by chance too often. */
+  private void listIfOpensWith(Map<String, Sum> sums, KnownImport other) {
+    List<Sum> shared = sums.values().stream().filter(sum -> sum.amount.signum() != 0).toList();
+    List<Sum> equal =
+        shared.stream().filter(sum -> sum.amount.toString().equals(sum.first.value())).toList();
+    if (2 * equal.size() > shared.size() && equal.stream().filter(Sum::isMixed).count() > 1) {
+      equal.stream()
+          .map(Sum::first)
+          .filter(row -> !with.rows().isBalance(row) && !countedOnce.contains(row.number()))
+          .forEach(row -> list(row, "as the sum of import " + other.text()));
+    }
+  }
+
+  private void list(TableRow row, String how) {
+    with.changes()
+        .add(
+            "%s looks like a balance, %s. It would add %s to \"%s\", as a delivery does."
+                .formatted(with.at(row), how, row.value(), row.key()),
+            "If a balance is on record already, in any sheet or row, leave its line out with --totals-at.");
+  }
+}
