@@ -6,7 +6,7 @@ Status: open
 |---|---|---|
 | A hub whose pulls take 800 ms gives them up, and spends its link on looking for stripes | `SampleTimeTest.aHubWhosePullsCrawl…` | Fixed: a late answer lengthens the timeout |
 | With 10,000 units on three cold hubs, one record of 4,718 is unsaved five seconds after the load | `ManyUnitsTest.smallHubsThatStartCold…`, expected to fail | None. It passed with 9ad7996b, only by a change of timing, and is not traced |
-| A unit whose roster has level 0.5 sends a large record in parts to a hub of 0.4.1, which cannot read them. This is from reading the code | None | 9ad7996b: the hub says first that it takes parts. The half that mends the unit's hello is kept |
+| A unit whose roster has level 0.5 sends a large record in parts to a hub of 0.4.1, which cannot read them. This is from reading the code | `PreviousHubTest` | 9ad7996b: the hub says first that it takes parts. [Fixed in another way](parts-sent-to-previous-release.md) |
 
 The first two tests pass on 0.4.1.
 

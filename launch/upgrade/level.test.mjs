@@ -46,7 +46,8 @@ test('a unit that has the level before any hub goes on saving, at hubs of both r
   site.run(NEW, `roster ${TURN_ON} -o change`);
   site.run(NEW, `join ${unit(1)} ${TRUST} --roster=change`);
 
-  for (const via of ['h2', 'h0']) site.run(NEW, `append ${unit(1)} --via=${via} --wait=60s`, { records: [water(20)] });
+  const large = { ...water(20), blob: 'A'.repeat(800_000) };
+  for (const via of ['h2', 'h0']) site.run(NEW, `append ${unit(1)} --via=${via} --wait=60s`, { records: [large] });
   assert.equal(waterAt(site, OLD, hub(2)), 41);
 });
 

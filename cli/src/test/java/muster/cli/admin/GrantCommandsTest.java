@@ -293,7 +293,8 @@ class GrantCommandsTest extends OnAFreshCluster {
     addWhileAway(site.dir("u0"), 1);
     List<Message> sent = new CopyOnWriteArrayList<>();
     Connector old =
-        (hub, address, key) -> new OldHubLink(new TlsConnector().connect(hub, address, key), sent);
+        (hub, address, key) ->
+            new OldHubLink("0.4.0", new TlsConnector().connect(hub, address, key), sent);
 
     try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withConnector(old))) {
       RunningCluster.eventually(

@@ -4,13 +4,20 @@ import java.io.IOException;
 import java.util.List;
 import muster.client.unit.Connector;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Wire;
 
-/** A link to a hub that says it runs 0.4.0. It notes what is sent. */
-record OldHubLink(Connector.Link real, List<Message> sent) implements Connector.Link {
+/** A link to a hub that says it runs that version. It notes what is sent. */
+record OldHubLink(String version, Connector.Link real, List<Message> sent)
+    implements Connector.Link {
   @Override
   public boolean isOutdated() {
-    return true;
+    return PreviousRelease.isAfter(version);
+  }
+
+  @Override
+  public boolean isOfPreviousRelease() {
+    return PreviousRelease.hasVersion(version);
   }
 
   @Override

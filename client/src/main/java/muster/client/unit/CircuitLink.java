@@ -63,7 +63,6 @@ final class CircuitLink implements Connector.Link {
   }
 
   private final TlsLink tls;
-  private final boolean toPreviousRelease;
   private final DatagramSocket socket;
   private final Endpoint endpoint;
   private final Circuit circuit;
@@ -86,10 +85,8 @@ final class CircuitLink implements Connector.Link {
   private volatile Consumer<ProgressWatch.Totals> onProgress = _ -> {};
   private volatile @Nullable Exception failure;
 
-  private CircuitLink(
-      TlsLink tls, DatagramSocket socket, Protection protection, boolean toPreviousRelease) {
+  private CircuitLink(TlsLink tls, DatagramSocket socket, Protection protection) {
     this.tls = tls;
-    this.toPreviousRelease = toPreviousRelease;
     this.socket = socket;
     this.endpoint = Endpoint.forUnit(new Tally(), TOKENS, nowMicros());
     Circuit.Listener listener =
@@ -115,7 +112,6 @@ final class CircuitLink implements Connector.Link {
 
   static Connector.Link over(TlsLink tls, SocketAddress hub, Protection protection)
       throws IOException {
-    boolean toPreviousRelease = PreviousRelease.hasVersion(Tls.peerVersion(tls.session()));
     DatagramSocket socket = new DatagramSocket();
     try {
       if (socket.supportedOptions().contains(ExtendedSocketOptions.IP_DONTFRAGMENT)) {
@@ -126,7 +122,7 @@ final class CircuitLink implements Connector.Link {
       socket.close();
       throw e;
     }
-    CircuitLink link = new CircuitLink(tls, socket, protection, toPreviousRelease);
+    CircuitLink link = new CircuitLink(tls, socket, protection);
     for (Job job : List.<Job>of(link::readTls, link::writeTls, link::readSocket, link::keepTime)) {
       link.threads.add(Thread.ofVirtual().name("unit-link").start(() -> link.run(job)));
     }
@@ -137,8 +133,7 @@ final class CircuitLink implements Connector.Link {
   public void send(List<byte[]> frames) throws IOException {
     lock.lock();
     try {
-      for (byte[] given : frames) {
-        byte[] frame = toPreviousRelease ? PreviousRelease.fromUnit(given) : given;
+      for (byte[] frame : frames) {
         while (circuit.queuedBytes(TrafficClass.CONTROL) > MAX_UNSENT_BYTES && !socket.isClosed()) {
           poll();
           room.await();
@@ -164,6 +159,11 @@ final class CircuitLink implements Connector.Link {
   @Override
   public boolean isOutdated() throws IOException {
     return PreviousRelease.isAfter(Tls.peerVersion(tls.session()));
+  }
+
+  @Override
+  public boolean isOfPreviousRelease() throws IOException {
+    return PreviousRelease.hasVersion(Tls.peerVersion(tls.session()));
   }
 
   @Override

@@ -17,6 +17,7 @@ import muster.proof.crypto.SigningKey;
 import muster.protocol.unit.UnitEffect.Dial;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,12 @@ final class LinkRunner {
         closed("runs a release before 0.4.1; upgrade it");
         return;
       }
+      if (open.isOfPreviousRelease()) {
+        // The hello was queued at the dial. Once the unit has heard this, a readable one follows
+        // it.
+        tell(new UnitEvent.MetPreviousRelease(dial.link())).join();
+        outgoing.removeIf(frame -> !PreviousRelease.understands(Wire.decode(frame)));
+      }
       link = open;
       Thread reader = Thread.ofVirtual().name("unit-link").start(() -> read(open));
       try {
@@ -116,11 +123,15 @@ final class LinkRunner {
     }
   }
 
-  /** An attempt may be interrupted, which a thread that is handling an event must never be. */
   private void reached() {
-    Thread.ofVirtual()
-        .name("unit-link")
-        .start(() -> events.accept(new UnitEvent.Reached(dial.link())));
+    tell(new UnitEvent.Reached(dial.link()));
+  }
+
+  /**
+   * Attempts and the writer may be interrupted, which a thread that handles an event must not be.
+   */
+  private Thread tell(UnitEvent event) {
+    return Thread.ofVirtual().name("unit-link").start(() -> events.accept(event));
   }
 
   private void closed(String reason) {

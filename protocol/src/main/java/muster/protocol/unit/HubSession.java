@@ -24,6 +24,7 @@ import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.HubMessage.Fill;
 import muster.protocol.wire.HubMessage.PartsHeld;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Doubt;
@@ -93,7 +94,10 @@ final class HubSession {
   /** How much of that it had at its welcome. */
   long resumedBytes;
 
-  private boolean takesParts;
+  private boolean isOfPreviousRelease;
+
+  /** The last one, whose level is that of the link. */
+  private @Nullable Hello hello;
 
   /** Where the last record that went in parts ends. */
   private long partsEnd;
@@ -151,13 +155,29 @@ final class HubSession {
     this.effects = effects;
   }
 
-  void greet(Hello hello, long nowMillis) {
+  void greet(Hello wanted, long nowMillis) {
     greetedAtMillis = nowMillis;
     savedWhenGreeted = log.saved();
     roundTripsToGreet = welcomed ? 1 : ROUND_TRIPS_TO_DIAL;
     unansweredHellos++;
-    takesParts = hello.level().includes(ReleaseLevel.V0_5);
+    say(wanted);
+  }
+
+  /** The unit's roster may be ahead of such a hub. Only the first hello can have been said. */
+  void metPreviousRelease() {
+    isOfPreviousRelease = true;
+    if (hello != null && !PreviousRelease.understands(hello)) {
+      say(hello);
+    }
+  }
+
+  private void say(Hello wanted) {
+    hello = isOfPreviousRelease ? wanted.at(PreviousRelease.LEVEL) : wanted;
     send(hello);
+  }
+
+  private boolean takesParts() {
+    return hello != null && hello.level().includes(ReleaseLevel.V0_5);
   }
 
   /** A welcome has come. Says whether it answers the last hello. */
@@ -412,7 +432,7 @@ final class HubSession {
     if (stretch == null) {
       return null;
     }
-    boolean inParts = takesParts && stretch.records().getLast().encodedSize() > batchBytes;
+    boolean inParts = takesParts() && stretch.records().getLast().encodedSize() > batchBytes;
     return inParts && stretch.records().size() > 1
         ? read(kind, from, stretch.after().size() - 1, nowMillis)
         : new Batch(stretch, kind, inParts);

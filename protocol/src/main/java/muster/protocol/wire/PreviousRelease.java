@@ -59,15 +59,6 @@ public final class PreviousRelease {
     return version != null && ReleaseLevel.ofVersion(version) == LEVEL && !isAfter(version);
   }
 
-  /** A unit's frame as one of its hubs can read it. The unit's roster may be ahead of that hub. */
-  public static byte[] fromUnit(byte[] frame) {
-    return Wire.isNewHello(frame) && Wire.decode(frame) instanceof UnitMessage.Hello hello
-        ? Wire.encode(
-            new UnitMessage.Hello(
-                hello.roster(), hello.log(), hello.roaming(), hello.bytesPerSecond(), LEVEL))
-        : frame;
-  }
-
   /** Whether it came after that version, with which this release then has no links. */
   public static boolean isAfter(@Nullable String version) {
     return version == null || version.matches("0\\.[1-3]\\..*|0\\.4\\.0");

@@ -64,7 +64,6 @@ public final class Wire {
   public static final int MAX_HUBS = 4096;
   public static final int MAX_ITEMS = 1 << 16;
   static final int MAX_PATH = 64;
-  private static final int NEW_HELLO_TAG = 92;
 
   private Wire() {}
 
@@ -96,10 +95,6 @@ public final class Wire {
     return frame.length > 0 && frame[0] == AttachmentMessage.PART_TAG;
   }
 
-  static boolean isNewHello(byte[] frame) {
-    return frame.length > 0 && frame[0] == NEW_HELLO_TAG;
-  }
-
   static void write(Message message, Encoder out) {
     out.u8(tag(message));
     message.write(out);
@@ -109,7 +104,7 @@ public final class Wire {
     return switch (message) {
       case Ping _ -> 0;
       case StandingBody _ -> 1;
-      case Hello hello -> hello.level().includes(ReleaseLevel.V0_5) ? NEW_HELLO_TAG : 2;
+      case Hello hello -> hello.level().includes(ReleaseLevel.V0_5) ? 92 : 2;
       case Append _ -> 3;
       case RosterUpdate _ -> 4;
       case Welcome _ -> 5;
@@ -173,7 +168,7 @@ public final class Wire {
       case 0 -> new Ping();
       case 1 -> new StandingBody(Standing.read(in));
       case 2 -> Hello.read(in, ReleaseLevel.V0_4);
-      case NEW_HELLO_TAG -> Hello.read(in, ReleaseLevel.V0_5);
+      case 92 -> Hello.read(in, ReleaseLevel.V0_5);
       case 3 -> Append.read(in);
       case 4 -> new RosterUpdate(Run.read(in));
       case 5 ->

@@ -23,15 +23,6 @@ class PreviousReleaseTest {
   }
 
   @Test
-  void itsHubsCanReadEveryHello() {
-    assertThat(Examples.all())
-        .filteredOn(UnitMessage.Hello.class::isInstance)
-        .hasSize(2)
-        .map(hello -> Wire.decode(PreviousRelease.fromUnit(Wire.encode(hello))))
-        .allMatch(PreviousRelease::understands);
-  }
-
-  @Test
   void onlyItAndLaterReleasesAreLinked() {
     assertThat(Arrays.asList(null, "0.2.0", "0.3.0", "0.4.0"))
         .allMatch(PreviousRelease::isAfter)
