@@ -91,5 +91,5 @@ The rest is reading files (2,700), and finding what a file with no `--sheet` is,
 - `open`: replaced-rows-still-exported, whose times have no zone.
 
 `imports/old-import-cannot-be-undone` is retired as it stands. It undoes an import of 0.1 without raising the cluster's level, and nothing is written below level 0.4 any more. With the level raised first, it is right.
-`old-withdrawn-import-blocks-go` and `old-corrected-import-doubles-unseen` give no verdict for the same reason: after the upgrade, one takes goods and the other imports, at a level where both are refused.
+`old-withdrawn-import-blocks-go` and `old-corrected-import-doubles-unseen` give no verdict for the same reason: each ends in a take, which is refused below level 0.4.
 Their bugs are [here](bugs/old-withdrawn-import-blocks-go.md) and [here](bugs/old-corrected-import-doubles-unseen.md). The other scripts ran on the first version of this design.

@@ -21,4 +21,6 @@ at the foot of a page doubles its own sheet. So a depot's very first opening bal
 
 The last is built, on what the outbox has. One bare `water,70` cannot be told from a delivery of 70, and that is in the limits.
 
+**Cost.** With [the fix for edited reports](new-column-reopens-road.md), the importer grew by about 160 lines, where it should shrink. The pattern of words takes about 10 µs for a row of six cells, in a loop on a busy machine.
+
 **Tests.** `NamedSheetsTest.aBalanceThatIsBroughtForwardNeedsAWord` and the four after it.

@@ -13,7 +13,7 @@ upgrade, counted twice with no doubt.
 key.
 
 **Test.** `DoubtRulesTest.aReplacementOfTheFirstReleaseIsKnownByItsAmount`, which also runs the story by the
-rules of 0.2 and shows their answer. The script `old-corrected-import-doubles-unseen` now exits with 0.
+rules of 0.2 and shows their answer. The script `old-corrected-import-doubles-unseen` exited with 0 then, and has since [been retired](../accepting-changes.md#the-earlier-scripts).
 
 **Cost.** Two real deliveries of one amount can raise this doubt once. A key that only the corrected sheet has
 carries no undo, and is not found. It is part of [the second rules of doubt](../second-rules-of-doubt.md).

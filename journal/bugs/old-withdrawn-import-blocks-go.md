@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** An undo is known by its request id, which every release has written alike.
 
 **Test.** `DoubtRulesTest.anUndoOfTheFirstReleaseEndsTheDoubt`, which also runs the story by the rules of 0.2
-and shows their answer. The script `old-withdrawn-import-blocks-go` now exits with 0.
+and shows their answer. The script `old-withdrawn-import-blocks-go` exited with 0 then, and has since [been retired](../accepting-changes.md#the-earlier-scripts).
 
 **Cost.** It is part of [the second rules of doubt](../second-rules-of-doubt.md).

@@ -99,11 +99,12 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
       kept.forEachMissing(toWrite);
     }
     older.finish();
-    balances.list(own, others);
     KnownImport last = versions.last();
     if (request.op == Op.ADD && !changes.isEmpty() && (last == null || earlier.hasWhole(last))) {
       with.listSums();
     }
+    // After the sums, since this sheet's 0 would say that a balance is not on record yet.
+    balances.list(own, others);
 
     CountBasis basis = request.basis;
     if (basis != null) {
