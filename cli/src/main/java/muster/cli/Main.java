@@ -16,7 +16,7 @@ import muster.cli.shell.Durations;
 import muster.cli.shell.Exit;
 import muster.cli.shell.ServiceStreams;
 import muster.cli.shell.Sudo;
-import muster.cli.write.Delivery;
+import muster.cli.write.SendOptions;
 import muster.io.Release;
 import muster.io.folder.NodeFolder;
 import picocli.CommandLine;
@@ -134,7 +134,7 @@ public final class Main implements Callable<Integer> {
   /** Such a command's code says what became of its records, and a failure invites a resend. */
   private static boolean writesRecords(CommandLine line) {
     return line.getParseResult().asCommandLineList().getLast().getMixins().values().stream()
-        .anyMatch(Delivery.class::isInstance);
+        .anyMatch(SendOptions.class::isInstance);
   }
 
   @Override

@@ -13,7 +13,7 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
 import muster.cli.source.ProofFiles;
-import muster.cli.write.Delivery;
+import muster.cli.write.SendOptions;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
@@ -106,7 +106,7 @@ public final class CountCommand implements Callable<Integer> {
       description = "How long to wait for a proof as of now (default: ${DEFAULT-VALUE}).")
   private Duration fresh;
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   @Override
@@ -116,7 +116,7 @@ public final class CountCommand implements Callable<Integer> {
       return adopt(adopt);
     }
     CountRequest request = request();
-    try (Submitter submitter = delivery.submitter(unit, output)) {
+    try (Submitter submitter = sending.submitter(unit, output)) {
       Settled counted;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
         Counter counter = new Counter(log);
@@ -125,7 +125,7 @@ public final class CountCommand implements Callable<Integer> {
                 ? counter.count(request, null, fresh)
                 : Hubs.use(hub, client -> counter.count(request, client, fresh));
       }
-      Sent sent = delivery.await(submitter, counted.from(), counted.to());
+      Sent sent = sending.await(submitter, counted.from(), counted.to());
       int saving = sent.print(output);
       if (hub != null && sent.saved()) {
         tellDoubts(submitter, request.found(), hub);
@@ -164,7 +164,7 @@ public final class CountCommand implements Callable<Integer> {
     if (hub == null || !alone) {
       throw CommandFailure.badInput("--adopt needs --hub, and takes no count of its own.", "");
     }
-    try (Submitter submitter = delivery.submitter(unit, output)) {
+    try (Submitter submitter = sending.submitter(unit, output)) {
       Adoption.Adopted done;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
         done =
@@ -175,7 +175,7 @@ public final class CountCommand implements Callable<Integer> {
       for (Keys sum : done.leftOut()) {
         output.progress(sum.kind() + ":" + sum.text() + " stays in doubt until someone counts it.");
       }
-      return delivery.await(submitter, done.from(), done.to()).print(output);
+      return sending.await(submitter, done.from(), done.to()).print(output);
     }
   }
 

@@ -13,7 +13,7 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
-import muster.cli.write.Delivery;
+import muster.cli.write.SendOptions;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
@@ -105,7 +105,7 @@ public final class DecideCommand implements Callable<Integer> {
       description = "Say what the verdict would be. Record and take nothing.")
   private boolean dryRun;
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   @Override
@@ -116,7 +116,7 @@ public final class DecideCommand implements Callable<Integer> {
     }
     Terms terms = terms();
     HubClient.prepare();
-    try (Submitter submitter = delivery.submitter(unit, output)) {
+    try (Submitter submitter = sending.submitter(unit, output)) {
       if (dryRun) {
         return tryOut(terms, submitter);
       }
@@ -130,7 +130,7 @@ public final class DecideCommand implements Callable<Integer> {
         DecisionText.lines(recorded.ruling(), Instant.now()).forEach(output::line);
         output.out().flush();
       }
-      return finish(recorded.ruling(), delivery.await(submitter, recorded.from(), recorded.to()));
+      return finish(recorded.ruling(), sending.await(submitter, recorded.from(), recorded.to()));
     } catch (IdInUseException e) {
       throw CommandFailure.badInput(
           String.valueOf(e.getMessage()),
@@ -175,7 +175,7 @@ public final class DecideCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was recorded.");
     }
-    try (Submitter submitter = delivery.submitter(unit, output)) {
+    try (Submitter submitter = sending.submitter(unit, output)) {
       Cancellation.Cancelled done;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
         done =
@@ -191,7 +191,7 @@ public final class DecideCommand implements Callable<Integer> {
         output.progress(
             "warning: %s also took stock under this ref. That take stands.".formatted(other));
       }
-      return delivery.await(submitter, done.from(), done.to()).print(output);
+      return sending.await(submitter, done.from(), done.to()).print(output);
     }
   }
 

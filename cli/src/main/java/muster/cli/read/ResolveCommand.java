@@ -10,7 +10,7 @@ import muster.api.Words;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
-import muster.cli.write.Delivery;
+import muster.cli.write.SendOptions;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
@@ -53,21 +53,21 @@ public final class ResolveCommand implements Callable<Integer> {
           "A candidate that you have read. With any, one that has come since stops the command. May be repeated.")
   private List<String> seen = new ArrayList<>();
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
-    try (Submitter submitter = delivery.submitter(unit, output)) {
+    try (Submitter submitter = sending.submitter(unit, output)) {
       Settled resolution;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
         resolution = Hubs.use(hub, client -> resolver.resolve(log, client, fresh));
       }
       output.progress(
           "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
-      return finish(resolution, delivery.await(submitter, resolution.from(), resolution.to()));
+      return finish(resolution, sending.await(submitter, resolution.from(), resolution.to()));
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.Map;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
-import muster.cli.write.Delivery;
+import muster.cli.write.SendOptions;
 import muster.cli.write.Spool;
 import muster.cli.write.Submitter;
 import muster.client.input.NewFile;
@@ -94,7 +94,7 @@ public final class DeviceCommand {
       @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.") Path folder,
       @Option(names = "--name", required = true, paramLabel = "N", description = "Which phone.")
           String name,
-      @Mixin Delivery delivery,
+      @Mixin SendOptions sending,
       @Mixin Output output)
       throws IOException {
     Devices devices = devicesOf(folder);
@@ -102,10 +102,10 @@ public final class DeviceCommand {
       throw CommandFailure.badInput(
           "No phone is named " + name + ".", "`muster device list` names them.");
     }
-    try (Submitter submitter = delivery.submitter(folder, output)) {
+    try (Submitter submitter = sending.submitter(folder, output)) {
       FieldRecord revocation = devices.revocationOf(name, System.currentTimeMillis());
       devices.revoke(name);
-      String obstacle = save(revocation, submitter, delivery);
+      String obstacle = save(revocation, submitter, sending);
       if (obstacle != null) {
         output.progress(
             "warning: If the unit is restored from a backup, revoke the phone again. " + obstacle);
@@ -116,11 +116,11 @@ public final class DeviceCommand {
   }
 
   /** Says why hubs do not have the record yet, or null if they have. */
-  private static @Nullable String save(FieldRecord record, Submitter submitter, Delivery delivery) {
+  private static @Nullable String save(FieldRecord record, Submitter submitter, SendOptions sending) {
     try (Spool spool = submitter.newSpool()) {
       spool.add(record);
       Span span = submitter.append(spool);
-      return delivery.await(submitter, span.from(), span.to()).status().saved() >= span.to()
+      return sending.await(submitter, span.from(), span.to()).status().saved() >= span.to()
           ? null
           : "That is needless once the unit has reached a hub.";
     } catch (IOException | RefusedException | CommandFailure e) {

@@ -64,7 +64,7 @@ public final class AppendCommand implements Callable<Integer> {
               + " lost that record since, nothing is written.")
   private @Nullable Expectation expect;
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   /** The files that records name. Only the open unit knows which it must encrypt. */
@@ -72,11 +72,11 @@ public final class AppendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Submitter submitter = delivery.submitter(folder, output)) {
+    try (Submitter submitter = sending.submitter(folder, output)) {
       Span span = queue(submitter);
       String next = expect == null ? null : expect.next(submitter.handle());
       return submitter
-          .awaitWithAttachments(span.from(), span.to(), span.from(), delivery.patience())
+          .awaitWithAttachments(span.from(), span.to(), span.from(), sending.patience())
           .print(output, next);
     }
   }

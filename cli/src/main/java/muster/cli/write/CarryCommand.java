@@ -51,21 +51,21 @@ public final class CarryCommand implements Callable<Integer> {
       description = "Where to read what the old outbox lacks. " + Hubs.DESCRIPTION)
   private @Nullable Path hub;
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
     UnitFolder old = UnitFolder.read(oldFolder, UnitOptions.defaults());
-    Duration patience = Collections.max(List.of(delivery.patience(), LEAST_HUB_WAIT));
+    Duration patience = Collections.max(List.of(sending.patience(), LEAST_HUB_WAIT));
     try (Submitter submitter =
-        delivery.submitter(newFolder == null ? oldFolder : newFolder, output)) {
+        sending.submitter(newFolder == null ? oldFolder : newFolder, output)) {
       if (newFolder == null) {
         Rewriter.Rewritten done =
             Rewriter.rewrite(old, submitter.options(), patience, output::progress);
         if (!new AttachmentFolder(oldFolder).notes().isEmpty()) {
           return submitter
-              .awaitWithAttachments(done.from(), done.to(), 0, delivery.patience())
+              .awaitWithAttachments(done.from(), done.to(), 0, sending.patience())
               .print(output);
         }
         return new Sent(oldFolder, done.from(), done.to(), done.status()).print(output);
@@ -81,7 +81,7 @@ public final class CarryCommand implements Callable<Integer> {
           old, UnitFolder.read(newFolder, UnitOptions.defaults()), output::progress);
       int code =
           submitter
-              .awaitWithAttachments(span.from(), span.to(), 0, delivery.patience())
+              .awaitWithAttachments(span.from(), span.to(), 0, sending.patience())
               .print(output);
       return carrier.lackedFiles().isEmpty() ? code : Exit.FAILED;
     }

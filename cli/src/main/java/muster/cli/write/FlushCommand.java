@@ -19,33 +19,33 @@ public final class FlushCommand implements Callable<Integer> {
   @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.")
   private Path folder;
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    try (Submitter submitter = delivery.submitter(folder, output)) {
+    try (Submitter submitter = sending.submitter(folder, output)) {
       UnitStatus before = UnitStatus.stored(submitter.folder());
       long startNanos = System.nanoTime();
       submitter.handle();
-      Sent sent = delivery.await(submitter, before.saved(), before.queued());
+      Sent sent = sending.await(submitter, before.saved(), before.queued());
       if (!sent.saved()) {
         return sent.print(output);
       }
       UnitHandle.Settled settled =
-          submitter.settle(delivery.patience().minusNanos(System.nanoTime() - startNanos));
+          submitter.settle(sending.patience().minusNanos(System.nanoTime() - startNanos));
       if (before.unsavedAttachments() > 0) {
         sent =
             submitter.awaitWithAttachments(
                 before.saved(),
                 Math.max(before.queued(), settled.status().saved()),
                 0,
-                delivery.patience().minusNanos(System.nanoTime() - startNanos));
+                sending.patience().minusNanos(System.nanoTime() - startNanos));
       }
       UnitStatus status = settled.status();
       if (settled.obstacle() == null && status.awaitsRuling()) {
         // An earlier command has had these saved, and left it to this one to hear of denials.
-        Duration left = delivery.patience().minusNanos(System.nanoTime() - startNanos);
+        Duration left = sending.patience().minusNanos(System.nanoTime() - startNanos);
         status = submitter.await(status.saved() - 1, status.saved(), left).status();
       }
       int code = sent.print(output);

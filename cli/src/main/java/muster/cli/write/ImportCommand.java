@@ -64,12 +64,12 @@ public final class ImportCommand implements Callable<Integer> {
           "Where to read the imports that this unit does not know of. " + Hubs.DESCRIPTION)
   private @Nullable Path hub;
 
-  @Mixin private Delivery delivery;
+  @Mixin private SendOptions sending;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    try (Submitter submitter = delivery.submitter(folder, output)) {
+    try (Submitter submitter = sending.submitter(folder, output)) {
       Imported imported =
           hub == null
               ? run(submitter, null)
@@ -83,7 +83,7 @@ public final class ImportCommand implements Callable<Integer> {
         output.progress(
             "warning: this unit knows of no version of that sheet that counts. Check its name, or give --hub.");
       }
-      Sent sent = flags.dryRun() ? null : delivery.await(submitter, imported.from(), imported.to());
+      Sent sent = flags.dryRun() ? null : sending.await(submitter, imported.from(), imported.to());
       if (sent == null && !output.json()) {
         imported.preview().forEach(this::preview);
       }

@@ -60,9 +60,7 @@ import org.jspecify.annotations.Nullable;
  * <i>saved</i> once {@link Progress#saved} has passed its position. Never append it again.
  */
 public final class Unit implements Closeable {
-  private static final Duration ASK_HUBS_WAIT = Duration.ofSeconds(5);
-  private static final Duration MOVE_UP_WAIT = Duration.ofSeconds(10);
-  private static final Duration SETTLE_TURN = Duration.ofMillis(250);
+  static final Duration ASK_HUBS_WAIT = Duration.ofSeconds(5);
 
   private final UnitFolder folder;
   private final FolderLock lock;
@@ -72,12 +70,11 @@ public final class Unit implements Closeable {
   private final LogReader log;
   private final ForkReader forks;
   private final Outcomes outcomes;
-
-  /** False on the second outbox of a carry, whose log is not the one that the notes are of. */
-  private final boolean ownOutbox;
-
-  private final ReentrantLock writing = new ReentrantLock();
-  private volatile boolean hasAwaitedHubs;
+  private final UnitWriter writer;
+  private final UnitSettler settler;
+  private final UnitEraser eraser;
+  private final GrantNews grantNews;
+  private final UnitStatuses statuses;
 
   private Unit(
       UnitFolder folder,
@@ -88,16 +85,21 @@ public final class Unit implements Closeable {
       boolean ownOutbox)
       throws IOException {
     this.folder = folder;
-    this.ownOutbox = ownOutbox;
     this.lock = lock;
     this.outbox = outbox;
     this.attachments = attachments;
+    ReentrantLock writing = new ReentrantLock();
     this.driver = new Driver(folder, options, outbox, attachments, writing);
     this.log = new LogReader(id(), folder.key(), outbox, driver.ownLog());
     this.forks =
         new ForkReader(
             new Signer(roster().cluster(), id(), folder.key()), outbox, log, driver.ownLog());
     this.outcomes = new Outcomes(this, log, driver.ownLog());
+    this.writer = new UnitWriter(folder, outbox, attachments, driver, log, writing);
+    this.eraser = new UnitEraser(outbox, attachments, driver, writing);
+    this.grantNews = new GrantNews(folder, outbox, driver, log, writing);
+    this.statuses = new UnitStatuses(folder, outbox, attachments, driver);
+    this.settler = new UnitSettler(folder, ownOutbox, outbox, attachments, driver, forks, outcomes, writer, grantNews, statuses, writing);
     attachments.whenDiskIsFull(this::makeRoom);
     attachments.setSecrecy(this::mayProtect);
   }
@@ -117,7 +119,6 @@ public final class Unit implements Closeable {
 
   /** The same, for a folder that has been read with these options. */
   public static Unit open(UnitFolder folder, UnitOptions options) throws IOException {
-
     return open(folder.path(), folder, options);
   }
 
@@ -183,10 +184,10 @@ public final class Unit implements Closeable {
    * the first call waits briefly for a hub.
    */
   public Entry end() throws IOException {
-    awaitHubsOnce();
-    learnQuotaUse();
+    settler.awaitHubsOnce();
+    grantNews.learnQuotaUse();
     Entry end = Entry.of(id(), outbox.awaitAppended());
-    awaitQueued(end.size());
+    writer.awaitQueued(end.size());
     return end;
   }
 
@@ -198,7 +199,7 @@ public final class Unit implements Closeable {
    * @throws LogUnreadException if no hub answers, and another copy of the unit wrote that record
    */
   public Lineage place(Entry entry) throws IOException {
-    awaitQueued(entry().size());
+    writer.awaitQueued(entry().size());
     return log.place(entry, Deadline.after(ASK_HUBS_WAIT));
   }
 
@@ -209,7 +210,7 @@ public final class Unit implements Closeable {
    * @throws LogUnreadException if no hub has shown one in time; all before it have been given
    */
   public void readLog(long from, long to, Duration timeout, LogVisitor visitor) throws IOException {
-    awaitQueued(Math.min(to, entry().size()));
+    writer.awaitQueued(Math.min(to, entry().size()));
     log.read(from, to, Deadline.after(timeout), visitor);
   }
 
@@ -219,7 +220,7 @@ public final class Unit implements Closeable {
    */
   public WriteOutcome awaitOutcome(Collection<Long> positions, Duration timeout)
       throws IOException {
-    awaitQueued(entry().size());
+    writer.awaitQueued(entry().size());
     return outcomes.await(positions, Deadline.after(timeout));
   }
 
@@ -261,7 +262,7 @@ public final class Unit implements Closeable {
    * Whether its folder is a backup that has yet to {@link #settle}, so that it may lack any news.
    */
   public boolean isRestored() {
-    return Files.exists(folder.path().resolve(UnitBackup.MARK));
+    return settler.isRestored();
   }
 
   /**
@@ -310,7 +311,7 @@ public final class Unit implements Closeable {
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
-    return append(null, mapped(records, RecordVersions::ofApp), ids);
+    return append(null, UnitWriter.mapped(records, RecordVersions::ofApp), ids);
   }
 
   /**
@@ -322,13 +323,13 @@ public final class Unit implements Closeable {
   public Span append(
       @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
-    awaitHubsOnce();
+    settler.awaitHubsOnce();
     requireNotRevoked();
-    learnQuotaUse();
+    grantNews.learnQuotaUse();
     RetryCheck retries = new RetryCheck(this, outbox, log, outcomes);
-    return queued(
-        write(
-            mapped(records, retries::admit),
+    return writer.queued(
+        writer.write(
+            UnitWriter.mapped(records, retries::admit),
             false,
             retries::admitStored,
             all -> outbox.append(after, all, ids)));
@@ -336,24 +337,15 @@ public final class Unit implements Closeable {
 
   /** Throws if the unit has heard that it is revoked. */
   public void requireNotRevoked() throws UnitRevokedException {
-    if (driver.ask(this::isRevoked)) {
+    if (driver.ask(statuses::isRevoked)) {
       throw new UnitRevokedException(name());
     }
   }
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
   public Span appendCarried(Entry after, Iterator<FieldRecord> rest) throws IOException {
-    return queued(
-        write(rest, true, UnaryOperator.identity(), all -> outbox.appendCarried(after, all)));
-  }
-
-  private Span queued(Span span) throws AppendInDoubtException {
-    try {
-      awaitQueued(span.to());
-    } catch (IOException e) {
-      throw new AppendInDoubtException("The unit could not sync (" + e.getMessage() + ")", e);
-    }
-    return span;
+    return writer.queued(
+        writer.write(rest, true, UnaryOperator.identity(), all -> outbox.appendCarried(after, all)));
   }
 
   public RecordId submit(FieldRecord record) throws IOException {
@@ -366,8 +358,8 @@ public final class Unit implements Closeable {
    */
   public List<RecordId> submit(List<FieldRecord> records) throws IOException {
     List<RecordId> ids = new ArrayList<>(records.size());
-    write(
-        mapped(records.iterator(), RecordVersions::ofApp),
+    writer.write(
+        UnitWriter.mapped(records.iterator(), RecordVersions::ofApp),
         false,
         UnaryOperator.identity(),
         all -> outbox.append(all, ids::add));
@@ -379,9 +371,7 @@ public final class Unit implements Closeable {
    * Waits briefly until a hub has said where this unit's log ends, and moves up if it is behind.
    */
   public void awaitHubs() throws IOException {
-    driver.await(UnitNode::hasAskedHubs, ASK_HUBS_WAIT);
-    driver.awaitRoster();
-    driver.await(node -> !node.isBehind(), MOVE_UP_WAIT);
+    settler.awaitHubs();
   }
 
   /**
@@ -396,36 +386,7 @@ public final class Unit implements Closeable {
 
   /** The same, but it also ends soon after {@code calledOff} is true. */
   public @Nullable String settle(Duration timeout, BooleanSupplier calledOff) throws IOException {
-    if (UnprovenRecords.mayExist(folder.disk())) {
-      awaitHubs();
-      resendUnproven();
-    }
-    awaitQueued(entry().size());
-    long startNanos = System.nanoTime();
-    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
-    driver.handle(new UnitEvent.Settle(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
-    while (true) {
-      long leftNanos = timeoutNanos - (System.nanoTime() - startNanos);
-      Duration turn = Duration.ofNanos(Math.min(leftNanos, SETTLE_TURN.toNanos()));
-      if (driver.await(node -> node.unsettled() == null, turn)) {
-        if (ownOutbox) {
-          forgetLostFiles(Long.MAX_VALUE);
-          attachments.mendNotes(outcomes::knownFilesAt);
-          finishRestoring();
-        }
-        askDenials();
-        learnQuotaUse();
-        return null;
-      }
-      if (driver.ask(this::isRevoked)) {
-        return "it has been revoked";
-      }
-      if (leftNanos <= SETTLE_TURN.toNanos() || calledOff.getAsBoolean()) {
-        return driver
-            .<Optional<String>>ask(node -> Optional.ofNullable(node.unsettled()))
-            .orElse(null);
-      }
-    }
+    return settler.settle(timeout, calledOff);
   }
 
   /**
@@ -433,14 +394,7 @@ public final class Unit implements Closeable {
    * position on and past the end.
    */
   public void forgetLostFiles(long from) throws IOException {
-    writing.lock();
-    try {
-      long size = entry().size();
-      outbox.syncUpTo(size);
-      attachments.forgetLost(Math.min(from, size), outbox);
-    } finally {
-      writing.unlock();
-    }
+    settler.forgetLostFiles(from);
   }
 
   /**
@@ -448,10 +402,7 @@ public final class Unit implements Closeable {
    * longer head, for which no receipts can come.
    */
   @Nullable Peaks endOfCutLog(Duration timeout) throws IOException {
-    driver.await(UnitNode::hasAskedHubs, timeout);
-    return driver.await(node -> !node.isBehind(), ASK_HUBS_WAIT)
-        ? null
-        : driver.ownLog().endShortOfHead(forks.signer(), Deadline.after(timeout));
+    return settler.endOfCutLog(timeout);
   }
 
   /** Waits until all that has been appended is saved, or the time is up. */
@@ -465,7 +416,7 @@ public final class Unit implements Closeable {
    */
   public Progress awaitSaved(long size, Duration timeout) throws IOException {
     if (driver.await(_ -> driver.progress().saved() >= size, timeout) && timeout.isPositive()) {
-      askDenials();
+      grantNews.askDenials();
     }
     return progress();
   }
@@ -480,32 +431,7 @@ public final class Unit implements Closeable {
 
   /** The status, with the copies of the first {@code size} records. */
   public UnitStatus status(long size) {
-    return driver.ask(node -> {
-      Progress progress = node.progress();
-      Copies copies = node.copies(size);
-      // A hub gives no receipt for records that it alone holds.
-      int have = Math.max(copies.have(), progress.accepted() >= size ? 1 : 0);
-      HubInfo hub = node.hub();
-      String trouble =
-          driver.trouble().isEmpty()
-                  || (progress.unsaved() == 0 && hub != null && !attachments.trouble().isEmpty())
-              ? attachments.trouble()
-              : driver.trouble();
-      return new UnitStatus(
-          name(),
-          progress.queued(),
-          progress.accepted(),
-          progress.saved(),
-          progress.unsaved(),
-          attachments.unsaved(),
-          progress.saved() >= Math.min(size, progress.queued()) ? copies.need() : have,
-          copies.need(),
-          isRevoked(node),
-          cutOff(node.roster()),
-          hub == null ? null : hub.name(),
-          trouble.isEmpty() ? null : trouble,
-          roster().grants(id()) == null ? null : UnitStatus.Limits.of(driver.denials().latest()));
-    });
+    return statuses.status(size);
   }
 
   /** Deletes the saved records that it keeps, if its disk is nearly full. */
@@ -531,7 +457,7 @@ public final class Unit implements Closeable {
     driver.stop();
     try (lock) {
       try {
-        erase();
+        eraser.erase();
       } catch (IOException _) {
         // It is tried again when the unit is next open, and must not keep records from being
         // queued.
@@ -557,177 +483,11 @@ public final class Unit implements Closeable {
    * @throws IOException if something may be left, after it has erased all that it could
    */
   public void finishErasing() throws IOException {
-    if (roster().orders().isEmpty()) {
-      return;
-    }
-    writing.lock();
-    try {
-      erase();
-    } finally {
-      writing.unlock();
-    }
-  }
-
-  private void erase() throws IOException {
-    try (Attempts attempts = new Attempts()) {
-      attempts.run(() -> attachments.erase(roster().erasures()));
-      attempts.run(() -> outbox.wipe(roster().erasures()));
-    }
+    eraser.finish();
   }
 
   private boolean mayProtect(@Nullable String kind) throws IOException {
-    awaitHubsOnce();
+    settler.awaitHubsOnce();
     return kind == null ? !roster().protections().isEmpty() : roster().protection(kind) != null;
-  }
-
-  private interface OutboxWrite {
-    Span of(Iterator<FieldRecord> records) throws IOException;
-  }
-
-  private Span write(
-      Iterator<FieldRecord> records,
-      boolean copies,
-      UnaryOperator<FieldRecord> lastCheck,
-      OutboxWrite write)
-      throws IOException {
-    Protector protector =
-        new Protector(
-            folder.key(), id(), outbox, attachments.staged(), _ -> false, driver.otherBranches());
-    GrantCheck grants = new GrantCheck(folder, outbox);
-    CurrentIds ids = new CurrentIds(folder, outbox, log);
-    NotedRecords noted =
-        new NotedRecords(
-            mapped(
-                fitting(records),
-                record ->
-                    grants.admit(
-                        lastCheck.apply(
-                            ids.protect(
-                                record, roster(), one -> protector.protect(one, roster(), copies))),
-                        roster(),
-                        copies)),
-            attachments,
-            this::entry,
-            copies);
-    // The notes of a failed append must go before another takes their positions.
-    writing.lock();
-    try {
-      Span span = write.of(noted);
-      grants.commit(span.to());
-      return span;
-    } catch (IOException | RuntimeException e) {
-      if (outbox.failure() == null) {
-        noted.undo();
-        protector.undo();
-      }
-      throw e;
-    } finally {
-      writing.unlock();
-    }
-  }
-
-  private Iterator<FieldRecord> fitting(Iterator<FieldRecord> records) {
-    return mapped(records, record -> RecordVersions.fitting(record, roster()));
-  }
-
-  private static Iterator<FieldRecord> mapped(
-      Iterator<FieldRecord> records, UnaryOperator<FieldRecord> change) {
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return records.hasNext();
-      }
-
-      @Override
-      public FieldRecord next() {
-        return change.apply(records.next());
-      }
-    };
-  }
-
-  private void awaitHubsOnce() throws IOException {
-    if (!hasAwaitedHubs) {
-      awaitHubs();
-      hasAwaitedHubs = true;
-      resendUnproven();
-    }
-    driver.awaitRoster();
-  }
-
-  private void finishRestoring() throws IOException {
-    try {
-      if (isRestored() && forks.find(ASK_HUBS_WAIT) != null) {
-        outbox.sync();
-        Files.deleteIfExists(folder.path().resolve(UnitBackup.MARK));
-      }
-    } catch (LogUnreadException _) {
-      // The mark stays until the unit settles again.
-    }
-  }
-
-  private void askDenials() throws IOException {
-    Progress now = progress();
-    if (roster().grants(id()) != null && now.saved() > 0) {
-      driver.askDenials(new Entry(id(), now.saved(), now.savedRoot()), ASK_HUBS_WAIT);
-    }
-  }
-
-  /** A restored unit counts the records that it skipped, as far as a hub proves them in time. */
-  private void learnQuotaUse() throws IOException {
-    Grants grants = roster().grants(id());
-    if (grants == null || !grants.present().hasQuota()) {
-      return;
-    }
-    long size = outbox.queued().size();
-    QuotaUse known = QuotaUse.noted(folder, grants).upTo(size, folder);
-    if (known.isExact()) {
-      return;
-    }
-    Grants.Used counted = log.countOn(known.exact(), size, Deadline.after(ASK_HUBS_WAIT));
-    if (!counted.equals(known.exact())) {
-      writing.lock();
-      try {
-        QuotaUse.exactly(counted).note(folder);
-      } finally {
-        writing.unlock();
-      }
-    }
-  }
-
-  /** It must not come before the hubs have been asked, or it would fork a restored unit's log. */
-  private synchronized void resendUnproven() throws IOException {
-    if (UnprovenRecords.mayExist(folder.disk()) && roster().allows(ReleaseLevel.V0_4)) {
-      queued(outbox.appendCarried(null, UnprovenRecords.copies(folder.disk(), id()).iterator()));
-      UnprovenRecords.noteChecked(folder.disk());
-    }
-  }
-
-  /** What is written cannot be called off, so neither an interrupt nor a close ends the wait. */
-  private void awaitQueued(long size) throws IOException {
-    if (progress().queued() >= size) {
-      return;
-    }
-    driver.requestSync(true);
-    try {
-      driver.await(_ -> progress().queued() >= size, ChronoUnit.FOREVER.getDuration());
-    } catch (IOException interruptedOrClosed) {
-      outbox.syncUpTo(size);
-    }
-  }
-
-  /** Of a cut-off on another branch, the unit cannot tell how many of its own records it keeps. */
-  private @Nullable Long cutOff(Roster roster) {
-    UnitInfo self = roster.unit(id());
-    Entry cutOff = self == null ? Entry.empty(id()) : self.cutOff();
-    if (cutOff == null) {
-      return null;
-    }
-    Peaks own = outbox.peaksAt(cutOff.size());
-    return own == null || own.root().equals(cutOff.root()) ? cutOff.size() : 0;
-  }
-
-  private boolean isRevoked(UnitNode node) {
-    UnitInfo self = node.roster().unit(id());
-    return self == null || self.revoked();
   }
 }

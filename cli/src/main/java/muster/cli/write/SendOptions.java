@@ -8,8 +8,8 @@ import muster.client.unit.UnitOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of every command that writes. Declare it as {@code @Mixin Delivery delivery}. */
-public final class Delivery {
+/** The options of every command that writes. Declare it as {@code @Mixin SendOptions sending}. */
+public final class SendOptions {
   @Option(names = "--via", paramLabel = "HUB", description = "The name of the only hub to use.")
   private @Nullable String via;
 
