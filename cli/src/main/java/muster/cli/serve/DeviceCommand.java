@@ -116,7 +116,8 @@ public final class DeviceCommand {
   }
 
   /** Says why hubs do not have the record yet, or null if they have. */
-  private static @Nullable String save(FieldRecord record, Submitter submitter, SendOptions sending) {
+  private static @Nullable String save(
+      FieldRecord record, Submitter submitter, SendOptions sending) {
     try (Spool spool = submitter.newSpool()) {
       spool.add(record);
       Span span = submitter.append(spool);

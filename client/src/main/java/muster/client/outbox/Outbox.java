@@ -5,12 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import muster.client.outbox.Frame.Body;
-import muster.client.outbox.Frame.Watermarks;
-import muster.client.outbox.Segment.Place;
 import muster.client.outbox.StoredLog.Checkpoint;
 import muster.io.disk.Disk;
 import muster.io.disk.SlotWiper;
@@ -214,13 +210,13 @@ public final class Outbox implements UnitLog, Closeable {
     syncing.lock();
     try {
       sync();
-synchronized (stored) {
- stored.rewrite(
-          from,
-          (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst(),
-          replaced);
- wipe = null;
-}
+      synchronized (stored) {
+        stored.rewrite(
+            from,
+            (record, id) -> orders.applyTo(List.of(copier.replace(record, id))).getFirst(),
+            replaced);
+        wipe = null;
+      }
       idCheck.reopen(appended().size());
       sync();
     } finally {
@@ -237,11 +233,11 @@ synchronized (stored) {
   /** Queues all complete appends. If it fails, the outbox refuses all use until it is reopened. */
   public void sync() throws IOException {
     syncing.lock();
- try {
- stored.sync();
- } finally {
- syncing.unlock();
- }
+    try {
+      stored.sync();
+    } finally {
+      syncing.unlock();
+    }
   }
 
   /** Syncs unless the first {@code size} records are queued, as a close may have seen to. */

@@ -1,29 +1,18 @@
 package muster.client.outbox;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import muster.client.outbox.Frame.Body;
 import muster.client.outbox.Frame.Watermarks;
+import muster.client.outbox.Outbox.Replacer;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
 import muster.io.disk.SlotWiper;
-import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
-import muster.proof.merge.Retries;
-import muster.proof.roster.Erasures;
 import muster.proof.tree.Peaks;
-import muster.protocol.grant.LogPositions;
-import muster.protocol.unit.UnitLog;
-import org.jspecify.annotations.Nullable;
-import muster.client.outbox.Outbox.Replacer;
 import muster.protocol.unit.UnitLog.Stretch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames of an outbox, and how far they are appended, queued and saved. It trims saved ones.
@@ -219,8 +208,7 @@ final class StoredLog {
     saved = tip.size();
   }
 
-  synchronized void rewrite(long from, Replacer copier, ReplacedIds replaced)
-      throws IOException {
+  synchronized void rewrite(long from, Replacer copier, ReplacedIds replaced) throws IOException {
     requireSoleWriter();
     if (closing) {
       throw new IOException(CLOSED);

@@ -3,7 +3,6 @@ package muster.client.unit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -11,15 +10,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import muster.api.secret.Encrypter;
 import muster.client.attach.Attachments;
-import muster.client.attach.NotedRecords;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
@@ -30,26 +26,18 @@ import muster.client.outbox.LogMovedException;
 import muster.client.outbox.OtherCopies;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.UnprovenRecords;
-import muster.io.disk.Attempts;
 import muster.io.disk.FolderLock;
-import muster.proof.claim.Copies;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
-import muster.proof.roster.Grants;
-import muster.proof.roster.HubInfo;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
-import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitEvent;
-import muster.protocol.unit.UnitNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +87,19 @@ public final class Unit implements Closeable {
     this.eraser = new UnitEraser(outbox, attachments, driver, writing);
     this.grantNews = new GrantNews(folder, outbox, driver, log, writing);
     this.statuses = new UnitStatuses(folder, outbox, attachments, driver);
-    this.settler = new UnitSettler(folder, ownOutbox, outbox, attachments, driver, forks, outcomes, writer, grantNews, statuses, writing);
+    this.settler =
+        new UnitSettler(
+            folder,
+            ownOutbox,
+            outbox,
+            attachments,
+            driver,
+            forks,
+            outcomes,
+            writer,
+            grantNews,
+            statuses,
+            writing);
     attachments.whenDiskIsFull(this::makeRoom);
     attachments.setSecrecy(this::mayProtect);
   }
@@ -345,7 +345,8 @@ public final class Unit implements Closeable {
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
   public Span appendCarried(Entry after, Iterator<FieldRecord> rest) throws IOException {
     return writer.queued(
-        writer.write(rest, true, UnaryOperator.identity(), all -> outbox.appendCarried(after, all)));
+        writer.write(
+            rest, true, UnaryOperator.identity(), all -> outbox.appendCarried(after, all)));
   }
 
   public RecordId submit(FieldRecord record) throws IOException {

@@ -1,60 +1,25 @@
 package muster.client.unit;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import muster.api.secret.Encrypter;
 import muster.client.attach.Attachments;
-import muster.client.attach.NotedRecords;
-import muster.client.input.RecordVersions;
-import muster.client.input.RefusedException;
-import muster.client.outbox.AppendInDoubtException;
-import muster.client.outbox.GivenOut;
-import muster.client.outbox.IdInUseException;
-import muster.client.outbox.Lineage;
-import muster.client.outbox.LogMovedException;
-import muster.client.outbox.OtherCopies;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
-import muster.io.disk.Attempts;
-import muster.io.disk.FolderLock;
-import muster.proof.claim.Copies;
-import muster.proof.crypto.Hash;
-import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
-import muster.proof.merge.Retries;
-import muster.proof.roster.Grants;
-import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
-import muster.proof.roster.Roster;
-import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
-import muster.protocol.share.Attached;
-import muster.protocol.unit.Progress;
-import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a unit to the end of its saved log, so that one that was restored does not fork. The second
- * outbox of a carry is not its {@code ownOutbox}: that log is not the one that the notes are of.
+ * Brings a unit to the end of its saved log, so that one that was restored does not fork. The
+ * second outbox of a carry is not its {@code ownOutbox}: that log is not the one that the notes are
+ * of.
  */
 final class UnitSettler {
   private static final Duration MOVE_UP_WAIT = Duration.ofSeconds(10);
@@ -73,7 +38,18 @@ final class UnitSettler {
   private final ReentrantLock writing;
   private volatile boolean hasAwaitedHubs;
 
-  UnitSettler(UnitFolder folder, boolean ownOutbox, Outbox outbox, Attachments attachments, Driver driver, ForkReader forks, Outcomes outcomes, UnitWriter writer, GrantNews grantNews, UnitStatuses statuses, ReentrantLock writing) {
+  UnitSettler(
+      UnitFolder folder,
+      boolean ownOutbox,
+      Outbox outbox,
+      Attachments attachments,
+      Driver driver,
+      ForkReader forks,
+      Outcomes outcomes,
+      UnitWriter writer,
+      GrantNews grantNews,
+      UnitStatuses statuses,
+      ReentrantLock writing) {
     this.folder = folder;
     this.ownOutbox = ownOutbox;
     this.outbox = outbox;
@@ -171,7 +147,9 @@ final class UnitSettler {
   /** It must not come before the hubs have been asked, or it would fork a restored unit's log. */
   private synchronized void resendUnproven() throws IOException {
     if (UnprovenRecords.mayExist(folder.disk()) && driver.roster().allows(ReleaseLevel.V0_4)) {
-      writer.queued(outbox.appendCarried(null, UnprovenRecords.copies(folder.disk(), folder.self().id()).iterator()));
+      writer.queued(
+          outbox.appendCarried(
+              null, UnprovenRecords.copies(folder.disk(), folder.self().id()).iterator()));
       UnprovenRecords.noteChecked(folder.disk());
     }
   }

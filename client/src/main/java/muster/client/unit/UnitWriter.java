@@ -1,56 +1,18 @@
 package muster.client.unit;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import muster.api.secret.Encrypter;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
 import muster.client.input.RecordVersions;
-import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
-import muster.client.outbox.GivenOut;
-import muster.client.outbox.IdInUseException;
-import muster.client.outbox.Lineage;
-import muster.client.outbox.LogMovedException;
-import muster.client.outbox.OtherCopies;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.UnprovenRecords;
-import muster.io.disk.Attempts;
-import muster.io.disk.FolderLock;
-import muster.proof.claim.Copies;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
-import muster.proof.merge.Retries;
-import muster.proof.roster.Grants;
-import muster.proof.roster.HubInfo;
-import muster.proof.roster.ReleaseLevel;
-import muster.proof.roster.Roster;
-import muster.proof.roster.UnitInfo;
-import muster.proof.tree.Peaks;
-import muster.protocol.share.Attached;
-import muster.protocol.unit.Progress;
-import muster.protocol.unit.Signer;
-import muster.protocol.unit.UnitEvent;
-import muster.protocol.unit.UnitNode;
-import org.jspecify.annotations.Nullable;
 
 /** Takes the records of an append to the outbox: encrypted, within the grant, with their files. */
 final class UnitWriter {
@@ -61,7 +23,13 @@ final class UnitWriter {
   private final LogReader log;
   private final ReentrantLock writing;
 
-  UnitWriter(UnitFolder folder, Outbox outbox, Attachments attachments, Driver driver, LogReader log, ReentrantLock writing) {
+  UnitWriter(
+      UnitFolder folder,
+      Outbox outbox,
+      Attachments attachments,
+      Driver driver,
+      LogReader log,
+      ReentrantLock writing) {
     this.folder = folder;
     this.outbox = outbox;
     this.attachments = attachments;
@@ -82,7 +50,12 @@ final class UnitWriter {
       throws IOException {
     Protector protector =
         new Protector(
-            folder.key(), folder.self().id(), outbox, attachments.staged(), _ -> false, driver.otherBranches());
+            folder.key(),
+            folder.self().id(),
+            outbox,
+            attachments.staged(),
+            _ -> false,
+            driver.otherBranches());
     GrantCheck grants = new GrantCheck(folder, outbox);
     CurrentIds ids = new CurrentIds(folder, outbox, log);
     NotedRecords noted =
@@ -93,7 +66,9 @@ final class UnitWriter {
                     grants.admit(
                         lastCheck.apply(
                             ids.protect(
-                                record, driver.roster(), one -> protector.protect(one, driver.roster(), copies))),
+                                record,
+                                driver.roster(),
+                                one -> protector.protect(one, driver.roster(), copies))),
                         driver.roster(),
                         copies)),
             attachments,

@@ -25,7 +25,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import muster.api.Times;
 import muster.api.secret.Encrypter;
 import muster.client.input.InputTooLargeException;
@@ -39,7 +38,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Details;
-import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetVersion;
@@ -56,7 +54,7 @@ final class CheckedRows implements Closeable {
   static final int SAMPLE_FINGERPRINTS = 256;
 
   /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
-  private static final int LABELLED = 1;
+  static final int LABELLED = 1;
 
   private final ImportRequest request;
   private final Op op;
@@ -85,9 +83,7 @@ final class CheckedRows implements Closeable {
   private boolean cites;
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
-  private Hash rowHashes = Hash.ZERO;
-  private Hash outlineHashes = Hash.ZERO;
-  private long citedHashes;
+  private final RowVersions hashes;
 
   CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
     this(request, file, scratch, nowMillis, 0);
@@ -113,6 +109,7 @@ final class CheckedRows implements Closeable {
     this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis + slowMillis);
     this.nowMillis = nowMillis;
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
+    this.hashes = new RowVersions(request, op);
   }
 
   /**
@@ -154,49 +151,9 @@ final class CheckedRows implements Closeable {
   /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
   void forEachNamed(
       String seed, @Nullable NamesBeforeProtection earlier, Consumer<TableRow> action) {
-    long[] ordinal = {0};
-    Map<Long, Long> usedTags = new TreeMap<>();
-    Map<Long, Long> usedShortTags = new TreeMap<>();
-    forEachWithLast((row, last) -> {
-      boolean again = last != null && TableRow.BY_KEY.compare(row, last) == 0;
-      ordinal[0] = again ? ordinal[0] + 1 : 0;
-      if (!request.nameBy.isEmpty()) {
-        if (!again) {
-          action.accept(row);
-        }
-      } else if (op == Op.SET || op == Op.COUNT || seed.isEmpty()) {
-        action.accept(toStore(row));
-      } else if (hiding != null && hidesValues()) {
-        if (last == null
-            || !last.key().equals(row.key())
-            || last.timeMillis() != row.timeMillis()) {
-          usedTags.clear();
-          usedShortTags.clear();
-        }
-        Encoder place = new Encoder().text(seed).text(row.key()).i64(row.timeMillis());
-        long tag = hiding.tag(new Encoder().raw(place.toByteArray()).text(row.value()));
-        long shortTag = Encrypter.shortened(tag);
-        Encoder byShortTag = new Encoder().raw(place.toByteArray()).varint(shortTag);
-        byShortTag.varint(usedShortTags.merge(shortTag, 1L, Long::sum));
-        place.i64(tag).varint(usedTags.merge(tag, 1L, Long::sum));
-        String kept =
-            earlier == null
-                ? null
-                : earlier.find(
-                    request.kind,
-                    row.key(),
-                    plainlyNamed(row, seed, ordinal[0]).name(),
-                    row.namedByHash(byShortTag).name());
-        action.accept(kept == null ? row.namedByHash(place) : row.named(kept));
-      } else {
-        action.accept(plainlyNamed(toStore(row), seed, ordinal[0]));
-      }
-    });
-  }
-
-  private static TableRow plainlyNamed(TableRow row, String seed, long ordinal) {
-    return row.namedByHash(
-        new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal));
+    forEachWithLast(
+        new RowNaming(request, hidesValues() ? hiding : null, this::toStore, seed, earlier, action)
+            ::take);
   }
 
   /** The same, with no names but those from a column. */
@@ -213,7 +170,7 @@ final class CheckedRows implements Closeable {
   }
 
   private Fingerprint fingerprint() {
-    Fingerprint print = new Fingerprint(Hash.ZERO, basis());
+    Fingerprint print = new Fingerprint(Hash.ZERO, hashes.basis());
     for (Map.Entry<Label, Fingerprint> labelled : prints.entrySet()) {
       print = leftOut.contains(labelled.getKey()) ? print : print.with(labelled.getValue());
     }
@@ -248,81 +205,8 @@ final class CheckedRows implements Closeable {
     return List.of(toStore(plain), plain);
   }
 
-  /**
-   * The same for the same records, whatever their order and the file's uncited cells. With hidden
-   * values its first word differs at each unit, and the others cover only what is not hidden.
-   */
-  Hash version() {
-    if (!hidesValues()) {
-      // Two units that each add an equal load, under other waybills, must not pass for agreeing.
-      Hash plain = versionOf(rowHashes);
-      return new Hash(plain.w0() + (cites() ? citedHashes : 0), plain.w1(), plain.w2(), plain.w3());
-    }
-    Hash outline = versionOf(outlineHashes);
-    return new Hash(toStore(versionOf(rowHashes).w0()), outline.w1(), outline.w2(), outline.w3());
-  }
-
-  /** What this unit's import of these rows has as its version, whether or not it was protected. */
-  List<Hash> versions() {
-    return List.of(version(), versionOf(rowHashes), versionOfLateCopy());
-  }
-
-  /** What a plain import of these rows has become, if the unit has encrypted it since. */
-  private Hash versionOfLateCopy() {
-    Hash plain = versionOf(rowHashes);
-    return hiding == null ? plain : RowHashes.keyedVersion(plain, hiding);
-  }
-
-  /**
-   * The version of an import that must not pass for any other of these rows, of which the oldest
-   * would count. Only its first word differs.
-   */
-  Hash versionOfSaving(Description saving) {
-    Hash plain = version();
-    long first =
-        Hash.of(new Encoder().hash(plain).i64(saving.savedMillis()).i64(saving.written())).w0();
-    return new Hash(first, plain.w1(), plain.w2(), plain.w3());
-  }
-
-  /** Whether that import is a version of a sheet, and gives the same records. */
-  boolean areThoseOf(KnownImport other) {
-    if (other.old()) {
-      return false;
-    }
-    Hash its = Hash.fromHex(other.version());
-    return sameButForFirstWord(its, versionOf(rowHashes))
-        || sameButForFirstWord(its, versionOfLateCopy())
-        || its.equals(version())
-        || its.equals(versionOfSaving(other.about()));
-  }
-
-  /** Whether a version has just these of the rows. */
-  boolean isVersionOf(Hash version, Stream<TableRow> some) {
-    return sameButForFirstWord(
-        version,
-        versionOf(some.map(row -> hashOf(row, row.value())).reduce(Hash.ZERO, Fingerprint::sum)));
-  }
-
-  /**
-   * Whether that version, from any unit, differs from this in hidden values or its saving at most.
-   */
-  boolean hasOutlineOf(Hash other) {
-    return sameButForFirstWord(version(), other);
-  }
-
-  private static boolean sameButForFirstWord(Hash one, Hash other) {
-    return one.equals(new Hash(one.w0(), other.w1(), other.w2(), other.w3()));
-  }
-
-  private Hash versionOf(Hash rows) {
-    return Hash.of(new Encoder().u8(op.code()).hash(Fingerprint.sum(rows, basis())));
-  }
-
-  /** The same amounts, counted after another proof, are other counts. */
-  private Hash basis() {
-    return request.seen == null
-        ? Hash.ZERO
-        : Hash.of(new Encoder().list(request.seen.covers(), Entry::write));
+  RowVersions hashes() {
+    return hashes;
   }
 
   /** See {@link SheetVersion#sample}. */
@@ -338,6 +222,7 @@ final class CheckedRows implements Closeable {
   /** For a protected kind: keys every hash of cells, since a plain one would confirm a guess. */
   void hideCells(SigningKey writer) {
     hiding = new Encrypter(writer);
+    hashes.hideWith(hiding);
     noOtherCells = (int) toStore(RowPlace.NO_OTHER_CELLS);
   }
 
@@ -560,8 +445,10 @@ final class CheckedRows implements Closeable {
   }
 
   private void summarise() {
+    RowClashes clashes = new RowClashes(op, request.time != null, rowNoun);
     forEachWithLast((row, last) -> {
-      String clash = last == null || !last.key().equals(row.key()) ? null : clashOf(last, row);
+      String clash =
+          last == null || !last.key().equals(row.key()) ? null : clashes.clashOf(last, row);
       if (clash != null && problems.size() < MAX_PROBLEMS) {
         problems.add(clash);
       }
@@ -585,13 +472,7 @@ final class CheckedRows implements Closeable {
     if (op == Op.ADD && !row.value().equals("0")) {
       sample.add(fingerprintOf(row));
     }
-    rowHashes = Fingerprint.sum(rowHashes, hashOf(row, row.value()));
-    if (!row.cited().isEmpty()) {
-      citedHashes += Hash.of(new Encoder().text(row.key()).text(row.cited().toString())).w0();
-    }
-    if (!request.hasAmounts()) {
-      outlineHashes = Fingerprint.sum(outlineHashes, hashOf(row, ""));
-    }
+    hashes.add(row);
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
     if (firstRows.size() < PREVIEW_ROWS || row.number() < firstRows.lastKey()) {
       firstRows.put(row.number(), row);
@@ -599,58 +480,6 @@ final class CheckedRows implements Closeable {
         firstRows.pollLastEntry();
       }
     }
-  }
-
-  private static Hash hashOf(TableRow row, String value) {
-    return Hash.of(
-        new Encoder().text(row.key()).text(value).i64(row.timeMillis()).text(row.name()));
-  }
-
-  /** Why two rows of one key cannot both be taken, or null. */
-  private @Nullable String clashOf(TableRow one, TableRow other) {
-    if ((one.tag() | LABELLED) != (other.tag() | LABELLED)) {
-      return clash(
-          one,
-          other,
-          "rows with different cells all make the key \"" + one.key() + "\", as does",
-          "; take the / out of those cells");
-    }
-    if (!one.name().isEmpty() && one.name().equals(other.name()) && one.cells() != other.cells()) {
-      return clash(
-          one,
-          other,
-          "the name \"" + one.name() + "\" is repeated from",
-          " with the same key; add them up in one row, or give the later one a name of its own");
-    }
-    if (op == Op.COUNT) {
-      return clash(
-          one,
-          other,
-          "the key \"" + one.key() + "\" is repeated from",
-          "; add them up in one row, or add a column to --key");
-    }
-    boolean timed = request.time != null;
-    if (op == Op.SET
-        && one.timeMillis() == other.timeMillis()
-        && !(timed && one.value().equals(other.value()))) {
-      return clash(
-          one,
-          other,
-          "the key \"" + one.key() + "\" is repeated from",
-          (timed ? " with the same time" : ", and with no --time neither is the later")
-              + "; add a column to --key, or use --op log");
-    }
-    return null;
-  }
-
-  private String clash(TableRow one, TableRow other, String trouble, String rest) {
-    return "%1$s %2$d: %3$s %1$s %4$d%5$s"
-        .formatted(
-            rowNoun,
-            Math.max(one.number(), other.number()),
-            trouble,
-            Math.min(one.number(), other.number()),
-            rest);
   }
 
   private void forEachWithLast(BiConsumer<TableRow, @Nullable TableRow> action) {

@@ -48,7 +48,7 @@ final class ImportPlanner {
     this.request = request;
     this.about = rows.description();
     this.rows = rows;
-    this.versions = rows.versions();
+    this.versions = rows.hashes().versions();
     this.contents = rows.contents();
     this.known = known;
     this.own = own;
@@ -112,7 +112,7 @@ final class ImportPlanner {
       return firstVersionOf(sheet, target);
     }
     if (target == null && !request.newVersion) {
-      if (heads.stream().allMatch(rows::areThoseOf) && !isResaved(current)) {
+      if (heads.stream().allMatch(rows.hashes()::areThoseOf) && !isResaved(current)) {
         return new Repeat(current, null);
       }
       if (current.about().op() == Op.COUNT && request.seenMillis > current.about().lastMillis()) {
@@ -142,8 +142,8 @@ final class ImportPlanner {
   private boolean hasReplacedTheseRows(KnownImport head) {
     List<Hash> earlier = head.content().earlier();
     return earlier.stream().anyMatch(versions::contains)
-        || (earlier.stream().anyMatch(rows::hasOutlineOf)
-            && (!rows.hasOutlineOf(head.content().version())
+        || (earlier.stream().anyMatch(rows.hashes()::hasOutlineOf)
+            && (!rows.hashes().hasOutlineOf(head.content().version())
                 || about.savedMillis() < head.about().savedMillis()));
   }
 
@@ -269,7 +269,7 @@ final class ImportPlanner {
   /** Hidden cells that the unit imported under an earlier key cannot be compared with these. */
   private void requireNotCarriedOver() {
     for (KnownImport other : rows.hidesCells() ? standing : List.<KnownImport>of()) {
-      if (isOfThisFileByAnother(other) && rows.hasOutlineOf(other.content().version())) {
+      if (isOfThisFileByAnother(other) && rows.hashes().hasOutlineOf(other.content().version())) {
         throw new ImportRefusedException(
             "Import %s seems to be of this very file. Both would count.".formatted(other.text()),
             "To import it again, give --replaces %s. If its rows are new, give the file another name."
@@ -354,7 +354,7 @@ final class ImportPlanner {
 
   private boolean hasRival(KnownImport head) {
     return !head.old()
-        && !known.headsOf(head.kind(), head.sheet()).stream().allMatch(rows::areThoseOf);
+        && !known.headsOf(head.kind(), head.sheet()).stream().allMatch(rows.hashes()::areThoseOf);
   }
 
   private boolean isUnnamed() {
@@ -376,7 +376,7 @@ final class ImportPlanner {
 
   private boolean hasTheseRows(KnownImport other) {
     return other.kind().equals(request.kind)
-        && (other.old() ? hasContent(other) : rows.areThoseOf(other));
+        && (other.old() ? hasContent(other) : rows.hashes().areThoseOf(other));
   }
 
   private boolean hasContent(KnownImport other) {

@@ -178,7 +178,7 @@ final class ImportTurn {
         .text(request.kind)
         .text(Objects.requireNonNullElse(request.sheet, ""))
         .text(rows.description().content())
-        .hash(rows.version())
+        .hash(rows.hashes().version())
         .bool(request.separate)
         .text(String.valueOf(request.older))
         .list(known.headsOf(request.kind, plan.sheet()), (head, out) -> out.text(head.identity()));
@@ -190,8 +190,8 @@ final class ImportTurn {
     }
     Description about = pending.description();
     return remedy == Remedy.WRITE_AS_OTHER_VERSION || about.reportsAsSaved() || about.leftOut() > 0
-        ? rows.versionOfSaving(about)
-        : rows.version();
+        ? rows.hashes().versionOfSaving(about)
+        : rows.hashes().version();
   }
 
   /** Two lists that both have sheet names were said to be different. */

@@ -34,7 +34,7 @@ record RepeatCheck(
 
   /** The import must stand. */
   Remedy remedyFor(KnownImport same) throws IOException {
-    if (rows.description().byName() && !rows.areThoseOf(same)) {
+    if (rows.description().byName() && !rows.hashes().areThoseOf(same)) {
       // It has these cells, but under other names or none.
       return Remedy.WRITE;
     }

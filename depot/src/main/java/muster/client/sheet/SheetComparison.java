@@ -71,9 +71,10 @@ record SheetComparison(
     }
     SortedRows byLine = sorts.by(TableRow.BY_LINE);
     rows.forEach(byLine::add);
-    return rows.isVersionOf(
-        Hash.fromHex(last.version()),
-        StreamSupport.stream(byLine.spliterator(), false).limit(last.about().rows()));
+    return rows.hashes()
+        .isVersionOf(
+            Hash.fromHex(last.version()),
+            StreamSupport.stream(byLine.spliterator(), false).limit(last.about().rows()));
   }
 
   /** Lists what each sum of the sheet's rows is, and would be. */
