@@ -70,7 +70,7 @@ public final class GcmProtection implements Protection {
       nonce.putInt(0, material.getInt());
       ivLow = material.getLong();
       try {
-        cipher = Cipher.getInstance("AES/GCM/NoPadding", "SunJCE");
+        cipher = NativeTls.gcm();
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException(e);
       }

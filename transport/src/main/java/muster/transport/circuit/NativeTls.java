@@ -1,12 +1,14 @@
 package muster.transport.circuit;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import java.security.GeneralSecurityException;
 import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
 import java.security.Security;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import javax.crypto.Cipher;
 import muster.proof.crypto.Ed25519Engine;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NativeTls extends Provider {
   private static final long serialVersionUID = 1;
+  private static final String NAME = "MusterNativeTls";
+  private static final String GCM = "AES/GCM/NoPadding";
 
   private NativeTls() {
-    super("MusterNativeTls", "1", "AES-GCM and Ed25519");
-    offer("Cipher", "AES/GCM/NoPadding");
+    super(NAME, "1", "AES-GCM and Ed25519");
+    offer("Cipher", GCM);
     offer("Signature", "Ed25519");
   }
 
@@ -29,6 +33,11 @@ public final class NativeTls extends Provider {
     if (Ed25519Engine.hasNative()) {
       Security.insertProviderAt(new NativeTls(), 1);
     }
+  }
+
+  /** This provider's AES-GCM if it is installed, or the JDK's. Never that of an app's provider. */
+  static Cipher gcm() throws GeneralSecurityException {
+    return Cipher.getInstance(GCM, Security.getProvider(NAME) != null ? NAME : "SunJCE");
   }
 
   private void offer(String type, String algorithm) {

@@ -3,6 +3,7 @@ package muster.transport.circuit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.Security;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -45,11 +46,10 @@ class GcmProtectionTest {
 
   /** A unit has the JDK's cipher, and its hub Corretto's, which keeps its key between packets. */
   @Test
-  void damagedPacketsUnderAnyKeySpoilNoLaterOnes() {
-    // A cipher settles on its provider when it is first used.
-    pass(unit, new GcmProtection(material, false), 1);
-    pass(new GcmProtection(material, false), unit, 1);
+  void damagedPacketsUnderAnyKeySpoilNoLaterOnes() throws GeneralSecurityException {
+    assertThat(NativeTls.gcm().getProvider().getName()).isEqualTo("SunJCE");
     NativeTls.install();
+    assertThat(NativeTls.gcm().getProvider()).isInstanceOf(NativeTls.class);
     Protection hub = new GcmProtection(material, false);
 
     for (int count = 2; count < 5_000; count++) {
