@@ -37,7 +37,7 @@ public final class MemoryCluster {
     this(folder, level, 0);
   }
 
-  private MemoryCluster(Path folder, ReleaseLevel level, int liars) throws IOException {
+  MemoryCluster(Path folder, ReleaseLevel level, int liars) throws IOException {
     List<RosterChange.NewHub> hubs =
         IntStream.rangeClosed(0, 3 * liars)
             .mapToObj(id ->

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -25,24 +26,26 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecentIntake;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.client.read.ShownRecord;
-import muster.proof.claim.Inventory;
-import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Anchor;
+import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
+import muster.proof.file.Confirmation;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
-import muster.proof.file.ProofWriter;
-import muster.proof.file.SizedWitness;
+import muster.proof.file.ShortProof;
+import muster.proof.file.ShortReads;
+import muster.proof.file.Witness;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
-import muster.proof.log.Sizes;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Cause;
 import muster.proof.merge.DoubtRules;
@@ -55,9 +58,12 @@ import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
 import muster.proof.tree.HashTree;
-import muster.proof.tree.Merkle;
+import muster.protocol.prove.ShortDraft;
 
-/** The only hub of a {@link MemoryCluster}. Its answers are those of {@link Merge}, and signed. */
+/**
+ * The hub that a {@link MemoryCluster}'s units ask. Its answers are those of {@link Merge}, and
+ * signed.
+ */
 public final class MemoryHub implements HubReads {
   private static final SigningKey KEY = MemoryCluster.key("h0");
 
@@ -98,6 +104,12 @@ public final class MemoryHub implements HubReads {
       return merge.finish();
     }
 
+    List<Bytes> answers(List<Bytes> queries) {
+      return queries.stream()
+          .map(query -> Bytes.of(answer(Query.decode(query.toArray())).encode()))
+          .toList();
+    }
+
     public long sum(Keys key) {
       return answer(new Query.Values(key, Page.FIRST)).results().stream()
           .mapToLong(row -> row instanceof Result.Sum sum ? sum.total().longValueExact() : 0)
@@ -120,6 +132,8 @@ public final class MemoryHub implements HubReads {
   private final Map<Reading.Range, Long> arrivals = new HashMap<>();
   private final List<String> refused = new ArrayList<>();
   private int intakeRequests;
+  private int shortRequests;
+  private boolean givesShortProofs = true;
   private Label label = Label.COMPLETE;
   private List<WholeLog> branches = List.of();
   private Meanwhile meanwhile = () -> {};
@@ -211,7 +225,67 @@ public final class MemoryHub implements HubReads {
 
   @Override
   public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest) {
-    return ConfirmationReply.none("There is no other hub.");
+    View view = proofs.get(file.proof().hash()).view;
+    Hash digest =
+        Answers.hashing(file.queries(), view.answers(file.queries()))
+            .digest(view.frontier().root());
+    List<Integer> others = inReach(view).skip(1).limit(view.roster().quorum().liars()).toList();
+    List<byte[]> signatures = new ArrayList<>();
+    for (Confirmation one : MemorySigners.sign(view.roster().cluster(), others, digest)) {
+      Encoder out = new Encoder();
+      one.write(out);
+      signatures.add(out.toByteArray());
+    }
+    return others.isEmpty()
+        ? ConfirmationReply.none("There is no other hub.")
+        : new ConfirmationReply(signatures, null, true, false, null);
+  }
+
+  @Override
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws IOException {
+    if (label != Label.COMPLETE || !givesShortProofs) {
+      return null;
+    }
+    shortRequests++;
+    Proved at = provedFor(options);
+    Roster roster = at.view.roster();
+    List<Bytes> answers =
+        request.queries().stream()
+            .map(query -> Query.decode(query.toArray()))
+            .map(query -> Bytes.of(told.apply(query, at.view.answer(query)).encode()))
+            .toList();
+    ShortDraft draft = MemorySigners.draft(at.view, at.view.frontier(), at.proof, request.logs());
+    ShortProof proof =
+        new ShortProof(
+            null,
+            draft.witnesses(),
+            draft.claim(),
+            draft.frontier(),
+            ShortReads.of(request.queries(), answers),
+            MemorySigners.sign(
+                roster.cluster(),
+                inReach(at.view).limit(roster.quorum().liars() + 1L).toList(),
+                draft.digest(Answers.hashing(request.queries(), answers))));
+    return new ShortReply(
+        reading(at, null, null),
+        new ShortReply.Proved(
+            ShortProof.fromBytes(proof.toBytes()),
+            MemorySigners.rosterPast(request.roster(), at.view.rosterLog(), roster.cluster()),
+            null));
+  }
+
+  /** Whether it does, or is like a hub of 0.4.1. */
+  public void giveShortProofs(boolean gives) {
+    givesShortProofs = gives;
+  }
+
+  public int shortRequests() {
+    return shortRequests;
+  }
+
+  private Stream<Integer> inReach(View view) {
+    return label == Label.COMPLETE ? view.roster().quorum().hubs().stream() : Stream.of(0);
   }
 
   @Override
@@ -297,33 +371,13 @@ public final class MemoryHub implements HubReads {
     meanwhile = () -> {};
     events.happen();
     View view = view();
-    Hash id = view.roster().cluster();
-    List<Hash> nonce = List.of(options.challenge() == null ? Hash.ZERO : options.challenge());
-    Standing standing = Standing.sound(view.roster());
-    var fields =
-        new Inventory.Fields(
-            0,
-            1,
-            1,
-            1,
-            Inventory.nonceOf(nonce),
-            cluster.nowMillis(),
-            standing.hash(),
-            view.frontier().root(),
-            Hash.ZERO,
-            0,
-            Merkle.EMPTY);
-    Inventory inventory = Inventory.sign(id, KEY, fields);
-    Proof proof =
-        new ProofWriter(
-                id,
-                List.of(view.rosterLog().records()),
-                view.logs().stream().map(log -> log.proved(id)).toList())
-            .write(
-                List.of(
-                    new SizedWitness(
-                        inventory, standing, Sizes.of(), view.frontier(), 0, List.of())),
-                new Anchor(nonce, List.of(inventory)));
+    long nowMillis = cluster.nowMillis();
+    Anchor anchor =
+        MemorySigners.anchor(
+            view, Objects.requireNonNullElse(options.challenge(), Hash.ZERO), nowMillis);
+    List<Witness> witnesses =
+        inReach(view).map(hub -> MemorySigners.witness(hub, view, anchor, nowMillis)).toList();
+    Proof proof = MemorySigners.proof(view, witnesses, anchor);
     proofs.put(proof.hash(), new Proved(view, proof));
     return proofs.get(proof.hash());
   }

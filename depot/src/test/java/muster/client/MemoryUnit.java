@@ -43,6 +43,7 @@ public final class MemoryUnit implements OwnLog {
   private WholeLog log;
 
   private final List<Integer> written = new ArrayList<>();
+  private Roster known;
   private long aheadMillis;
   private long fatalCall;
 
@@ -102,6 +103,11 @@ public final class MemoryUnit implements OwnLog {
 
   public void setClockAhead(long millis) {
     aheadMillis = millis;
+  }
+
+  /** From now on it hears of no later roster. */
+  public void knowOnly(Roster roster) {
+    known = roster;
   }
 
   public WholeLog log() {
@@ -223,7 +229,7 @@ public final class MemoryUnit implements OwnLog {
 
   @Override
   public UnitFolder folder() {
-    Roster roster = cluster.roster();
+    Roster roster = known == null ? cluster.roster() : known;
     return new UnitFolder(cluster.folder(), log.key(), roster.unit(log.unit()), roster, null, disk);
   }
 

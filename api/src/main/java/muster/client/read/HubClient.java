@@ -7,12 +7,15 @@ import static muster.client.read.HubReplies.whole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
@@ -262,7 +265,7 @@ public final class HubClient implements HubReads {
   }
 
   /**
-   * A short proof of complete readings that cite one proof, best read with {@link
+   * A short proof of version 1, of complete readings that cite one proof, best read with {@link
    * ReadOptions#confirmable}. Check it with {@code ShortVerdict}.
    *
    * @throws MalformedException if the hub sends something else
@@ -279,8 +282,47 @@ public final class HubClient implements HubReads {
                 readings.getFirst().proofHash(),
                 hub -> whole(hub.open("/v1/shorten", parameters, body.toByteArray(), wait))));
     MalformedException.require(
-        proof.hashedAnswers().equals(answers), "its short proof is of other answers");
+        Answers.hashing(proof.queries(), proof.answers()).equals(answers),
+        "its short proof is of other answers");
     return proof;
+  }
+
+  /**
+   * Asks all of some queries in one request, and for a short proof of version 2. That takes the
+   * roster at level 0.5. Check the proof with {@code ShortVerdict}.
+   *
+   * @param wait for other hubs' signatures, once this hub's copy is complete
+   * @return null if the hub is of a release that has no such proofs
+   * @throws MalformedException if the hub sends something else
+   */
+  @Override
+  public @Nullable ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws IOException {
+    // Several hubs may be asked at once, and the winner is known by its label's evidence.
+    Map<Optional<Evidence>, ShortReply.Outcome> outcomes = new ConcurrentHashMap<>();
+    try {
+      Reading label =
+          connection.read(
+              options.withConfirmable(true),
+              null,
+              (hub, asked) -> {
+                if (!asked.confirmable()) {
+                  return reads.prove(hub, asked);
+                }
+                ShortReply reply = ReadRequests.proveShort(hub, request, asked, wait);
+                outcomes.put(Optional.ofNullable(reply.label().evidence()), reply.outcome());
+                return reply.label();
+              });
+      return new ShortReply(
+          label,
+          outcomes.getOrDefault(
+              Optional.ofNullable(label.evidence()), new ShortReply.Unproved(NOT_A_HUB, false)));
+    } catch (ApiException e) {
+      if (e.httpStatus() == HttpURLConnection.HTTP_NOT_FOUND) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   /**

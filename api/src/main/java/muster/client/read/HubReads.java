@@ -23,6 +23,12 @@ public interface HubReads {
   /** See {@link HubClient#confirm}. */
   ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest) throws IOException;
 
+  /** See {@link HubClient#proveShort}. */
+  default @Nullable ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws IOException {
+    return null;
+  }
+
   /** The first few of these records, unchecked, from the hub that made the proof. */
   List<ShownRecord> records(Hash proof, List<ShownRecord.Sought> asked) throws IOException;
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import muster.api.Words;
 import muster.proof.codec.Decoder;
@@ -60,6 +61,18 @@ final class ReadRequests {
       parameters.put(VERSION, QueryVersion.V2.number());
       return read(hub, "/v1/query", parameters, options);
     }
+  }
+
+  static ShortReply proveShort(
+      HubConnection hub, ShortRequest request, ReadOptions options, Duration wait)
+      throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    options.addTo(parameters);
+    parameters.keySet().removeAll(Set.of("include_proof", "confirmable"));
+    parameters.put("wait_ms", wait.toMillis());
+    Duration held = wait.plus(Objects.requireNonNullElse(options.fresh(), Duration.ZERO));
+    return ShortReply.fromBytes(
+        whole(hub.open("/v1/answers", parameters, request.toBytes(), held)));
   }
 
   static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)

@@ -96,6 +96,31 @@ public record Reading(
     return with(label, notOffered, why, doubts, results, cursor, evidence);
   }
 
+  /** The label alone, with other lists of the units that are not heard. */
+  public Reading withUnheard(List<String> someSilent, List<Range> notOffered) {
+    return new Reading(
+        status,
+        hub,
+        root,
+        ageMillis,
+        reasons,
+        hubsNeeded,
+        unheardHubs,
+        unaccounted,
+        missing,
+        someSilent,
+        silentCount,
+        notOffered,
+        declaredLoss,
+        refusals,
+        null,
+        null,
+        null,
+        List.of(),
+        null,
+        evidence);
+  }
+
   public boolean complete() {
     return status.equals(COMPLETE);
   }

@@ -10,6 +10,7 @@ import muster.client.decision.FileDecisions;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
 import muster.client.read.Names;
+import muster.proof.check.CheckedProof;
 import muster.proof.check.Verdict;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
@@ -116,7 +117,7 @@ final class DecisionReport {
     return " by " + unit + " at " + time + marks;
   }
 
-  private void grounds(Ruling ruling, Verdict.Valid own, ObjectNode item) {
+  private void grounds(Ruling ruling, CheckedProof own, ObjectNode item) {
     Long asOfMillis = own.currency().asOfMillis();
     if (asOfMillis != null) {
       item.put("as_of", Instant.ofEpochMilli(asOfMillis).toString());
@@ -142,7 +143,7 @@ final class DecisionReport {
     }
   }
 
-  private void values(Verdict.Valid own, ObjectNode item) {
+  private void values(CheckedProof own, ObjectNode item) {
     item.put("values_recomputed", proof.answerRecomputed() && !proof.auditLacked(own));
     if (proof.auditLacked(own)) {
       report.fact(

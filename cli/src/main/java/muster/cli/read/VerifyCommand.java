@@ -222,7 +222,7 @@ public final class VerifyCommand implements Callable<Integer> {
       requireRecent(offline.currency().asOfMillis(), maxAge);
     }
     FileAnswers answers = new FileAnswers(file, new Names(offline.roster()));
-    FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker, opener);
+    FileDecisions decisions = new FileDecisions(answers, offline.rosters(), checker, opener);
     Frontier skipped = since == null ? Frontier.of(List.of()) : ProofFiles.frontierOf(since);
     Audited audited = new Audited(offline, null);
     try {

@@ -181,18 +181,7 @@ final class VerifyReport {
     signers.forEach(json.putArray("signed_by")::add);
     lines.add("Valid short proof, complete, signed by " + String.join(", ", signers) + ".");
     fact("Complete", "at root %s", claim.stateRoot().hex());
-    List<Integer> witnesses = proof.witnesses().stream().map(one -> one.inventory().hub()).toList();
-    currency(
-        new Currency(
-            claim.asOfMillis(),
-            false,
-            List.of(),
-            witnesses,
-            hubs.quorum().witnesses(),
-            false,
-            hubs.lastForcedEpoch() > 0,
-            List.of()),
-        names);
+    currency(verdict.currency(), names);
     json.remove("lacked_cut_offs");
     if (claim.lackedCutOffs() > 0) {
       cutOffsLacked(Words.count(claim.lackedCutOffs(), "revoked unit"));

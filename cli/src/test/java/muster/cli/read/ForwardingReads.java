@@ -8,6 +8,8 @@ import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
@@ -41,6 +43,13 @@ class ForwardingReads implements Reads {
                   throws ApiException, InterruptedException {
                 return bent.answer(honest, question, options);
               }
+
+              @Override
+              public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+                  throws ApiException, InterruptedException {
+                return new ShortReply(
+                    honest.prove(options), new ShortReply.Unproved("Ask one at a time.", false));
+              }
             });
   }
 
@@ -64,6 +73,12 @@ class ForwardingReads implements Reads {
   public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
       throws ApiException, InterruptedException {
     return honest.confirm(proof, answers, wait, withNewest);
+  }
+
+  @Override
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws ApiException, InterruptedException {
+    return honest.proveShort(request, options, wait);
   }
 
   @Override

@@ -56,30 +56,40 @@ record AskedQueries(HubReads hub, UnitIds unitIds) {
   /** Which rules of doubt will do is for {@link Grounds} to say. */
   private boolean asks(Question.Subject subject, Query query) throws IOException {
     return switch (subject) {
-      case Question.Keyed(String kind, String key, _, boolean history) ->
-          query.equals(
-              history
-                  ? new Query.History(Keys.one(kind, key), Page.FIRST)
-                  : new Query.Values(Keys.one(kind, key), Page.FIRST));
-      case Question.Selected some -> query.equals(some.query(Page.FIRST));
       case Question.WithPending(Question.Subject asked) ->
           query instanceof Query.WithPending(Query signed) && asks(asked, signed);
-      case Question.OverruledOn(String kind, String key) ->
-          query.equals(new Query.Overruled(Keys.one(kind, key), Page.FIRST));
       case Question.DoubtsOn(String kind, String key) ->
           query instanceof Query.Doubts doubts && doubts.keys().equals(Keys.one(kind, key));
-      case Question.NamedOn named -> query.equals(named.query(Page.FIRST));
+      default -> query.equals(queryOf(subject, Page.FIRST, unitIds));
+    };
+  }
+
+  /** The canonical query for one page of a question that a unit may ask. */
+  static Query queryOf(Question.Subject subject, Page page, UnitIds unitIds) throws IOException {
+    return switch (subject) {
+      case Question.Keyed(String kind, String key, _, boolean history) ->
+          history
+              ? new Query.History(Keys.one(kind, key), page)
+              : new Query.Values(Keys.one(kind, key), page);
+      case Question.Selected some -> some.query(page);
+      case Question.WithPending(Question.Subject asked) ->
+          new Query.WithPending(queryOf(asked, page, unitIds));
+      case Question.OverruledOn(String kind, String key) ->
+          new Query.Overruled(Keys.one(kind, key), page);
+      case Question.DoubtsOn(String kind, String key) ->
+          new Query.Doubts(Keys.one(kind, key), page);
+      case Question.NamedOn named -> named.query(page);
       case Question.CountsOn(String kind, String key) ->
-          query.equals(new Query.Counts(Keys.one(kind, key), Page.FIRST));
+          new Query.Counts(Keys.one(kind, key), page);
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
-          query.equals(new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, Page.FIRST));
+          new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
       case Question.RequestedOn(String kind, String key, String unit, String requestId) -> {
         Keys keys = key == null ? Keys.all(kind) : Keys.one(kind, key);
-        yield query.equals(new Query.Requested(keys, unitIds.of(unit), requestId, Page.FIRST));
+        yield new Query.Requested(keys, unitIds.of(unit), requestId, page);
       }
       case Question.UnitFrom(String unit, long from) ->
-          query.equals(new Query.Unit(unitIds.of(unit), from, Page.FIRST));
-      default -> false;
+          new Query.Unit(unitIds.of(unit), from, page);
+      default -> throw new MalformedException("it answers another question");
     };
   }
 }

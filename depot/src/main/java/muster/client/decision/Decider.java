@@ -23,11 +23,12 @@ import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.proof.check.CheckedProof;
 import muster.proof.check.Checker;
-import muster.proof.check.Verdict;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Frontier;
 import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class Decider {
   /** For a confirmation. A backlog that had only just begun may be in the first read's frontier. */
   private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
 
+  /** For the full proof that records why a complete copy gave no go. */
+  private static final Duration LAST_WAIT = Duration.ofSeconds(1);
+
   private static final String NONE_GIVEN = "The hub gave none.";
   private static final String UNSAVED =
       "It rests on records that are not saved, and that no other hub could confirm in time.";
@@ -48,6 +52,21 @@ final class Decider {
    * @param mayImprove whether only a confirmation is lacking, which another attempt may get
    */
   private record Attempt(Ruling ruling, boolean mayImprove) {}
+
+  /**
+   * A complete read, with what other hubs have signed of it.
+   *
+   * @param later see {@link OwnKnowledge#requireSaved}
+   * @param newest see {@link ConfirmationReply#newest}
+   * @param lack why it has no confirmation, if it has none
+   * @param disputed see {@link ConfirmationReply#disputed}
+   */
+  private record Signed(
+      Read read,
+      @Nullable LaterRecords later,
+      @Nullable List<Bytes> newest,
+      String lack,
+      boolean disputed) {}
 
   private Terms terms;
   private final OwnKnowledge known;
@@ -89,8 +108,7 @@ final class Decider {
       }
     }
     if (made.ageMillis() == null) {
-      refuted.addAll(
-          refuter.inOwn(known.lastReportsPast(shown == null ? null : shown.verdict().frontier())));
+      refuted.addAll(refuter.inOwn(known.lastReportsPast(shown == null ? null : ownLogIn(shown))));
     }
     return refuted;
   }
@@ -166,7 +184,7 @@ final class Decider {
         ;
         wait = Collections.min(List.of(wait.multipliedBy(2), left))) {
       Duration patience = wait;
-      Attempt attempt = known.read(left, options -> ruleOnConfirmed(hub, options, patience));
+      Attempt attempt = known.read(left, options -> attempt(hub, options, patience));
       if (!attempt.mayImprove()) {
         // The time may have run out before this read was complete.
         boolean complete = attempt.ruling().decision().ageMillis() != null;
@@ -192,10 +210,36 @@ final class Decider {
     return ruling(read, read.grounds(), unconfirmed);
   }
 
-  /**
-   * A go must follow twice: from the confirmed answers with this unit's later records, and from all
-   * that the hub holds, which may have a closure that no other hub has yet.
-   */
+  /** On a short proof if the hub gives one in time, and otherwise on a full one. */
+  private Attempt attempt(HubReads hub, ReadOptions options, Duration wait) throws IOException {
+    if (!known.folder().roster().allows(ReleaseLevel.V0_5)) {
+      return ruleOnConfirmed(hub, options, wait);
+    }
+    long endNanos = System.nanoTime() + Objects.requireNonNull(options.fresh()).toNanos();
+    var reader = new ShortGroundsReader(hub, terms, known, this::noteShown);
+    ReadOptions rest = options;
+    for (Duration patience = wait; ; ) {
+      switch (reader.read(rest, patience)) {
+        case ShortGroundsReader.Confirmed(Read read, LaterRecords later, List<Bytes> newest) -> {
+          return ruleTwice(hub, options, new Signed(read, later, newest, NONE_GIVEN, false));
+        }
+        case ShortGroundsReader.Lacking(boolean complete, boolean late) -> {
+          Duration left = Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
+          if (!late || left.compareTo(LAST_WAIT) < 0) {
+            return ruleOnConfirmed(
+                hub,
+                options.withFresh(complete ? Collections.max(List.of(left, LAST_WAIT)) : left),
+                wait);
+          }
+          LockSupport.parkNanos(OwnKnowledge.READ_AGAIN.toNanos());
+          rest = options.withFresh(left);
+          patience = Collections.min(List.of(patience.multipliedBy(2), left));
+        }
+      }
+    }
+  }
+
+  /** On a full proof, which other hubs are then asked to confirm. */
   private Attempt ruleOnConfirmed(HubReads hub, ReadOptions options, Duration wait)
       throws IOException {
     long startNanos = System.nanoTime();
@@ -203,7 +247,7 @@ final class Decider {
     if (!read.isComplete()) {
       return new Attempt(ruling(read, read.grounds(), read.advice()), false);
     }
-    Verdict.Valid proof = read.grounds().verdict();
+    CheckedProof proof = read.grounds().verdict();
     if (!proof.lacksConfirmation() || terms.items().isEmpty()) {
       known.require(proof);
       return new Attempt(ruling(read, read.grounds(), ""), false);
@@ -218,26 +262,43 @@ final class Decider {
 
     file = reply.addTo(file);
     Grounds signed = new Grounds(file, checker.check(file).orThrow());
-    String why = Objects.requireNonNullElse(reply.reason(), NONE_GIVEN) + ONE_HUB_ADVICE;
+    return ruleTwice(
+        hub,
+        options,
+        new Signed(
+            new Read(read.withProof(), signed, read.advice()),
+            later,
+            reply.newest() == null ? null : reply.newest().stream().map(Bytes::of).toList(),
+            Objects.requireNonNullElse(reply.reason(), NONE_GIVEN),
+            reply.disputed()));
+  }
+
+  /**
+   * A go must follow twice: from the confirmed answers with this unit's later records, and from all
+   * that the hub holds, which may have a closure that no other hub has yet.
+   */
+  private Attempt ruleTwice(HubReads hub, ReadOptions options, Signed got) throws IOException {
+    Grounds signed = got.read().grounds();
+    LaterRecords later = got.later();
+    String why = got.lack() + ONE_HUB_ADVICE;
     Ruling ruling =
         later != null && later.fit(terms.judged(), signed)
-            ? ruling(read, signed.with(later), why)
+            ? ruling(got.read(), signed.with(later), why)
             : null;
     boolean met = ruling != null && ruling.decision().meetsItsTerms();
-    if (ruling == null || !newestAgrees(signed, reply.newest(), met)) {
+    if (ruling == null || !newestAgrees(signed, got.newest(), met)) {
       Ruling all = ruleOnAll(hub, options, met ? why : UNSAVED + ONE_HUB_ADVICE);
       ruling = ruling != null && met && all.decision().meetsItsTerms() ? ruling : all;
     }
     Decision made = ruling.decision();
-    return new Attempt(
-        ruling, made.meetsItsTerms() && !made.unmet().isEmpty() && !reply.disputed());
+    return new Attempt(ruling, made.meetsItsTerms() && !made.unmet().isEmpty() && !got.disputed());
   }
 
   /** Whether the hub's newest answers meet the terms if {@code met}, and otherwise do not. */
-  private boolean newestAgrees(Grounds signed, @Nullable List<byte[]> newest, boolean met) {
+  private boolean newestAgrees(Grounds signed, @Nullable List<Bytes> newest, boolean met) {
     try {
       Grounds open = signed.opening(new OpenedReports(records));
-      Grounds all = newest == null ? open : open.supposing(newest.stream().map(Bytes::of).toList());
+      Grounds all = newest == null ? open : open.supposing(newest);
       shown = all;
       return !all.showsUsedId() && terms.decide(all, known.now(), "", null).meetsItsTerms() == met;
     } catch (MalformedException _) {
@@ -257,8 +318,16 @@ final class Decider {
 
   private Read read(HubReads hub, ReadOptions options) throws IOException {
     Read read = reader(hub).readChecked(options);
-    shown = read.grounds().opening(new OpenedReports(records));
+    noteShown(read.grounds());
     return read;
+  }
+
+  private void noteShown(Grounds grounds) {
+    shown = grounds.opening(new OpenedReports(records));
+  }
+
+  private Frontier ownLogIn(Grounds grounds) {
+    return grounds.verdict().logOf(known.folder().self().id());
   }
 
   private GroundsReader reader(HubReads hub) {
@@ -281,7 +350,7 @@ final class Decider {
             .sorted(Comparator.comparing(unit -> !authors.contains(unit)))
             .limit(MAX_SILENT)
             .toList(),
-        Stream.concat(known.beyond(grounds.verdict().frontier()), reading.unoffered().stream())
+        Stream.concat(known.beyond(ownLogIn(grounds)), reading.unoffered().stream())
             .distinct()
             .limit(MAX_UNOFFERED)
             .map(Reading.Range::text)

@@ -14,7 +14,6 @@ import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.api.secret.KeptOpener;
 import muster.client.unit.QueuedDecisions;
-import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
@@ -219,7 +218,7 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
   /** With none, each field that is not clear counts as hidden. */
   private static @Nullable Grounds groundsOf(FieldRecord plain, Roster roster) {
     try {
-      return DecisionRecord.groundsIn(plain, new Checker(roster.cluster()));
+      return DecisionRecord.groundsIn(plain, roster);
     } catch (MalformedException _) {
       return null;
     }

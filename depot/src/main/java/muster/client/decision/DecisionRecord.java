@@ -10,8 +10,9 @@ import muster.api.secret.LockedRecord;
 import muster.api.secret.Opening;
 import muster.api.secret.Plaintext;
 import muster.api.secret.RecordOpener;
+import muster.proof.check.CheckedProof;
 import muster.proof.check.Checker;
-import muster.proof.check.Verdict;
+import muster.proof.check.ShortVerdict;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -21,6 +22,8 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
+import muster.proof.file.ShortProof;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Candidate;
@@ -100,14 +103,14 @@ public final class DecisionRecord {
    * Checks the signature and the proof, and decides again.
    *
    * @param record read with its blob
-   * @param roster any roster that has the dispatcher on it
+   * @param rosters the branches that the auditor knows. The first has the dispatcher on it.
    * @throws MalformedException saying what does not hold
    */
   public static Checked check(
-      Report record, ProofParts parts, Roster roster, Checker checker, RecordOpener opener)
+      Report record, ProofParts parts, List<Roster> rosters, Checker checker, RecordOpener opener)
       throws ProofParts.MissingPartException {
     try {
-      return check(record, contentOf(record, opener), parts, roster, checker, opener);
+      return check(record, contentOf(record, opener), parts, rosters, checker, opener);
     } catch (IOException | UncheckedIOException | OpenedReports.OutOfReach e) {
       throw new ProofParts.MissingPartException(String.valueOf(e.getMessage()));
     }
@@ -117,7 +120,7 @@ public final class DecisionRecord {
       Report record,
       Content content,
       ProofParts parts,
-      Roster roster,
+      List<Roster> rosters,
       Checker checker,
       RecordOpener opener)
       throws ProofParts.MissingPartException {
@@ -139,6 +142,7 @@ public final class DecisionRecord {
     byte[] file =
         partCount == 0 ? in.raw(in.remaining()) : parts.join(unit, Hash.read(in), partCount);
     in.end();
+    Roster roster = rosters.getFirst();
     byte[] value = content.value().toArray();
     byte[] message = message(roster.cluster(), occasion, value, file);
     UnitInfo signer =
@@ -152,7 +156,8 @@ public final class DecisionRecord {
     if (recorded == null) {
       throw new MalformedException("its value is not a decision");
     }
-    Ruling again = decideAgain(termsOf(recorded, occasion), occasion, file, checker, opener);
+    Ruling again =
+        decideAgain(termsOf(recorded, occasion), occasion, file, rosters, checker, opener);
     Decision expected =
         recorded.lacksRoom() && again.decision().unmet().isEmpty()
             ? again.decision().withoutRoom("", recorded.override())
@@ -196,41 +201,70 @@ public final class DecisionRecord {
   }
 
   private static Ruling decideAgain(
-      Terms terms, Occasion occasion, byte[] bytes, Checker checker, RecordOpener opener) {
+      Terms terms,
+      Occasion occasion,
+      byte[] bytes,
+      List<Roster> rosters,
+      Checker checker,
+      RecordOpener opener)
+      throws ProofParts.MissingPartException {
     if (bytes.length == 0) {
       return Ruling.unread(terms, occasion, "");
     }
-    Grounds grounds = groundsIn(bytes, occasion, checker, opener);
+    Grounds grounds = groundsIn(bytes, occasion, rosters, checker, opener);
+    if (grounds == null) {
+      throw new ProofParts.MissingPartException(
+          "its proof names records of the roster that this file lacks");
+    }
     MalformedException.require(
         grounds.later().fit(terms.judged(), new Grounds(grounds.file(), grounds.verdict())),
         "it counts records that its proof cannot place");
     return Ruling.of(terms, occasion, grounds, "", null);
   }
 
-  /** Those of a plain decision, or null if it read nothing or its proof is in parts. */
-  static @Nullable Grounds groundsIn(FieldRecord decision, Checker checker) {
+  /** Those of a plain decision, or null if it read nothing, is in parts, or has another roster. */
+  static @Nullable Grounds groundsIn(FieldRecord decision, Roster roster) {
     Decoder in = new Decoder(decision.blob());
     Occasion occasion = new Occasion(in.u8(), decision.timeMillis());
     var _ = Signature.read(in);
     boolean isInParts = !occasion.isFirstVersion() && in.count(ProofParts.MAX_PARTS) > 0;
     return isInParts || in.remaining() == 0
         ? null
-        : groundsIn(in.raw(in.remaining()), occasion, checker, RecordOpener.NONE);
+        : groundsIn(
+            in.raw(in.remaining()),
+            occasion,
+            List.of(roster),
+            new Checker(roster.cluster()),
+            RecordOpener.NONE);
   }
 
-  private static Grounds groundsIn(
-      byte[] bytes, Occasion occasion, Checker checker, RecordOpener opener) {
+  /** Null if they have a short proof, and none of these branches has its roster. */
+  private static @Nullable Grounds groundsIn(
+      byte[] bytes, Occasion occasion, List<Roster> rosters, Checker checker, RecordOpener opener) {
     Decoder in = new Decoder(bytes);
-    ProofFile file = ProofFile.read(in);
+    ProvedAnswers file =
+        occasion.isBeforeSixthVersion() ? ProofFile.read(in) : ProvedAnswers.read(in);
     LaterRecords later =
         occasion.isBeforeFourthVersion() ? LaterRecords.NONE : LaterRecords.read(in);
     OpenedReports opened = OpenedReports.read(in, opener);
     in.end();
-    return switch (checker.check(file)) {
-      case Verdict.Invalid(String reason) ->
-          throw new MalformedException("its proof is not valid: " + reason);
-      case Verdict.Valid valid -> new Grounds(file, valid).with(later).opening(opened);
-    };
+    CheckedProof verdict;
+    try {
+      verdict =
+          switch (file) {
+            case ProofFile full -> checker.check(full).orThrow();
+            case ShortProof proof -> checkShort(proof, rosters);
+          };
+    } catch (MalformedException e) {
+      throw new MalformedException("its proof is not valid: " + e.getMessage());
+    }
+    return verdict == null ? null : new Grounds(file, verdict).with(later).opening(opened);
+  }
+
+  private static @Nullable CheckedProof checkShort(ShortProof proof, List<Roster> rosters) {
+    MalformedException.require(proof.frontier() != null, "it could not be audited");
+    Roster branch = ShortVerdict.branchFor(proof, rosters);
+    return branch == null ? null : ShortVerdict.under(branch, proof, null);
   }
 
   /** The version is signed, so that no hub can have a decision judged by earlier rules. */

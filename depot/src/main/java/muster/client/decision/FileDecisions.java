@@ -32,7 +32,8 @@ public final class FileDecisions {
   private final List<Finding> findings = new ArrayList<>();
   private int unfetched;
 
-  public FileDecisions(FileAnswers answers, Roster roster, Checker checker, RecordOpener opener) {
+  public FileDecisions(
+      FileAnswers answers, List<Roster> rosters, Checker checker, RecordOpener opener) {
     List<Report> records = new ArrayList<>();
     for (Result result : answers.results()) {
       if (result.series().kind().equals(Decision.KIND)) {
@@ -57,16 +58,16 @@ public final class FileDecisions {
           && record.content().blobLength() > 0) {
         unfetched++;
       } else {
-        findings.add(check(record, parts, roster, checker, opener));
+        findings.add(check(record, parts, rosters, checker, opener));
       }
     }
   }
 
   private static Finding check(
-      Report record, ProofParts parts, Roster roster, Checker checker, RecordOpener opener) {
+      Report record, ProofParts parts, List<Roster> rosters, Checker checker, RecordOpener opener) {
     String ref = record.series().key();
     try {
-      return new Holds(ref, record, DecisionRecord.check(record, parts, roster, checker, opener));
+      return new Holds(ref, record, DecisionRecord.check(record, parts, rosters, checker, opener));
     } catch (ProofParts.MissingPartException e) {
       return new Unchecked(ref, record, String.valueOf(e.getMessage()));
     } catch (MalformedException e) {

@@ -10,13 +10,10 @@ import java.util.stream.Stream;
 import muster.api.secret.RecordOpener;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
-import muster.proof.check.Verdict;
-import muster.proof.claim.Inventory;
+import muster.proof.check.CheckedProof;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
-import muster.proof.file.Answers;
-import muster.proof.file.Attested;
-import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
@@ -33,10 +30,10 @@ import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
-/** A proof file that has passed the checker, and on which a decision rests. */
+/** Answers whose proof has passed the checker, and on which a decision rests. */
 public final class Grounds {
-  private final ProofFile file;
-  private final Verdict.Valid verdict;
+  private final ProvedAnswers file;
+  private final CheckedProof verdict;
 
   /** The first page of each answer, by its question with {@link Page#FIRST}. */
   private final Map<Query, Bytes> firstPages;
@@ -46,13 +43,13 @@ public final class Grounds {
   private final OpenedReports opened;
   private final boolean countsPending;
 
-  Grounds(ProofFile file, Verdict.Valid verdict) {
-    this(file, verdict, signedIn(file), LaterRecords.NONE, new OpenedReports(RecordOpener.NONE));
+  Grounds(ProvedAnswers file, CheckedProof verdict) {
+    this(file, verdict, file.answers(), LaterRecords.NONE, new OpenedReports(RecordOpener.NONE));
   }
 
   private Grounds(
-      ProofFile file,
-      Verdict.Valid verdict,
+      ProvedAnswers file,
+      CheckedProof verdict,
       List<Bytes> answers,
       LaterRecords later,
       OpenedReports opened) {
@@ -63,7 +60,7 @@ public final class Grounds {
     firstPages = new LinkedHashMap<>();
     versions = EnumSet.noneOf(QueryVersion.class);
     countsPending = false;
-    List<Bytes> queries = Answers.of(file.reads()).queries();
+    List<Bytes> queries = file.queries();
     MalformedException.require(queries.size() == answers.size(), "a query has no answer");
     for (int i = 0; i < queries.size(); i++) {
       Query query = Query.decode(queries.get(i).toArray());
@@ -84,16 +81,9 @@ public final class Grounds {
     this.countsPending = countsPending;
   }
 
-  private static List<Bytes> signedIn(ProofFile file) {
-    return file.reads().stream()
-        .filter(read -> read.attestation().hasQuery())
-        .map(Attested::answer)
-        .toList();
-  }
-
   /** The signed answers, with the dispatcher's own records worked into them. */
   Grounds with(LaterRecords own) {
-    return new Grounds(file, verdict, signedIn(file), own, opened);
+    return new Grounds(file, verdict, file.answers(), own, opened);
   }
 
   /** The same queries with other answers. No decision may be recorded on these. */
@@ -103,7 +93,7 @@ public final class Grounds {
 
   /** The signed answers, whose protected reports open in this way. */
   Grounds opening(OpenedReports reports) {
-    return new Grounds(file, verdict, signedIn(file), later, reports);
+    return new Grounds(file, verdict, file.answers(), later, reports);
   }
 
   OpenedReports opened() {
@@ -134,22 +124,12 @@ public final class Grounds {
     return answer(new Query.Counts(item.keys(), Page.FIRST), item);
   }
 
-  public ProofFile file() {
+  public ProvedAnswers file() {
     return file;
   }
 
-  public Verdict.Valid verdict() {
+  public CheckedProof verdict() {
     return verdict;
-  }
-
-  /** The latest time by the clock of any witness that counts. */
-  long newestWitnessMillis() {
-    return file.proof().parse().testimonies().stream()
-        .map(testimony -> testimony.witness().inventory())
-        .filter(inventory -> verdict.currency().witnesses().contains(inventory.hub()))
-        .mapToLong(Inventory::timeMillis)
-        .max()
-        .orElse(Long.MIN_VALUE);
   }
 
   Answer values(Item item) {

@@ -95,7 +95,7 @@ record LaterRecords(List<Later> records) {
     for (Later later : own) {
       FieldRecord record = later.record();
       boolean fits =
-          signed.verdict().frontier().entriesOf(later.id().unit()).size() == 1
+          signed.verdict().logOf(later.id().unit()).entries().size() == 1
               && isPlain(record)
               && isSurelyGranted(later, signed)
               && values.next() == null

@@ -22,8 +22,8 @@ import muster.client.read.ApiException;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
+import muster.proof.check.CheckedProof;
 import muster.proof.check.Trust;
-import muster.proof.check.Verdict;
 import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -155,6 +155,11 @@ public final class OwnKnowledge {
     }
   }
 
+  /** Whether a record that bears on the keys is not known to be saved. */
+  boolean awaitsQueued() {
+    return needed > saved;
+  }
+
   /** Whether the outbox knows of a record with this request id. */
   boolean hasUsed(String requestId) throws IOException {
     OutboxInspector.FirstUse use = OutboxInspector.firstUse(folder.disk(), requestId);
@@ -186,21 +191,21 @@ public final class OwnKnowledge {
   }
 
   /** Throws, with the reason, unless a complete proof will do. */
-  public void require(Verdict.Valid proof) throws IOException {
+  public void require(CheckedProof proof) throws IOException {
     requireRoster(proof);
-    requireOwnRecords(proof.frontier());
+    requireOwnRecords(proof.logOf(end.unit()));
   }
 
   /**
    * As {@link #require}, but the proof may lack queued records, and those that bear on the keys are
    * returned. Null if they cannot all be had, or are too many.
    */
-  @Nullable LaterRecords requireSaved(Verdict.Valid proof) throws IOException {
+  @Nullable LaterRecords requireSaved(CheckedProof proof) throws IOException {
     try {
       require(proof);
       return LaterRecords.NONE;
     } catch (QueuedRecordsMissing _) {
-      List<Entry> own = proof.frontier().entriesOf(end.unit());
+      List<Entry> own = proof.logOf(end.unit()).entries();
       Entry held = own.getFirst();
       boolean behind =
           own.size() == 1
@@ -237,7 +242,7 @@ public final class OwnKnowledge {
         : null;
   }
 
-  private void requireRoster(Verdict.Valid proof) throws IOException {
+  private void requireRoster(CheckedProof proof) throws IOException {
     String stale = new Trust(folder.roster().cluster(), folder.roster().entry()).objection(proof);
     if (stale != null) {
       throw new IOException(knowsMore(stale));

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.client.input.RefusedException;
-import muster.proof.check.Verdict;
+import muster.proof.check.CheckedProof;
 import muster.proof.file.Label;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
@@ -190,7 +190,7 @@ public record Terms(
       Occasion occasion,
       String advice,
       Decision.@Nullable Unheard unheard) {
-    Verdict.Valid proof = grounds == null ? null : grounds.verdict();
+    CheckedProof proof = grounds == null ? null : grounds.verdict();
     boolean complete = proof != null && proof.label() == Label.COMPLETE;
     List<Decision.Unmet> unmet = new ArrayList<>();
     note(unmet, Decision.COMPLETE_READ, complete ? null : advice);
@@ -224,7 +224,7 @@ public record Terms(
             proof == null ? null : proof.hub().name(),
             proof == null ? List.of() : proof.confirmedBy().stream().map(HubInfo::name).toList(),
             oneHub,
-            proof == null ? null : proof.frontier().root().hex(),
+            proof == null ? null : proof.stateRoot().hex(),
             proof != null && complete ? proof.ageMillis() : null,
             requirements.stream().map(Requirement::text).toList(),
             reads.stream().map(Item::text).toList(),
@@ -244,7 +244,7 @@ public record Terms(
   }
 
   /** A stored decision from below level 0.4 needed none, since hubs of 0.3 gave none. */
-  private boolean needsConfirmation(Verdict.Valid proof, Occasion occasion) {
+  private boolean needsConfirmation(CheckedProof proof, Occasion occasion) {
     return !oneHub && !occasion.isBeforeFourthVersion() && proof.roster().allows(ReleaseLevel.V0_4);
   }
 
@@ -262,7 +262,7 @@ public record Terms(
     }
     return Math.max(
         occasion.timeMillis(),
-        occasion.isBeforeThirdVersion() ? asOfMillis : grounds.newestWitnessMillis());
+        occasion.isBeforeThirdVersion() ? asOfMillis : grounds.verdict().currency().latestMillis());
   }
 
   private static @Nullable String objection(

@@ -209,7 +209,7 @@ class OverrideTest {
     return DecisionRecord.check(
             Report.of(desk.log().idAt(position), record, true, Report.Status.COUNTED, false),
             new ProofParts(List.of()),
-            cluster.roster(),
+            List.of(cluster.roster()),
             new Checker(cluster.roster().cluster()),
             RecordOpener.NONE)
         .ruling()

@@ -179,7 +179,7 @@ class UnheardUnitsTest {
               DecisionRecord.check(
                       record,
                       new ProofParts(List.of()),
-                      cluster.roster(),
+                      List.of(cluster.roster()),
                       checker,
                       RecordOpener.NONE)
                   .signer()

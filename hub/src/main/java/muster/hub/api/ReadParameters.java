@@ -33,6 +33,7 @@ final class ReadParameters {
   static final Set<String> QUERY = names(QUESTION, CURRENCY, REPLY, MAP);
   static final Set<String> QUERY_AT = names(QUESTION, REPLY, MAP);
   static final Set<String> PROVE = names(CURRENCY, REPLY);
+  static final Set<String> ANSWERS = names("max_age_ms fresh_ms covers nonce proof wait_ms");
   static final Set<String> PROVE_AT = names(REPLY);
 
   private ReadParameters() {}

@@ -6,15 +6,18 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import muster.api.ApiJson;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubStatus;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortRequest;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.proof.codec.Bytes;
@@ -75,6 +78,8 @@ final class ReadRoutes {
                 inTurn(this::confirm))
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/shorten", Role.READ, Set.of("proof", "wait_ms"), inTurn(this::shorten))
+            .disclosing(Disclosure.GRANTED_KINDS),
+        Route.post("/v1/answers", Role.READ, ReadParameters.ANSWERS, inTurn(this::proveShort))
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
@@ -138,6 +143,26 @@ final class ReadRoutes {
         reads.shorten(citedProof(request), answers(request), confirmWait(request)).toBytes());
   }
 
+  private Reply proveShort(Request request) throws IOException, InterruptedException {
+    ShortRequest asked =
+        request.body(
+            "a request for answers",
+            in -> withinLimit(in, ShortRequest::read, ShortRequest::queries));
+    List<Bytes> allowed = new ArrayList<>();
+    for (Bytes query : asked.queries()) {
+      if (mayRead(request, query)) {
+        allowed.add(query);
+      }
+    }
+    return Reply.binary(
+        reads
+            .proveShort(
+                asked.withQueries(allowed),
+                ReadParameters.options(request, null),
+                confirmWait(request))
+            .toBytes());
+  }
+
   private static ReadOptions forFormat(ReadOptions options, Format format) {
     return format == Format.SHORT ? options.withConfirmable(true) : options;
   }
@@ -156,26 +181,33 @@ final class ReadRoutes {
   }
 
   private static Answers answers(Request request) throws ApiException {
-    Answers answers = request.body("queries and their answers' hashes", ReadRoutes::readAnswers);
+    Answers answers =
+        request.body(
+            "queries and their answers' hashes",
+            in -> withinLimit(in, Answers::read, Answers::queries));
     // Even a refusal would tell whether a guess at an answer was right.
     for (Bytes query : answers.queries()) {
-      Query asked = Query.decode(query.toArray());
-      ReadParameters.requireAnswered(asked);
-      String kind = asked.kind();
-      if (kind == null
-          ? !(request.kinds() instanceof Kinds.All)
-          : !request.kinds().includes(kind)) {
+      if (!mayRead(request, query)) {
         throw new ApiException(403, "This token may not read all that those queries ask for.");
       }
     }
     return answers;
   }
 
-  private static Answers readAnswers(Decoder in) {
+  private static boolean mayRead(Request request, Bytes query) throws ApiException {
+    Query asked = Query.decode(query.toArray());
+    ReadParameters.requireAnswered(asked);
+    String kind = asked.kind();
+    return kind == null ? request.kinds() instanceof Kinds.All : request.kinds().includes(kind);
+  }
+
+  /** Reads a body whose queries must all parse. */
+  private static <T> T withinLimit(
+      Decoder in, Function<Decoder, T> reader, Function<T, List<Bytes>> queries) {
     MalformedException.require(in.remaining() <= MAX_CONFIRM_BYTES, "they may have at most 2 MiB");
-    Answers answers = Answers.read(in);
-    answers.queries().forEach(query -> Query.decode(query.toArray()));
-    return answers;
+    T body = reader.apply(in);
+    queries.apply(body).forEach(query -> Query.decode(query.toArray()));
+    return body;
   }
 
   /** The roll call has a line for each unit, so it costs as much as a page does. */

@@ -115,7 +115,7 @@ record Answered(
         heldBytes);
   }
 
-  private static LongStream authorsOf(Result result) {
+  static LongStream authorsOf(Result result) {
     return result instanceof Result.Sum sum
         ? sum.parts().stream().mapToLong(Part::unit)
         : result.ids().mapToLong(RecordId::unit);

@@ -3,6 +3,7 @@ package muster.hub.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -17,6 +18,8 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.RecentIntake;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.hub.store.DiskTrouble;
@@ -53,7 +56,6 @@ public final class ReadService implements Reads, AutoCloseable {
   private final SentProofs sent = new SentProofs();
   private final PastSizes pastSizes = new PastSizes();
   private final Supplier<Moment> clock;
-  private final SigningKey key;
   private final Moment started;
   private final PauseWatch pauses;
   private final QueryIndex index;
@@ -66,6 +68,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final Overview overview;
   private volatile long publishedAtMillis;
   private final Confirming confirming;
+  private final ShortProver shortProver;
 
   /**
    * Starts the thread that builds proofs.
@@ -82,7 +85,6 @@ public final class ReadService implements Reads, AutoCloseable {
       Consumer<Event> node,
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
       Supplier<HubGauges> gauges) {
-    this.key = key;
     this.clock = clock;
     this.started = clock.get();
     this.pauses = pauses;
@@ -93,6 +95,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, node);
     this.confirming = new Confirming(index, confirmations);
+    this.shortProver = new ShortProver(key, confirming);
     this.attester = new Attester(key, pauses);
     this.overview = new Overview(this, picker, answerer, index, clock);
   }
@@ -162,9 +165,36 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   @Override
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws ApiException, InterruptedException {
+    Basis basis =
+        asFarAsIndexed(
+            options.withConfirmable(true),
+            clock.get(),
+            chosen -> {
+              answerer.requireIndexed(chosen.proof());
+              return chosen;
+            });
+    Labelling before = Labelling.of(basis, state(), clock.get(), pauses);
+    ShortReply.Outcome outcome =
+        before.label() == Label.COMPLETE
+            ? shortProver.prove(
+                basis.proof(),
+                request,
+                Objects.requireNonNull(before.ageMillis()),
+                wait,
+                state().view())
+            : ShortProver.INCOMPLETE;
+    Reading label = finish(basis, null, new long[0], false);
+    outcome = label.complete() ? outcome : ShortProver.INCOMPLETE;
+    return new ShortReply(ShortProver.brief(label, outcome, basis.proof()), outcome);
+  }
+
+  @Override
   public ShortProof shorten(Hash proof, Answers answers, Duration wait)
       throws ApiException, InterruptedException {
-    return confirming.shorten(picker.named(proof, state()), answers, wait, state().view(), key);
+    return shortProver.proveFirstVersion(
+        picker.named(proof, state()), answers, wait, state().view());
   }
 
   @Override

@@ -7,6 +7,8 @@ import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
@@ -29,7 +31,11 @@ public interface Reads {
   ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
       throws ApiException, InterruptedException;
 
-  /** The same answers under a short proof. */
+  /** Answers all of the queries at one frontier, and has other hubs sign a short proof of them. */
+  ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws ApiException, InterruptedException;
+
+  /** Answers that this hub gave from that proof, under a short proof of version 1. */
   ShortProof shorten(Hash proof, Answers answers, Duration wait)
       throws ApiException, InterruptedException;
 

@@ -10,6 +10,8 @@ import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
@@ -43,6 +45,13 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
       throws ApiException, InterruptedException {
     return reads.confirm(proof, answers, wait, withNewest);
+  }
+
+  @Override
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws ApiException, InterruptedException {
+    ShortReply reply = reads.proveShort(request, options, wait);
+    return new ShortReply(annotate(reply.label()), reply.outcome());
   }
 
   @Override

@@ -7,6 +7,8 @@ import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
@@ -39,6 +41,12 @@ class StartingHub implements Reads {
   @Override
   public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
       throws ApiException, InterruptedException {
+    throw starting();
+  }
+
+  @Override
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws ApiException {
     throw starting();
   }
 

@@ -10,6 +10,8 @@ import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.hub.read.Reads;
 import muster.lab.scenario.LieMode;
 import muster.proof.codec.Decoder;
@@ -59,6 +61,18 @@ public final class LyingReads implements Reads {
     // Its true answers would give it away.
     boolean candid = !liar.lies().has(LieMode.WRONG_ANSWER);
     return real.confirm(proof, answers, wait, withNewest && candid);
+  }
+
+  @Override
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+      throws ApiException, InterruptedException {
+    Lies lies = liar.lies();
+    ShortReply honest = real.proveShort(request, asked(lies, options), wait);
+    // No other hub would sign its lies, so it tells them under a full proof.
+    return lies.overclaims() || lies.has(LieMode.WRONG_ANSWER) || lies.has(LieMode.CORRUPT)
+        ? new ShortReply(
+            told(lies, honest.label()), new ShortReply.Unproved("No other hub signed.", false))
+        : honest;
   }
 
   @Override

@@ -32,7 +32,7 @@ import muster.protocol.node.Gathered;
 import muster.protocol.node.Wanted;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
-import muster.protocol.prove.ShortClaims;
+import muster.protocol.prove.ShortDraft;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.ConfirmMessage;
@@ -195,17 +195,28 @@ class ConfirmingTest {
     stage.run(3_000);
     Proof current = Prover.prove(stage.view(0), stage.hub(0).now(), Long.MAX_VALUE).proof();
     ShortClaim claim =
-        ShortClaims.of(
-            stage.view(0).holdings(), current.frontier(), shortening(current), new StateTrees());
-    var redated = new ShortClaim(stale.frontier().root(), claim.asOfMillis(), 0, claim.names());
+        ShortDraft.of(
+                0,
+                stage.view(0).holdings(),
+                current.frontier(),
+                shortening(current),
+                new StateTrees())
+            .claim();
+    var redated =
+        new ShortClaim(
+            stale.frontier().root(), claim.asOfMillis(), 0, claim.names(), claim.facts());
 
     assertThat(claim.names()).containsValue("u1");
     assertThat(shorten(current.frontier(), current, claim).confirmations()).hasSize(1);
     assertThat(shorten(stale.frontier(), current, redated).confirmations()).isEmpty();
     assertThat(shorten(stale.frontier(), stale, redated).confirmations()).isEmpty();
     assertThatThrownBy(() ->
-            ShortClaims.of(
-                stage.view(0).holdings(), stale.frontier(), shortening(current), new StateTrees()))
+            ShortDraft.of(
+                0,
+                stage.view(0).holdings(),
+                stale.frontier(),
+                shortening(current),
+                new StateTrees()))
         .hasMessageContaining("not those that it signed");
   }
 
@@ -219,13 +230,15 @@ class ConfirmingTest {
     entries.add(Objects.requireNonNull(held.prefixAt(held.ordinalOf(stage.unit(1).id), 1)));
 
     assertThatThrownBy(
-            () -> ShortClaims.of(held, Frontier.of(entries), shortening(proof), new StateTrees()))
+            () -> ShortDraft.of(0, held, Frontier.of(entries), shortening(proof), new StateTrees()))
         .hasMessageContaining("prefix of another");
   }
 
   private ConfirmMessage.Shortening shortening(Proof witnessed) {
     return new ConfirmMessage.Shortening(
-        Objects.requireNonNull(witnessed.layout()).currency(), List.of(stage.unit(1).id));
+        Objects.requireNonNull(witnessed.layout()).currency(),
+        List.of(stage.unit(1).id),
+        new ConfirmMessage.FactsWanted(0, List.of()));
   }
 
   private Gathered shorten(Frontier frontier, Proof witnessed, ShortClaim claim) {

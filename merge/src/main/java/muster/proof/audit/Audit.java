@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import muster.proof.check.CheckedProof;
 import muster.proof.check.Checker;
 import muster.proof.check.Completeness;
 import muster.proof.check.Findings;
@@ -23,6 +24,7 @@ import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -54,7 +56,7 @@ public final class Audit {
   /**
    * A checked file inside the audited one, such as a decision's, and what to call it if it fails.
    */
-  public record Enclosed(String name, ProofFile file, Verdict.Valid verdict) {}
+  public record Enclosed(String name, ProvedAnswers file, CheckedProof verdict) {}
 
   private record Pick(Entry entry, long position) {}
 
@@ -183,9 +185,8 @@ public final class Audit {
   private Findings stream(
       ProofFile file, Scratch scratch, Frontier audited, List<Enclosed> enclosed)
       throws IOException {
-    List<Recount> recounts =
-        new ArrayList<>(List.of(Recount.of("the file", checked, file.reads())));
-    enclosed.forEach(one -> recounts.add(Recount.of(one.name, one.verdict, one.file.reads())));
+    List<Recount> recounts = new ArrayList<>(List.of(new Recount("the file", checked, file)));
+    enclosed.forEach(one -> recounts.add(new Recount(one.name, one.verdict, one.file)));
     List<Query> queries = recounts.stream().flatMap(one -> one.queries().stream()).toList();
     if (queries.isEmpty()) {
       long skipped = 0;
@@ -208,10 +209,10 @@ public final class Audit {
     Set<Hash> lacked = new HashSet<>();
     for (Recount recount : recounts) {
       if (!recount.requireSameAnswers(held)) {
-        lacked.add(recount.frontier().root());
+        lacked.add(recount.verdict().stateRoot());
       }
     }
-    return new Findings.Full(served, 0, recounts.getFirst().signed().size(), lacked);
+    return new Findings.Full(served, 0, file.queries().size(), lacked);
   }
 
   private static Consumer<FieldRecord> keeper(Entry entry, HeldRecords held) {
@@ -225,7 +226,7 @@ public final class Audit {
   /** So that one stream serves all the entries that are prefixes of it. */
   private static List<Entry> longestFirst(List<Recount> recounts) {
     return recounts.stream()
-        .flatMap(recount -> recount.frontier().entries().stream())
+        .flatMap(recount -> recount.knownEntries().stream())
         .distinct()
         .sorted(Comparator.comparingLong(Entry::size).reversed())
         .toList();

@@ -118,6 +118,15 @@ public final class HeldRecords {
         .orElse(null);
   }
 
+  /** The roots that a unit's logs have at that size. */
+  public List<Hash> rootsAt(long unit, long size) {
+    return logsByUnit.getOrDefault(unit, List.of()).stream()
+        .filter(log -> log.size() >= size)
+        .map(log -> log.rootAt(size))
+        .distinct()
+        .toList();
+  }
+
   Scratch scratch() {
     return scratch;
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asOfMillis the frontier holds every record saved before this time, if the witnesses'
  *     clocks are right; null if a log is unaccounted for or the roster is forked
+ * @param latestMillis the latest time by the clock of any witness that counts
  * @param afterChallenge whether it holds every record saved before the checker made its challenge;
  *     this trusts no clock
  * @param unaccounted the logs that fewer than {@code needed} witnesses vouch for
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Currency(
     @Nullable Long asOfMillis,
+    long latestMillis,
     boolean afterChallenge,
     List<Long> unaccounted,
     List<Integer> witnesses,
@@ -45,6 +47,14 @@ public record Currency(
 
   Currency withoutChallenge() {
     return new Currency(
-        asOfMillis, false, unaccounted, witnesses, needed, rosterForked, forced, lackedCutOffs);
+        asOfMillis,
+        latestMillis,
+        false,
+        unaccounted,
+        witnesses,
+        needed,
+        rosterForked,
+        forced,
+        lackedCutOffs);
   }
 }

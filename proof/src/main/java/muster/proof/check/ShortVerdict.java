@@ -1,11 +1,23 @@
 package muster.proof.check;
 
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import muster.proof.claim.Inventory;
+import muster.proof.claim.Standing;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Anchor;
+import muster.proof.file.HubRoster;
+import muster.proof.file.Label;
+import muster.proof.file.ShortClaim;
+import muster.proof.file.ShortFacts;
 import muster.proof.file.ShortProof;
+import muster.proof.file.SizedFrontier;
+import muster.proof.file.Witness;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
@@ -13,48 +25,212 @@ import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A short proof that has passed.
+ * A short proof that has passed. Each check throws {@link MalformedException} with the reason if it
+ * does not.
  *
- * @param roster it has the hubs and the fault budget, and no units
+ * @param roster it has the hubs and the fault budget, and perhaps no units
  */
-public record ShortVerdict(ShortProof proof, Roster roster, List<HubInfo> signers) {
-  /** Checks offline. Throws {@link MalformedException} with the reason if the proof fails. */
+public record ShortVerdict(
+    ShortProof proof, Roster roster, List<HubInfo> signers, Currency currency) {
+  /** One of version 2, under its whole roster. It shows all that a decision needs of a proof. */
+  public record WithRoster(ShortVerdict verdict, ShortFacts facts) implements CheckedProof {
+    @Override
+    public HubInfo hub() {
+      return roster().hubs().get(facts.hub());
+    }
+
+    @Override
+    public List<HubInfo> confirmedBy() {
+      return verdict.signers.stream().filter(signer -> signer.id() != facts.hub()).toList();
+    }
+
+    @Override
+    public Label label() {
+      return Label.COMPLETE;
+    }
+
+    @Override
+    public long ageMillis() {
+      return facts.ageMillis();
+    }
+
+    @Override
+    public Roster roster() {
+      return verdict.roster;
+    }
+
+    @Override
+    public Hash stateRoot() {
+      return verdict.proof.claim().stateRoot();
+    }
+
+    @Override
+    public Currency currency() {
+      return verdict.currency;
+    }
+
+    @Override
+    public Frontier logOf(long unit) {
+      List<Entry> entries = facts.logs().entriesOf(unit);
+      MalformedException.require(
+          !entries.isEmpty(), "it does not show the log of " + Completeness.nameOf(unit, roster()));
+      return Frontier.of(entries);
+    }
+
+    /** The whole frontier, or null if the proof has no sizes, or these logs lack some of it. */
+    public @Nullable Frontier frontierIn(SizedFrontier.Roots held) {
+      SizedFrontier sized = verdict.proof.frontier();
+      return sized == null ? null : sized.resolve(roster(), stateRoot(), held);
+    }
+  }
+
+  /** Checks offline, as an outsider who has no roster. */
   public static ShortVerdict of(ShortProof proof, Trust trust) {
-    Roster roster = proof.hubs().fold(trust.cluster());
-    requireWitnesses(proof, roster);
-    Hash digest = proof.claim().digest(roster.entry().root(), proof.hashedAnswers());
-    List<HubInfo> signers = Checker.signers(proof.signatures(), roster, digest);
+    return of(proof, trust, null);
+  }
+
+  /** The same, and its witnesses must follow any challenge that is given. */
+  public static ShortVerdict of(ShortProof proof, Trust trust, @Nullable Hash challenge) {
+    HubRoster hubs = proof.hubs();
+    if (hubs == null) {
+      throw new MalformedException("it was made for a reader that has the whole roster");
+    }
+    Roster roster = hubs.fold(trust.cluster());
+    Hash hubsRoot = roster.entry().root();
+    ShortFacts facts = proof.claim().facts();
     MalformedException.require(
-        signers.size() > roster.quorum().liars(),
-        "it has only %d of %d signatures".formatted(signers.size(), roster.quorum().liars() + 1));
+        facts == null || facts.hubs().equals(hubsRoot), "its signers signed for other hubs");
+    // Or else a change that no hub has yet could stand in for one that is left out.
+    long leastSize = facts == null ? 0 : hubs.lastChangeIn(roster) + 1;
+    int epoch = roster.quorum().epoch();
+    ShortVerdict verdict =
+        judge(
+            proof,
+            roster,
+            hubsRoot,
+            challenge,
+            (_, said) ->
+                !said.lost() && said.settledEpoch() == epoch && said.roster().size() >= leastSize);
     if (trust.roster() != null) {
       requirePinned(roster, trust.hubs());
     }
-    return new ShortVerdict(proof, roster, signers);
+    return verdict;
   }
 
-  /** Without them, a few retired keys could leave out the changes that retired them. */
-  private static void requireWitnesses(ShortProof proof, Roster roster) {
+  /**
+   * Checks one of version 2 under the roster that it names.
+   *
+   * @param branch one that the authority has signed, and that starts with that roster
+   * @param challenge null to check offline
+   */
+  public static WithRoster under(Roster branch, ShortProof proof, @Nullable Hash challenge) {
+    ShortFacts facts = factsOf(proof);
+    MalformedException.require(branch.hasPrefix(facts.roster()), "it is of another roster");
+    Roster roster = branch.at(facts.roster().size());
+    BiPredicate<Integer, Standing> counts =
+        (hub, said) -> said.countsFor(hub, roster, roster.quorum().epoch());
+    return new WithRoster(judge(proof, roster, facts.hubs(), challenge, counts), facts);
+  }
+
+  /** The first of these branches that starts with the roster of a proof of version 2, or null. */
+  public static @Nullable Roster branchFor(ShortProof proof, List<Roster> branches) {
+    Entry named = factsOf(proof).roster();
+    return branches.stream().filter(branch -> branch.hasPrefix(named)).findFirst().orElse(null);
+  }
+
+  private static ShortFacts factsOf(ShortProof proof) {
+    ShortFacts facts = proof.claim().facts();
+    if (facts == null) {
+      throw new MalformedException("a short proof of version 1 does not name its roster");
+    }
+    return facts;
+  }
+
+  private static ShortVerdict judge(
+      ShortProof proof,
+      Roster roster,
+      Hash hubsRoot,
+      @Nullable Hash challenge,
+      BiPredicate<Integer, Standing> counts) {
     Quorum quorum = roster.quorum();
+    ShortClaim claim = proof.claim();
+    List<Witness> witnesses = proof.witnesses().list();
+    requireInService(witnesses, roster, counts);
+    requireEnough(
+        witnesses,
+        one -> one.inventory().timeMillis() >= claim.asOfMillis(),
+        quorum,
+        "at that time");
+    List<HubInfo> signers = Checker.signers(proof.signatures(), roster, proof.digest(hubsRoot));
+    MalformedException.require(
+        signers.size() > quorum.liars(),
+        "it has only %d of %d signatures".formatted(signers.size(), quorum.liars() + 1));
+    ShortFacts facts = claim.facts();
+    if (facts != null) {
+      requireBorneOut(facts, proof, roster);
+    }
+    Anchor anchor = proof.witnesses().anchor();
+    MalformedException.require(
+        challenge == null || (anchor != null && anchor.nonceParts().contains(challenge)),
+        "its witnesses are not shown to follow the challenge");
+    return new ShortVerdict(
+        proof,
+        roster,
+        signers,
+        new Currency(
+            claim.asOfMillis(),
+            facts == null ? claim.asOfMillis() : facts.latestMillis(),
+            challenge != null,
+            List.of(),
+            witnesses.stream().map(one -> one.inventory().hub()).toList(),
+            quorum.witnesses(),
+            false,
+            roster.lastForcedEpoch() > 0,
+            facts == null ? List.of() : facts.lackedCutOffs()));
+  }
+
+  /** Without witnesses, a few retired keys could leave out the changes that retired them. */
+  private static void requireInService(
+      List<Witness> witnesses, Roster roster, BiPredicate<Integer, Standing> counts) {
     int last = -1;
-    for (ShortProof.Bare witness : proof.witnesses()) {
+    for (Witness witness : witnesses) {
       Inventory inventory = witness.inventory();
       MalformedException.require(inventory.hub() > last, "witnesses are repeated or out of order");
       last = inventory.hub();
+      inventory.requireSigned(roster);
       MalformedException.require(
-          quorum.contains(last)
+          roster.quorum().contains(last)
               && inventory.standing().equals(witness.standing().hash())
-              && inventory.verifies(roster.cluster(), roster.hubs().get(last).key()),
-          "hub " + last + " is not in service, or did not sign its inventory");
-      MalformedException.require(
-          !witness.standing().lost()
-              && witness.standing().settledEpoch() == quorum.epoch()
-              && inventory.timeMillis() >= proof.claim().asOfMillis(),
-          "hub " + last + " is no witness of these hubs at that time");
+              && counts.test(last, witness.standing()),
+          "hub " + last + " is no witness of these hubs");
     }
+  }
+
+  private static void requireBorneOut(ShortFacts facts, ShortProof proof, Roster roster) {
     MalformedException.require(
-        proof.witnesses().size() >= quorum.witnesses(),
-        "it has only %d of %d witnesses".formatted(proof.witnesses().size(), quorum.witnesses()));
+        proof.signatures().stream().anyMatch(one -> one.hub() == facts.hub())
+            && facts.ageMillis() <= roster.maxAgeMillis(),
+        "the hub that was asked did not sign it as complete");
+    MalformedException.require(
+        proof.frontier() == null || proof.frontier().hash().equals(facts.sizes()),
+        "its sizes are not those that were signed");
+    Anchor anchor = proof.witnesses().anchor();
+    if (anchor != null) {
+      anchor.requireChained(roster);
+      MalformedException.require(
+          anchor.nonce().equals(facts.nonce()), "its signers did not sign for its anchor");
+      // If only the signers checked this, two retired keys could use old inventories again.
+      requireEnough(
+          proof.witnesses().list(), anchor::precedes, roster.quorum(), "after its anchor");
+    }
+  }
+
+  private static void requireEnough(
+      List<Witness> witnesses, Predicate<Witness> counts, Quorum quorum, String when) {
+    long found = witnesses.stream().filter(counts).count();
+    MalformedException.require(
+        found >= quorum.witnesses(),
+        "it has only %d of %d witnesses %s".formatted(found, quorum.witnesses(), when));
   }
 
   private static void requirePinned(Roster roster, @Nullable Hash pinned) {

@@ -40,13 +40,19 @@ public record Trust(Hash cluster, @Nullable Entry roster, @Nullable Hash hubs) {
   }
 
   /** Why a proof that has passed the checker will still not do; null if it will. */
-  public @Nullable String objection(Verdict.Valid proof) {
+  public @Nullable String objection(CheckedProof checked) {
     if (roster == null) {
       return null;
     }
-    if (!hasRoster(proof, roster)) {
+    if (checked instanceof Verdict.Valid full
+        ? !hasRoster(full, roster)
+        : !checked.roster().hasPrefix(roster)) {
       return "it lacks record %d of the roster, so %s and its witnesses may have been retired"
-          .formatted(roster.size(), proof.hub().name());
+          .formatted(roster.size(), checked.hub().name());
+    }
+    // A short proof passes only if all its signers are in service.
+    if (!(checked instanceof Verdict.Valid proof)) {
+      return null;
     }
     return Stream.concat(Stream.of(proof.hub()), proof.confirmedBy().stream())
         .filter(proof::hasRetired)

@@ -1,8 +1,9 @@
 package muster.proof.check;
 
 import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
-import muster.proof.file.Confirmation;
+import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.log.Frontier;
 import muster.proof.roster.HubInfo;
@@ -44,11 +45,21 @@ public sealed interface Verdict {
       Frontier frontier,
       Currency currency,
       @Nullable Findings audit)
-      implements Verdict {
+      implements Verdict, CheckedProof {
 
-    /** Whether so few hubs have signed the answers that all of them may be liars. */
-    public boolean lacksConfirmation() {
-      return confirmedBy.size() < Confirmation.needed(roster, hub);
+    @Override
+    public Hash stateRoot() {
+      return frontier.root();
+    }
+
+    @Override
+    public Frontier logOf(long unit) {
+      return Frontier.of(frontier.entriesOf(unit));
+    }
+
+    /** The branch that governs, and then every branch as far as the proof carries it. */
+    public List<Roster> rosters() {
+      return Stream.concat(Stream.of(roster), rosterBranches.stream()).toList();
     }
 
     /** Whether the file has answers and each was recomputed. If not, they are its signers' word. */
@@ -57,9 +68,9 @@ public sealed interface Verdict {
     }
 
     /** Whether a full audit had to pass over that enclosed file, for lack of its records. */
-    public boolean auditLacked(Valid enclosed) {
+    public boolean auditLacked(CheckedProof enclosed) {
       return audit instanceof Findings.Full full
-          && full.lackedRoots().contains(enclosed.frontier().root());
+          && full.lackedRoots().contains(enclosed.stateRoot());
     }
 
     /** Whether this proof's roster has taken that hub out of service. */

@@ -18,7 +18,6 @@ import muster.proof.log.StateRoots;
 import muster.proof.log.StateTree;
 import muster.proof.log.StateTrees;
 import muster.proof.log.UnitId;
-import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 
@@ -61,35 +60,13 @@ final class WitnessTally {
     WitnessTally call = new WitnessTally(proof, roster, rosterForked);
     Anchor anchor = proof.anchor();
     if (anchor != null) {
-      call.requireChained(anchor);
+      anchor.requireChained(roster);
     }
     call.requireSignedAsGiven(trees);
     Comparator<Testimony> byTime =
         Comparator.comparingLong(testimony -> testimony.witness().inventory().timeMillis());
     proof.testimonies().stream().sorted(byTime.reversed()).forEachOrdered(call::hear);
     return call.result();
-  }
-
-  private void requireChained(Anchor anchor) {
-    Inventory first = anchor.chain().getFirst();
-    MalformedException.require(
-        first.nonce().equals(Inventory.nonceOf(anchor.nonceParts())),
-        "the anchor's nonce is not made of its parts");
-    Hash previous = first.previous();
-    for (Inventory link : anchor.chain()) {
-      MalformedException.require(
-          link.hub() == first.hub() && link.previous().equals(previous),
-          "the anchor's inventories do not form a chain");
-      requireSigned(link);
-      previous = link.hash();
-    }
-  }
-
-  private void requireSigned(Inventory inventory) {
-    HubInfo hub = roster.hub(inventory.hub());
-    if (hub == null || !inventory.verifies(roster.cluster(), hub.key())) {
-      throw new MalformedException("hub " + inventory.hub() + " did not sign its inventory");
-    }
   }
 
   /** A witness that the roster does not know is ignored. */
@@ -102,7 +79,7 @@ final class WitnessTally {
       if (roster.hub(witness.inventory().hub()) == null) {
         continue;
       }
-      requireSigned(witness.inventory());
+      witness.inventory().requireSigned(roster);
       if (testimony.atVarying() == null) {
         others.add(witness);
       } else {
@@ -203,6 +180,7 @@ final class WitnessTally {
     boolean shown = unaccounted.isEmpty() && !rosterForked;
     return new Currency(
         shown ? oldestMillis : null,
+        counted.isEmpty() ? Long.MIN_VALUE : counted.getFirst().inventory().timeMillis(),
         shown && allAnchored,
         List.copyOf(unaccounted),
         counted.stream().map(witness -> witness.inventory().hub()).sorted().toList(),

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.tree.HashTree;
 import muster.proof.tree.Merkle;
@@ -106,6 +108,14 @@ public final class Inventory {
 
   public boolean verifies(Hash cluster, VerifyingKey key) {
     return key.verifies(message(cluster, fields), signature);
+  }
+
+  /** Throws {@link MalformedException} unless its hub is on that roster, and signed it. */
+  public void requireSigned(Roster roster) {
+    HubInfo signer = roster.hub(hub());
+    if (signer == null || !verifies(roster.cluster(), signer.key())) {
+      throw new MalformedException("hub " + hub() + " did not sign its inventory");
+    }
   }
 
   /** The hash of the fields, without the signature. */

@@ -24,7 +24,8 @@ public enum Domain {
   ERASED_KEY("erased-key"),
   ERASURE("erasure"),
   CONFIRMATION("confirmation"),
-  SHORT("short");
+  SHORT("short"),
+  SHORT_2("short-2");
 
   private static final int VERSION = 1;
   private static final int USUAL_BYTES = 128;

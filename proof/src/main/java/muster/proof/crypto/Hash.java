@@ -42,6 +42,10 @@ public record Hash(long w0, long w1, long w2, long w3) implements Digest, Compar
         (long) LONGS.get(bytes, offset + 24));
   }
 
+  public Hash xor(Hash other) {
+    return new Hash(w0 ^ other.w0, w1 ^ other.w1, w2 ^ other.w2, w3 ^ other.w3);
+  }
+
   public static Hash fromHex(String hex) {
     MalformedException.require(
         hex.length() == 2 * BYTES && hex.chars().allMatch(HexFormat::isHexDigit),

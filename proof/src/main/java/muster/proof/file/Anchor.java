@@ -6,6 +6,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.roster.Roster;
 
 /**
  * Ties a proof to checkers' challenges.
@@ -36,14 +37,42 @@ public record Anchor(List<Hash> nonceParts, List<Inventory> chain) {
   /** Whether the witness is one of the chain, follows one, or echoes one, and so is no older. */
   public boolean precedes(Witness witness) {
     Inventory later = witness.inventory();
-    for (Inventory link : chain) {
-      if (later.hash().equals(link.hash())
-          || later.previous().equals(link.hash())
-          || (link.counter() == witness.echoedCounter()
-              && later.echoes(link.hub(), link.hash(), witness.echoPath()))) {
-        return true;
+    return placeEchoedBy(witness) >= 0
+        || chain.stream()
+            .map(Inventory::hash)
+            .anyMatch(link -> later.hash().equals(link) || later.previous().equals(link));
+  }
+
+  /** The place in the chain to which the witness has an echo path, or -1. */
+  int placeEchoedBy(Witness witness) {
+    for (int place = 0; place < chain.size(); place++) {
+      Inventory link = chain.get(place);
+      if (link.counter() == witness.echoedCounter()
+          && witness.inventory().echoes(link.hub(), link.hash(), witness.echoPath())) {
+        return place;
       }
     }
-    return false;
+    return -1;
+  }
+
+  /** That of the chain's first inventory. */
+  public Hash nonce() {
+    return chain.getFirst().nonce();
+  }
+
+  /** Throws {@link MalformedException} unless one hub of that roster made it from its parts. */
+  public void requireChained(Roster roster) {
+    Inventory first = chain.getFirst();
+    MalformedException.require(
+        nonce().equals(Inventory.nonceOf(nonceParts)),
+        "the anchor's nonce is not made of its parts");
+    Hash previous = first.previous();
+    for (Inventory link : chain) {
+      MalformedException.require(
+          link.hub() == first.hub() && link.previous().equals(previous),
+          "the anchor's inventories do not form a chain");
+      link.requireSigned(roster);
+      previous = link.hash();
+    }
   }
 }

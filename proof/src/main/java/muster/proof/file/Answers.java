@@ -1,11 +1,14 @@
 package muster.proof.file;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.tree.HashTree;
+import muster.proof.tree.Merkle;
 
 /** What a {@link Confirmation} is about: queries in order, each with the hash of its answer. */
 public record Answers(List<Bytes> queries, List<Hash> hashes) {
@@ -13,6 +16,10 @@ public record Answers(List<Bytes> queries, List<Hash> hashes) {
     queries = List.copyOf(queries);
     hashes = List.copyOf(hashes);
     MalformedException.require(queries.size() == hashes.size(), "a query has no answer");
+  }
+
+  public static Answers hashing(List<Bytes> queries, List<Bytes> answers) {
+    return new Answers(queries, answers.stream().map(answer -> Hash.of(answer.toArray())).toList());
   }
 
   /** Leaves out the reads that have no query. */
@@ -34,6 +41,20 @@ public record Answers(List<Bytes> queries, List<Hash> hashes) {
 
   public void write(Encoder out) {
     out.list(queries, Bytes::write).list(hashes, Hash::write);
+  }
+
+  /** A leaf for each, so that a few can be shown without the others. */
+  HashTree tree() {
+    return HashTree.of(
+        IntStream.range(0, queries.size())
+            .mapToObj(i -> leaf(queries.get(i), hashes.get(i)))
+            .toList());
+  }
+
+  static Hash leaf(Bytes query, Hash answer) {
+    Encoder out = new Encoder();
+    query.write(out);
+    return Merkle.leaf(out.hash(answer));
   }
 
   /** Names these answers at the frontier with that state root. */

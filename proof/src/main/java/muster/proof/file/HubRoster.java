@@ -90,12 +90,25 @@ public record HubRoster(Head head, List<Placed> records) {
     return Roster.of(all);
   }
 
+  /** The position in log 0 of the record that began the last epoch of their {@link #fold}. */
+  public long lastChangeIn(Roster folded) {
+    int place = 0;
+    while (folded.epochAt(place + 1L) < folded.quorum().epoch()) {
+      place++;
+    }
+    return records.get(place).position;
+  }
+
   private static IntStream positionsIn(Roster roster) {
     return IntStream.range(0, roster.records().size())
         .filter(at -> isAboutHubs(roster.records().get(at)));
   }
 
   private static boolean isAboutHubs(FieldRecord record) {
+    // Nearly all of a large roster's bytes are enrolments, which need not be parsed.
+    if (RosterChange.EnrolUnits.mayBe(record)) {
+      return false;
+    }
     try {
       RosterChange change = RosterChange.from(record);
       return change instanceof RosterChange.Genesis

@@ -18,7 +18,8 @@ import muster.proof.roster.Roster;
  * @param confirmations other hubs' signatures over all of its answers together, in order of hub;
  *     none if the answers are one hub's word
  */
-public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> confirmations) {
+public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> confirmations)
+    implements ProvedAnswers {
   public static final int MAX_BYTES = 1 << 30;
   public static final int MAX_READS = 1 << 16;
 
@@ -93,6 +94,20 @@ public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> co
     return file.confirmedBy(confirmations);
   }
 
+  @Override
+  public List<Bytes> queries() {
+    return Answers.of(reads).queries();
+  }
+
+  @Override
+  public List<Bytes> answers() {
+    return reads.stream()
+        .filter(read -> read.attestation().hasQuery())
+        .map(Attested::answer)
+        .toList();
+  }
+
+  @Override
   public void write(Encoder out) {
     proof.write(out.raw(MAGIC).u8(confirmations.isEmpty() ? ONE_HUB_VERSION : CONFIRMED_VERSION));
     out.list(reads, Attested::write);

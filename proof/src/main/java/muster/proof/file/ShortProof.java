@@ -3,47 +3,35 @@ package muster.proof.file;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import muster.proof.claim.Inventory;
-import muster.proof.claim.Standing;
+import java.util.Objects;
+import java.util.function.Predicate;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers for which {@code b + 1} hubs sign, each having checked that their frontier is current.
- * Its size does not depend on the number of units.
+ * Answers for which {@code b + 1} hubs sign, each having checked that their frontier is current. It
+ * has version 2 if its claim has {@link ShortFacts}, and otherwise version 1.
  *
- * @param witnesses without their frontiers. They show which hubs were in service at that time.
- * @param answers one for each query
+ * @param hubs null if it was made for a reader that has the whole roster
+ * @param frontier for an audit. It is the only part that grows with the units.
  * @param signatures in order of hub
  */
 public record ShortProof(
-    HubRoster hubs,
-    List<Bare> witnesses,
+    @Nullable HubRoster hubs,
+    ShortWitnesses witnesses,
     ShortClaim claim,
-    List<Bytes> queries,
-    List<Bytes> answers,
-    List<Confirmation> signatures) {
+    @Nullable SizedFrontier frontier,
+    ShortReads reads,
+    List<Confirmation> signatures)
+    implements ProvedAnswers {
   public static final int MAX_BYTES = 64 << 20;
   public static final int MAGIC_BYTES = 8;
-
   private static final byte[] MAGIC = "MUSTERSP".getBytes(StandardCharsets.US_ASCII);
-  private static final int VERSION = 1;
-
-  /** An inventory, and the standing that it names. */
-  public record Bare(Inventory inventory, Standing standing) {
-    void write(Encoder out) {
-      inventory.write(out);
-      standing.write(out);
-    }
-  }
-
-  public ShortProof {
-    MalformedException.require(queries.size() == answers.size(), "a query has no answer");
-  }
 
   /** Whether a file that starts so is meant to be one. */
   public static boolean startsWith(byte[] bytes) {
@@ -55,29 +43,71 @@ public record ShortProof(
     return Decoder.whole(bytes, ShortProof::read);
   }
 
-  private static ShortProof read(Decoder in) {
+  public static ShortProof read(Decoder in) {
     MalformedException.require(startsWith(in.raw(MAGIC_BYTES)), "this is not a short proof");
-    in.version(VERSION, "the short proof");
-    return new ShortProof(
-        HubRoster.read(in),
-        in.list(Roster.MAX_HUBS, _ -> new Bare(Inventory.read(in), Standing.read(in))),
-        ShortClaim.read(in),
-        Answers.readQueries(in),
-        in.list(ProofFile.MAX_READS, _ -> Bytes.read(in, MAX_BYTES)),
-        in.list(Roster.MAX_HUBS, Confirmation::read));
+    int version = in.u8();
+    MalformedException.require(
+        version == 1 || version == 2,
+        "the short proof has format version " + version + ", and this program reads 1 and 2");
+    return version == 1
+        ? new ShortProof(
+            HubRoster.read(in),
+            ShortWitnesses.readFirstVersion(in),
+            ShortClaim.read(in, false),
+            null,
+            ShortReads.of(
+                Answers.readQueries(in),
+                in.list(ProofFile.MAX_READS, _ -> Bytes.read(in, MAX_BYTES))),
+            in.list(Roster.MAX_HUBS, Confirmation::read))
+        : new ShortProof(
+            in.optional(HubRoster::read),
+            ShortWitnesses.read(in),
+            ShortClaim.read(in, true),
+            in.optional(SizedFrontier::read),
+            ShortReads.read(in),
+            in.list(Roster.MAX_HUBS, Confirmation::read));
+  }
+
+  @Override
+  public void write(Encoder out) {
+    if (claim.facts() == null) {
+      Objects.requireNonNull(hubs).write(out.raw(MAGIC).u8(1));
+      witnesses.writeFirstVersion(out);
+      claim.write(out);
+      out.list(queries(), Bytes::write).list(answers(), Bytes::write);
+    } else {
+      witnesses.write(out.raw(MAGIC).u8(2).optional(hubs, HubRoster::write));
+      claim.write(out);
+      reads.write(out.optional(frontier, SizedFrontier::write));
+    }
+    out.list(signatures, Confirmation::write);
   }
 
   public byte[] toBytes() {
-    Encoder out = new Encoder().raw(MAGIC).u8(VERSION);
-    hubs.write(out);
-    claim.write(out.list(witnesses, Bare::write));
-    return out.list(queries, Bytes::write)
-        .list(answers, Bytes::write)
-        .list(signatures, Confirmation::write)
-        .toByteArray();
+    Encoder out = new Encoder();
+    write(out);
+    return out.toByteArray();
   }
 
-  public Answers hashedAnswers() {
-    return new Answers(queries, answers.stream().map(answer -> Hash.of(answer.toArray())).toList());
+  @Override
+  public List<Bytes> queries() {
+    return reads.queries();
+  }
+
+  @Override
+  public List<Bytes> answers() {
+    return reads.answers();
+  }
+
+  /** What its signers signed. {@code hubsRoot} is {@link HubRoster#rootOf} their roster. */
+  public Hash digest(Hash hubsRoot) {
+    return claim.facts() == null
+        ? claim.digest(hubsRoot, Answers.hashing(queries(), answers()))
+        : claim.digest(reads.count(), reads.root());
+  }
+
+  /** A proof of only some answers, under the same signatures. It must have version 2. */
+  public ShortProof only(Predicate<Bytes> wantedQueries) {
+    return new ShortProof(hubs, witnesses, claim, frontier, reads.only(wantedQueries), signatures);
   }
 }

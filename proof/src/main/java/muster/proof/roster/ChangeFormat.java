@@ -42,7 +42,7 @@ final class ChangeFormat {
         out.hash(c.salt()).varint(c.maxAgeMillis()).list(c.hubs(), ChangeFormat::writeHub);
         out.varint(c.crashes()).varint(c.liars());
       }
-      case EnrolUnits c -> out.u8(1).list(c.units(), ChangeFormat::writeUnit);
+      case EnrolUnits c -> out.u8(EnrolUnits.TYPE).list(c.units(), ChangeFormat::writeUnit);
       case ChangeHubs c -> {
         writeIds(c.retire(), out.u8(2).list(c.add(), ChangeFormat::writeHub));
         out.varint(c.crashes()).varint(c.liars()).bool(c.forced());
@@ -83,7 +83,7 @@ final class ChangeFormat {
               hubs(in),
               hubCount(in),
               hubCount(in));
-      case 1 -> new EnrolUnits(in.list(Roster.MAX_UNITS, ChangeFormat::readUnit));
+      case EnrolUnits.TYPE -> new EnrolUnits(in.list(Roster.MAX_UNITS, ChangeFormat::readUnit));
       case 2 -> new ChangeHubs(hubs(in), ids(in), hubCount(in), hubCount(in), in.bool());
       case 3 -> new SetUnit(in.i64(), text(in), text(in), ids(in));
       case 4 -> new SetHub(Roster.readHubId(in), text(in), text(in), text(in), in.count(MAX_PORT));

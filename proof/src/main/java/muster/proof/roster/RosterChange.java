@@ -66,7 +66,14 @@ public sealed interface RosterChange {
     }
   }
 
-  record EnrolUnits(List<NewUnit> units) implements RosterChange {}
+  record EnrolUnits(List<NewUnit> units) implements RosterChange {
+    static final int TYPE = 1;
+
+    /** Whether a record is one, or else is no change at all. It parses no unit. */
+    public static boolean mayBe(FieldRecord record) {
+      return record.blobLength() > 1 && record.blob()[1] == TYPE;
+    }
+  }
 
   /** Begins an epoch. Retiring one hub and adding another in one change replaces it. */
   record ChangeHubs(List<NewHub> add, List<Integer> retire, int crashes, int liars, boolean forced)

@@ -46,7 +46,8 @@ class CompletenessTest extends CheckerCase {
     assertThat(verdict.frontier()).isEqualTo(TestCluster.frontier(logs));
     assertThat(verdict.currency())
         .isEqualTo(
-            new Currency(900L, false, List.of(), List.of(0, 1, 2, 3), 4, false, false, List.of()));
+            new Currency(
+                900L, 1_002, false, List.of(), List.of(0, 1, 2, 3), 4, false, false, List.of()));
     assertThat(verdict.answerRecomputed()).isFalse();
   }
 

@@ -19,6 +19,9 @@ import muster.proof.file.Confirmation;
 import muster.proof.file.HubRoster;
 import muster.proof.file.ShortClaim;
 import muster.proof.file.ShortProof;
+import muster.proof.file.ShortReads;
+import muster.proof.file.ShortWitnesses;
+import muster.proof.file.Witness;
 import muster.proof.log.Frontier;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
@@ -95,9 +98,9 @@ class ShortVerdictTest {
   @Test
   void oldWitnessesCannotBeGivenALaterTime() {
     ShortProof old = proof(whole, 1, SERVING, 3, 7);
-    ShortClaim later = new ShortClaim(Hash.ZERO, 1_001, 0, new TreeMap<>());
+    ShortClaim later = new ShortClaim(Hash.ZERO, 1_001, 0, new TreeMap<>(), null);
 
-    assertFails(signed(whole, old.witnesses(), later, 3, 7), unpinned, "at that time");
+    assertFails(signed(whole, old.witnesses().list(), later, 3, 7), unpinned, "at that time");
   }
 
   @Test
@@ -110,29 +113,29 @@ class ShortVerdictTest {
 
   private ShortProof proof(HubRoster hubs, int epoch, List<Integer> witnesses, int... signers) {
     Standing standing = Standing.sound(epoch == 0 ? cluster.roster : present);
-    List<ShortProof.Bare> bare =
+    List<Witness> bare =
         witnesses.stream()
-            .map(hub ->
-                new ShortProof.Bare(
-                    cluster.witness(hub, 1_000, standing, Frontier.of(List.of())).inventory(),
-                    standing))
+            .map(hub -> cluster.witness(hub, 1_000, standing, Frontier.of(List.of())))
             .toList();
     return signed(
-        hubs, bare, new ShortClaim(Hash.ZERO, 1_000, 0, new TreeMap<>(Map.of(9L, "u9"))), signers);
+        hubs,
+        bare,
+        new ShortClaim(Hash.ZERO, 1_000, 0, new TreeMap<>(Map.of(9L, "u9")), null),
+        signers);
   }
 
   private ShortProof signed(
-      HubRoster hubs, List<ShortProof.Bare> witnesses, ShortClaim claim, int... signers) {
+      HubRoster hubs, List<Witness> witnesses, ShortClaim claim, int... signers) {
     Hash root =
         HashTree.of(hubs.records().stream().map(one -> one.record().leafHash()).toList()).root();
     Hash digest =
         claim.digest(root, new Answers(QUERIES, List.of(Hash.of(ANSWERS.getFirst().toArray()))));
     return new ShortProof(
         hubs,
-        witnesses,
+        new ShortWitnesses(witnesses, null),
         claim,
-        QUERIES,
-        ANSWERS,
+        null,
+        ShortReads.of(QUERIES, ANSWERS),
         Arrays.stream(signers)
             .mapToObj(hub -> Confirmation.sign(cluster.id, TestCluster.key("h" + hub), hub, digest))
             .toList());

@@ -204,7 +204,7 @@ public final class Confirmer {
   private boolean start(Asker asker, Holdings held) {
     for (Request request : asker.requests) {
       if (request.work == null && request.isWithin(held)) {
-        request.work = new Recheck(request.asked, held, trees);
+        request.work = new Recheck(asker.lane.hub(), request.asked, held, trees);
       }
       if (request.work != null) {
         asker.requests.remove(request);

@@ -8,8 +8,6 @@ import java.util.stream.Collectors;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
-import muster.proof.file.HubRoster;
-import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.StateTrees;
@@ -39,6 +37,7 @@ public final class Recheck {
     FAILED
   }
 
+  private final int asker;
   private final Confirm request;
   private final Holdings held;
   private final StateTrees trees;
@@ -49,7 +48,8 @@ public final class Recheck {
   private Function<Answers, Hash> digestOf;
   private State state = State.OPEN;
 
-  public Recheck(Confirm request, Holdings held, StateTrees trees) {
+  public Recheck(int asker, Confirm request, Holdings held, StateTrees trees) {
+    this.asker = asker;
     this.trees = trees;
     this.request = request;
     this.held = held;
@@ -71,9 +71,7 @@ public final class Recheck {
         roster = Prover.rosterAt(held, frontier);
         ConfirmMessage.Shortening shortening = request.shortening();
         if (shortening != null) {
-          ShortClaim claim = ShortClaims.of(held, frontier, shortening, trees);
-          Hash hubs = HubRoster.rootOf(roster);
-          digestOf = answers -> claim.digest(hubs, answers);
+          digestOf = ShortDraft.of(asker, held, frontier, shortening, trees)::digest;
         }
       }
       if (hashes.size() < queries.size()) {

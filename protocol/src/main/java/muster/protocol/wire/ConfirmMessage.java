@@ -1,6 +1,5 @@
 package muster.protocol.wire;
 
-import java.util.ArrayList;
 import java.util.List;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -11,9 +10,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.Confirmation;
 import muster.proof.file.ProofFile;
+import muster.proof.file.SizedFrontier;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
-import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +27,44 @@ public sealed interface ConfirmMessage extends Message {
    *
    * @param currency the anchor, standings and witnesses of the full proof, as that has them
    * @param units those whose names it is to give
+   * @param facts null for version 1. Hubs of 0.4.1 can read no other.
    */
-  record Shortening(Bytes currency, List<Long> units) {
-    void write(Encoder out) {
-      currency.write(out);
-      out.list(units, (unit, to) -> to.i64(unit));
+  record Shortening(Bytes currency, List<Long> units, @Nullable FactsWanted facts) {
+    static void write(@Nullable Shortening wanted, Encoder out) {
+      out.u8(wanted == null ? 0 : wanted.facts == null ? 1 : 2);
+      if (wanted != null) {
+        wanted.currency.write(out);
+        out.list(wanted.units, (unit, to) -> to.i64(unit));
+        if (wanted.facts != null) {
+          out.varint(wanted.facts.ageMillis).list(wanted.facts.logs, (unit, to) -> to.i64(unit));
+        }
+      }
     }
 
-    static Shortening read(Decoder in) {
-      return new Shortening(
-          Bytes.read(in, Wire.MAX_FRAME_BYTES), in.list(Roster.MAX_UNITS, Decoder::i64));
+    long heldBytes() {
+      return currency.length() + 32L * (units.size() + (facts == null ? 0 : facts.logs.size()));
     }
+
+    static @Nullable Shortening read(Decoder in) {
+      int version = in.count(2);
+      return version == 0
+          ? null
+          : new Shortening(
+              Bytes.read(in, Wire.MAX_FRAME_BYTES),
+              in.list(Roster.MAX_UNITS, Decoder::i64),
+              version == 1
+                  ? null
+                  : new FactsWanted(in.varint(), in.list(FactsWanted.MAX_LOGS, Decoder::i64)));
+    }
+  }
+
+  /**
+   * What only the asker knows of a short proof's facts.
+   *
+   * @param logs those whose entries they are to have
+   */
+  record FactsWanted(long ageMillis, List<Long> logs) {
+    public static final int MAX_LOGS = 1_024;
   }
 
   /**
@@ -62,19 +88,8 @@ public sealed interface ConfirmMessage extends Message {
 
     /** Spells out only the logs that have forked. */
     public static Confirm bySizes(long id, Frontier frontier, List<Bytes> queries) {
-      List<Entry> entries = frontier.entries();
-      long[] sizes = new long[UnitId.ordinal(entries.getLast().unit()) + 1];
-      List<Entry> spelled = new ArrayList<>();
-      for (int i = 0; i < entries.size(); i++) {
-        long unit = entries.get(i).unit();
-        if ((i > 0 && entries.get(i - 1).unit() == unit)
-            || (i + 1 < entries.size() && entries.get(i + 1).unit() == unit)) {
-          spelled.add(entries.get(i));
-        } else {
-          sizes[UnitId.ordinal(unit)] = entries.get(i).size();
-        }
-      }
-      return of(id, frontier.root(), sizes, spelled, queries);
+      SizedFrontier sized = SizedFrontier.of(frontier);
+      return of(id, frontier.root(), sized.sizes().toArray(), sized.spelled(), queries);
     }
 
     public static Confirm spelledOut(long id, Frontier frontier, List<Bytes> queries) {
@@ -104,6 +119,11 @@ public sealed interface ConfirmMessage extends Message {
       return Decoder.whole(packedQueries.toArray(), Answers::readQueries);
     }
 
+    /** Whether it is for a short proof of version 2. */
+    public boolean hasFacts() {
+      return shortening != null && shortening.facts() != null;
+    }
+
     /** About how much memory it takes, once it is unpacked and answered. */
     public long heldBytes() {
       return 256
@@ -112,16 +132,14 @@ public sealed interface ConfirmMessage extends Message {
           + 96L * spelled.size()
           + 96L * countIn(packedQueries, ProofFile.MAX_READS)
           + 2L * packedQueries.length()
-          + (shortening == null
-              ? 0
-              : shortening.currency().length() + 32L * shortening.units().size());
+          + (shortening == null ? 0 : shortening.heldBytes());
     }
 
     @Override
     public void write(Encoder out) {
       packedSizes.write(out.i64(id).hash(stateRoot));
       packedQueries.write(out.list(spelled, Entry::write));
-      out.optional(shortening, Shortening::write);
+      Shortening.write(shortening, out);
     }
 
     /** A large one must not hold up inventories. */
@@ -137,7 +155,7 @@ public sealed interface ConfirmMessage extends Message {
           Bytes.read(in, Wire.MAX_FRAME_BYTES),
           in.list(Frontier.MAX_ENTRIES, Entry::read),
           Bytes.read(in, Wire.MAX_FRAME_BYTES),
-          in.optional(Shortening::read));
+          Shortening.read(in));
     }
 
     /** Of a list that does not start with a sound count, the most that it could be. */

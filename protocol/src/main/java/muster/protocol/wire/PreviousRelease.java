@@ -38,6 +38,9 @@ public final class PreviousRelease {
     if (message instanceof PeerMessage.Routed routed) {
       return understands(routed.message());
     }
+    if (message instanceof ConfirmMessage.Confirm asked && asked.hasFacts()) {
+      return false;
+    }
     int tag = Wire.tag(message);
     return tag < FIRST_NEW_TAG || tag > LAST_NEW_TAG;
   }
