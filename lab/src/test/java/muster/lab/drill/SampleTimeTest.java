@@ -85,9 +85,7 @@ class SampleTimeTest {
     asker.outgoing =
         told -> {
           asked.add(told);
-          return told instanceof Pull pull
-              ? new Pull(pull.id(), pull.lane(), 8_000, pull.wants())
-              : told;
+          return withSmallAnswer(told);
         };
 
     assertThat(rig.runUntil(() -> asker.holds(log))).isGreaterThan(4_000);
@@ -116,6 +114,7 @@ class SampleTimeTest {
     MadeLog backlog = rig.preload(1, 4 * Stripe.FULL_BYTES, hubs.subList(1, 12));
     hubs.forEach(hub -> hub.start(Conduct.HONEST));
     rig.pullDelayMillis = 2_500;
+    asker.outgoing = SampleTimeTest::withSmallAnswer;
     rig.runUntil(() -> hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
     rig.sampleDelayMillis = 20_000;
 
@@ -213,5 +212,9 @@ class SampleTimeTest {
     long startMillis = rig.millis();
     assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
     return rig.millis() - startMillis;
+  }
+
+  private static Message withSmallAnswer(Message told) {
+    return told instanceof Pull pull ? new Pull(pull.id(), pull.lane(), 8_000, pull.wants()) : told;
   }
 }

@@ -289,7 +289,8 @@ final class SamplingRig {
       LinkState usual = LinkState.UNMEASURED;
       Map<Integer, HubLoad> answering = new TreeMap<>();
       paths.keySet().forEach(hub -> answering.put(hub, usual.own()));
-      return new LinkState(usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0, 0, 0, 0);
+      return new LinkState(
+          usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0, 0, 0, 0, 0);
     }
 
     private void work() {

@@ -103,7 +103,8 @@ class ForgedClockTest {
     LinkState usual = LinkState.UNMEASURED;
     victim.handle(
         new Event.Tick(
-            new LinkState(usual.uplinkBytesPerSecond(), usual.own(), Map.of(), paths, 0, 0, 0, 0)));
+            new LinkState(
+                usual.uplinkBytesPerSecond(), usual.own(), Map.of(), paths, 0, 0, 0, 0, 0)));
     victim.handle(new Event.FromPeer(LIAR, Wire.decode(Wire.encode(message))));
   }
 }

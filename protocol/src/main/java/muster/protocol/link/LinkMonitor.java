@@ -206,6 +206,11 @@ public final class LinkMonitor {
     return feeding.feeding() == Feeding.PUSHED;
   }
 
+  /** How long events have lately waited for the protocol. */
+  public int lateMillis() {
+    return (int) lateMillis;
+  }
+
   /** To the median peer. */
   public long roundTripMillis() {
     return roundTripMillis;

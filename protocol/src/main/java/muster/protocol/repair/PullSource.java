@@ -18,8 +18,6 @@ final class PullSource {
 
   private static final long FLOW_MEMORY_MILLIS = 1_000;
   private static final int FIRST_PULLS = 3;
-  private static final long BOOKED_MILLIS = 200;
-  private static final int BOOKED_BYTES = 64 << 10;
   private static final long DECLINE_MILLIS = 1_000;
   private static final int DECLINES_FOR_A_FAILURE = 8;
 
@@ -76,16 +74,18 @@ final class PullSource {
     this.flow = new RateMeter(FLOW_MEMORY_MILLIS, nowMillis);
   }
 
-  /** Takes what the transport knows of it. */
-  void follow(@Nullable PathState path, @Nullable HubLoad load, long nowMillis) {
+  /** Takes what the transport knows of it, and returns how many more bytes of answers have come. */
+  long follow(@Nullable PathState path, @Nullable HubLoad load, long nowMillis) {
     silent = path != null && load == null;
     long totalBytes = path == null ? 0 : path.answerBytes();
-    if (totalBytes > answerBytes) {
-      flow.add(totalBytes - answerBytes, nowMillis);
+    long moreBytes = Math.max(0, totalBytes - answerBytes);
+    if (moreBytes > 0) {
+      flow.add(moreBytes, nowMillis);
       flowedAtMillis = nowMillis;
     }
     answerBytes = totalBytes;
     unfinishedBytes = path == null ? 0 : path.unfinishedBytes();
+    return moreBytes;
   }
 
   /** How much of what it was asked for has come, in answers that are not yet whole. */
@@ -96,13 +96,6 @@ final class PullSource {
   /** Until something has come from it, a few pulls may already be more than the link can take. */
   int mostPulls() {
     return answerBytes == 0 && answeredId == 0 ? FIRST_PULLS : Wire.MAX_PULLS;
-  }
-
-  /** Whether another pull would only wait there, and keep the window from quicker donors. */
-  boolean isBooked(long nowMillis) {
-    double soonBytes =
-        bytesPerSecond(nowMillis) * (BOOKED_MILLIS + 2 * peer.roundTripMillis()) / 1000;
-    return pulls > 1 && askedBytes - arrivedBytes() > Math.max(BOOKED_BYTES, soonBytes);
   }
 
   /** A pull for a peer that is not would wait in the link, and be answered when nobody needs it. */

@@ -30,7 +30,9 @@ import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
+import muster.transport.flow.LinkState;
 import muster.transport.flow.PullWindow;
+import muster.transport.rate.RateMeter;
 
 /**
  * Pulls what peers' inventories list and this hub lacks: disjoint ranges, from many peers at once.
@@ -41,7 +43,6 @@ public final class Puller {
   private static final int MAX_LIVE_BYTES = 32 << 10;
   private static final int MAX_GIVEN_UP = 256;
 
-  private static final long FAR_MILLIS = 200;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
 
@@ -69,6 +70,7 @@ public final class Puller {
   private final RecordSize recordSize = new RecordSize();
   private final Needs needs;
   private final PullWindow window;
+  private final RateMeter answers;
   private final PullTimeout patience;
   private final RepairGrace grace;
   private final Map<Integer, PullSource> sources = new HashMap<>();
@@ -105,7 +107,8 @@ public final class Puller {
     this.turn = turn;
     this.forks = new ForkQuota(onDisk, witnesses, this.random);
     this.needs = new Needs(replica, onDisk, intake, forks, recordSize);
-    this.window = new PullWindow();
+    this.window = new PullWindow(turn.millis());
+    this.answers = new RateMeter(LinkState.ARRIVING_MEMORY_MILLIS, turn.millis());
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
     this.lastId = random.nextLong(1L << 34);
@@ -120,7 +123,7 @@ public final class Puller {
   }
 
   public boolean isBusy() {
-    return !open.isEmpty();
+    return !open.isEmpty() || !window.isOpen(turn.millis());
   }
 
   /** Whether answers have lately been arriving, but slowly. */
@@ -148,13 +151,13 @@ public final class Puller {
       awaitedSinceMillis = turn.millis();
     }
     for (PullSource source : sources.values()) {
-      source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
+      answers.add(
+          source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis()),
+          turn.millis());
     }
+    window.review(measures(), turn.millis());
     patience.tick();
     monitor.pulling(isPullingInBulk(), patience.bytesPerSecond());
-    if (monitor.isDownlinkThin()) {
-      window.fitThinLink(patience.bytesPerSecond());
-    }
     crawledAtMillis = isThinFlow() || monitor.isDownlinkThin() ? turn.millis() : crawledAtMillis;
     if (tookPushes && !monitor.takesPushes()) {
       double perSecond =
@@ -166,6 +169,18 @@ public final class Puller {
     forks.review(turn.millis());
     expire();
     plan();
+  }
+
+  private PullWindow.Measures measures() {
+    LinkState links = monitor.links();
+    // Packets that wait for a busy processor look as if they had waited in the link.
+    return new PullWindow.Measures(
+        monitor.distanceMillis(),
+        links.own().downlinkMillis() - monitor.lateMillis(),
+        monitor.lateMillis(),
+        links.fullDownlinkBytesPerSecond(),
+        Math.max(0, links.arrivingBytesPerSecond() - answers.perSecond(turn.millis())),
+        sources.values().stream().mapToLong(PullSource::arrivedBytes).sum());
   }
 
   public void receive(Peer peer, Pulled pulled) {
@@ -210,16 +225,11 @@ public final class Puller {
     }
     if (late) {
       window.late(tookMillis);
-    } else if (bytes == 0) {
-      window.abandoned(asked.bytes());
     } else {
-      window.answered(
-          asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
+      window.answered(asked.bytes(), bytes, tookMillis, turn.millis());
     }
     if (bytes > 0) {
       asked.source().timed(tookMillis, turn.millis());
-      window.waited(
-          tookMillis - 4 * asked.source().peer.roundTripMillis(), patience.bytesPerSecond());
     }
   }
 
@@ -307,14 +317,9 @@ public final class Puller {
   }
 
   private void plan() {
-    // A thin link's own queue passes for distance, and a window that grew would overflow it.
-    boolean longAndWide = isFar() && patience.bytesPerSecond() >= THIN_BYTES_PER_SECOND;
-    window.askAhead(longAndWide && !monitor.takesPushes());
-    window.arriving(
-        longAndWide ? sources.values().stream().mapToLong(PullSource::arrivedBytes).sum() : 0,
-        monitor.links().own().pullQueueMillis());
     boolean mends = intake.room().mendsOnly() && !replica.damage().isEmpty();
-    if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
+    if (!window.isOpen(turn.millis())
+        || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
     }
     plannedAtMillis = turn.millis();
@@ -332,15 +337,10 @@ public final class Puller {
     long agedMillis = turn.millis() - graceMillis();
     for (PullSource source : order) {
       ReceivedInventory offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);
-      if (offer != null && source.isAnswering() && window.isOpen()) {
+      if (offer != null && source.isAnswering() && window.isOpen(turn.millis())) {
         pullFrom(source, offer, damage, offeredByRested);
       }
     }
-  }
-
-  /** Near its peers, a hub loses little by waiting for whole answers, and spares live records. */
-  private boolean isFar() {
-    return monitor.roundTripMillis() >= FAR_MILLIS;
   }
 
   /** Whether the disk is too full or too far behind for more of any unit's log. */
@@ -367,9 +367,7 @@ public final class Puller {
     } else {
       offeredByRested.or(lacking);
     }
-    boolean busy =
-        source.pulls >= source.mostPulls() || (isFar() && source.isBooked(turn.millis()));
-    if (resting ? !source.isLastResort(turn.millis()) : busy) {
+    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= source.mostPulls()) {
       return;
     }
     int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
@@ -415,7 +413,7 @@ public final class Puller {
     open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis()));
     source.pulls++;
     source.askedBytes += bytes;
-    window.asked(bytes);
+    window.asked(bytes, turn.millis());
     peers.send(source.peer, pull);
   }
 
@@ -431,10 +429,7 @@ public final class Puller {
             asked.source().peer.noteLapse();
           }
         }
-        case BROKEN_OFF -> {
-          giveUp(asked);
-          window.brokenOff(asked.bytes());
-        }
+        case BROKEN_OFF -> giveUp(asked);
         case OUTRUN -> {
           giveUp(asked);
           asked.source().outrunId = Math.max(asked.source().outrunId, asked.pull().id());

@@ -25,6 +25,9 @@ final class DownlinkQueue {
   /** A link that was already full when its paths were first timed shows no queue. */
   private static final int OVERFLOW_MILLIS = 400;
 
+  /** The weight of earlier rounds in the rate of a full link. */
+  private static final double FULL_MEMORY = 0.75;
+
   final DownlinkOverflow overflow;
 
   private final Runnable lengthened;
@@ -38,6 +41,12 @@ final class DownlinkQueue {
   private double levelBytesPerMicro;
   private long spellSinceMicros;
   private long spellBytes;
+
+  /** What has arrived in the last rounds that had a queue, and how long those took. */
+  private double fullBytes;
+
+  private double fullMicros = 1;
+  private long roundBytes;
 
   /**
    * @param lengthened is told that the paths have grown longer
@@ -57,16 +66,30 @@ final class DownlinkQueue {
 
   void received(int bytes) {
     spellBytes += bytes;
+    roundBytes += bytes;
+  }
+
+  /** A link that has a queue all through a round delivers all that it can. */
+  double fullBytesPerSecond() {
+    return 1e6 * fullBytes / fullMicros;
   }
 
   /** Takes the queue that a packet has met, on one of so many paths from hubs. */
   void sample(SharedQueue.Slot slot, int pathQueueMillis, int paths, long nowMicros) {
+    roundBytes = queue.isEmpty() ? 0 : roundBytes;
     queue.sample(slot, pathQueueMillis, nowMicros);
     if (!queue.isTelling(Math.clamp(paths, MIN_PATHS, ENOUGH_PATHS), nowMicros)) {
       return;
     }
+    boolean wasFull = millis(nowMicros) > QUEUE_MILLIS;
+    long roundMicros = nowMicros - queue.sinceMicros();
     millis = queue.endRound();
     measuredAtMicros = nowMicros;
+    if (millis(nowMicros) > QUEUE_MILLIS) {
+      double kept = wasFull ? FULL_MEMORY : 0;
+      fullBytes = kept * fullBytes + roundBytes;
+      fullMicros = kept * fullMicros + roundMicros;
+    }
     if (millis <= QUEUE_MILLIS || 8 * Math.abs(millis - levelMillis) > levelMillis) {
       levelMillis = millis;
       levelBytesPerMicro = 0;

@@ -197,6 +197,11 @@ public final class Endpoint {
     return downlink.millis(nowMicros);
   }
 
+  /** What the downlink brought when it last had a queue; 0 if it has had none. */
+  public double fullDownlinkBytesPerSecond() {
+    return downlink.fullBytesPerSecond();
+  }
+
   /** All that has been sent but for bulk, which takes only what is left. */
   public long urgentBytes() {
     return urgentBytes;

@@ -25,6 +25,8 @@ public final class FeedingChoice {
 
   private Feeding feeding = Feeding.PUSHED;
   private long keptUpAtMillis;
+  private long overfullAtMillis = Long.MIN_VALUE / 2;
+  private long queuedAtMillis = Long.MIN_VALUE / 2;
   private Progress spellStart;
   private double newRecordsPerMilli;
   private boolean gaining;
@@ -58,6 +60,10 @@ public final class FeedingChoice {
       stopPushes(Feeding.CATCHING_UP, now);
       return;
     }
+    int linkMillis = links.own().linkMillis();
+    queuedAtMillis = linkMillis > PullPace.QUEUE_MILLIS ? now.atMillis : queuedAtMillis;
+    overfullAtMillis =
+        linkMillis > bearableMillis(links, spareHubs) ? now.atMillis : overfullAtMillis;
     if (feeding == Feeding.PUSHED) {
       if (isOutrun(links, spareHubs, now.atMillis) && links.mayBeOutrun() > 0) {
         stopPushes(Feeding.OUTRUN, now);
@@ -68,7 +74,12 @@ public final class FeedingChoice {
     }
     // Pulls alone leave a hub a round trip or two behind.
     double nearRecords = newRecordsPerMilli * (SPELL_MILLIS + roundTripMillis);
-    if (gaining && now.behindRecords <= Math.max(FEW_RECORDS, nearRecords)) {
+    // Even a few records take a thin link many seconds, for which pushes would leave no room.
+    double fewRecords = now.atMillis - queuedAtMillis > SPELL_MILLIS ? FEW_RECORDS : 0;
+    // On a link that overflows, the inventories that would show a gap are lost too.
+    if (gaining
+        && now.behindRecords <= Math.max(fewRecords, nearRecords)
+        && now.atMillis - overfullAtMillis > SPELL_MILLIS) {
       feeding = Feeding.PUSHED;
       // Pushes now meet the last answers to pulls, which makes a queue for a moment.
       keptUpAtMillis = now.atMillis + SPELL_MILLIS;
@@ -80,13 +91,16 @@ public final class FeedingChoice {
    * hub that keeps storing less than half of the new records does better without them.
    */
   private boolean isOutrun(LinkState links, int spareHubs, long nowMillis) {
-    int bearableMillis = Math.max(OUTRUN_QUEUE_MILLIS, 3 * links.paceQueueMillis(spareHubs) / 2);
     HubLoad own = links.own();
     if (Math.max(own.linkMillis(), own.intakeMillis() / HubLoad.LAG_FOR_EACH_QUEUE_MILLI)
-        <= bearableMillis) {
+        <= bearableMillis(links, spareHubs)) {
       keptUpAtMillis = Math.max(keptUpAtMillis, nowMillis);
     }
     return nowMillis - keptUpAtMillis > SPELL_MILLIS || losingSpells > 1;
+  }
+
+  private static int bearableMillis(LinkState links, int spareHubs) {
+    return Math.max(OUTRUN_QUEUE_MILLIS, 3 * links.paceQueueMillis(spareHubs) / 2);
   }
 
   private void stopPushes(Feeding why, Progress now) {

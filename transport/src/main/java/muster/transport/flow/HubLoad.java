@@ -37,11 +37,6 @@ public record HubLoad(
     return lagMillis < downlinkMillis / 4 ? downlinkMillis : 0;
   }
 
-  /** The queue by which it paces its pulls. Answers wait for the link, and then in memory. */
-  public int pullQueueMillis() {
-    return Math.max(downlinkMillis, lagMillis / LAG_FOR_EACH_QUEUE_MILLI);
-  }
-
   /** How long records take to get in, beyond the way there. */
   public int intakeMillis() {
     return Math.max(downlinkMillis, lagMillis);

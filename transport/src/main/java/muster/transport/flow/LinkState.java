@@ -13,6 +13,7 @@ import java.util.function.ToIntFunction;
  * @param paths by id, the hubs that are linked
  * @param lossShare of the packets that it has lately sent
  * @param arrivingBytesPerSecond all that its downlink has lately brought
+ * @param fullDownlinkBytesPerSecond what that brought when it last had a queue
  * @param uplinkQueueMillis the delay that its packets meet on every path, after they have left
  * @param largeArrivalMillis for how long a large broadcast has been arriving; 0 if none is
  */
@@ -23,15 +24,19 @@ public record LinkState(
     Map<Integer, PathState> paths,
     double lossShare,
     double arrivingBytesPerSecond,
+    double fullDownlinkBytesPerSecond,
     int uplinkQueueMillis,
     int largeArrivalMillis) {
+  /** How long {@link #arrivingBytesPerSecond} remembers. */
+  public static final long ARRIVING_MEMORY_MILLIS = 300;
+
   /** Before anything is measured, nothing is known to be short. */
   public static final LinkState UNMEASURED =
       new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 0), Map.of());
 
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
-    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0);
+    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0, 0);
   }
 
   /**

@@ -3,27 +3,22 @@ package muster.transport.flow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much a hub may have asked for and not yet received. It keeps a short queue standing on the
- * downlink, so a catch-up fills the link and delays live traffic little. As in CoDel (RFC 8289),
- * only the least queue of a round counts, since bursts and pauses of the processor pass.
+ * How much a hub may have asked for and not yet received, and how soon it may ask for more. The
+ * {@link PullPace} fits pulls to the downlink. The window grows only by what arrives, so it fits
+ * them to all else: slow donors, a slow processor, and a link whose queue cannot be measured.
  */
 public final class PullWindow {
-  /** Above what jitter leaves in the measure of the downlink. */
-  public static final int QUEUE_MILLIS = 25;
-
-  /** About half of what a link can queue. */
-  private static final int LONG_QUEUE_MILLIS = 130;
-
-  /** For each window answered. It doubles with each round that meets no queue, up to 1. */
-  private static final double GROWTH_AFTER_A_CUT = 0.06;
-
-  private static final double MAX_CUT = 0.3;
-
-  private static final int MIN_BYTES = 64 << 10;
+  private static final int FIRST_BYTES = 128 << 10;
   private static final int MAX_BYTES = 48 << 20;
 
-  /** Answers that wait longer than this show a link too thin for the window, whatever its queue. */
+  /** The window holds no more than arrives in this time and two round trips. */
   private static final long SLOW_MILLIS = 2_000;
+
+  /** Answers that wait longer than this for the processor shrink the window. */
+  private static final int LAG_MILLIS = 100;
+
+  /** Lag shrinks it no further, since small answers cost more for each record. */
+  private static final int LAGGING_BYTES = 256 << 10;
 
   /** Answers that come sooner than this show a link that is not thin. */
   private static final long QUICK_MILLIS = 200;
@@ -35,56 +30,66 @@ public final class PullWindow {
   /** One answer takes no more of its donor's spare uplink than this. */
   private static final long DONOR_MILLIS = 50;
 
-  private int targetMillis = QUEUE_MILLIS;
-  private double windowBytes = 2 * MIN_BYTES;
+  /**
+   * What the hub has measured.
+   *
+   * @param queueMillis on its downlink
+   * @param lagMillis how long messages then wait for the protocol
+   * @param fullBytesPerSecond what the downlink brought when it last had a queue
+   * @param othersBytesPerSecond all that is arriving, apart from answers
+   * @param unfinishedBytes what has come of the answers that are not yet whole
+   */
+  public record Measures(
+      long roundTripMillis,
+      int queueMillis,
+      int lagMillis,
+      double fullBytesPerSecond,
+      double othersBytesPerSecond,
+      long unfinishedBytes) {}
+
+  private final PullPace pace;
+  private double windowBytes = FIRST_BYTES;
   private int shares = MAX_SHARES;
   private long askedBytes;
   private long unfinishedBytes;
   private long answeredBytes;
 
-  /** What has arrived and had its chance to grow the window. */
-  private long countedBytes;
+  /** All that has arrived, in whole answers or not. */
+  private long arrivedBytes;
 
   private boolean inUse;
+  private boolean lagging;
   private double answerMillis;
-  private double growth = 1;
-  private int mostQueueMillis;
-  private long roundSinceMillis;
-  private int leastQueueMillis = Integer.MAX_VALUE;
+  private long reviewedAtMillis;
+  private long spellSinceMillis;
+  private long arrivedBeforeSpellBytes;
+
+  public PullWindow(long nowMillis) {
+    pace = new PullPace(nowMillis);
+    reviewedAtMillis = nowMillis;
+    spellSinceMillis = nowMillis;
+  }
 
   public long bytes() {
     return (long) windowBytes;
   }
 
-  public boolean isOpen() {
-    return askedBytes - unfinishedBytes < windowBytes;
+  public boolean isOpen(long nowMillis) {
+    return awaitedBytes() < windowBytes && pace.isOpen(nowMillis);
   }
 
   /** Small on a slow link or from a thin donor, so that no one answer holds up a log for long. */
   public int pullBytes(@Nullable HubLoad donor) {
     double donors =
         donor == null ? MAX_PULL_BYTES : donor.roomBytesPerSecond() * DONOR_MILLIS / 1000;
-    return Math.clamp(
-        (long) Math.min(donors, windowBytes / shares), MIN_PULL_BYTES, mostPullBytes());
+    double ours = Math.min(pace.burstBytes(), windowBytes / shares);
+    return Math.clamp((long) Math.min(donors, ours), MIN_PULL_BYTES, mostPullBytes());
   }
 
   /** Nothing is known of the link at first, so pulls start small and grow with what has come. */
   private int mostPullBytes() {
     boolean quick = answerMillis > 0 && answerMillis < QUICK_MILLIS;
-    return quick ? MAX_PULL_BYTES : Math.clamp(countedBytes / 2, MIN_PULL_BYTES, MAX_PULL_BYTES);
-  }
-
-  /** The link is full although so little arrives, so a queue is no guide to its size. */
-  public void fitThinLink(double bytesPerSecond) {
-    shrink(0, Math.max(2 * MIN_PULL_BYTES, bytesPerSecond * SLOW_MILLIS / 1000));
-  }
-
-  /**
-   * On a long path, what one round of pulls brings varies by more than the link can queue. A hub
-   * with no live records to spare then keeps a longer queue.
-   */
-  public void askAhead(boolean ahead) {
-    targetMillis = ahead ? LONG_QUEUE_MILLIS : QUEUE_MILLIS;
+    return quick ? MAX_PULL_BYTES : Math.clamp(arrivedBytes / 2, MIN_PULL_BYTES, MAX_PULL_BYTES);
   }
 
   /** With few donors each pull must be larger, or they could never fill the window. */
@@ -100,48 +105,6 @@ public final class PullWindow {
   /** Pushes have stopped, and pulls must at once bring the so many bytes that were under way. */
   public void takeOver(double bytes) {
     windowBytes = Math.clamp(bytes, windowBytes, MAX_BYTES);
-    growth = 1;
-  }
-
-  public void asked(int bytes) {
-    askedBytes += bytes;
-    inUse = askedBytes - unfinishedBytes > windowBytes / 2;
-  }
-
-  /**
-   * So much of what was asked for has come, in answers that are not yet whole. It has left the
-   * link, so one that waits a round trip for a lost packet holds up neither the next pull nor
-   * growth.
-   */
-  public void arriving(long bytes, int queueMillis) {
-    unfinishedBytes = bytes;
-    long arrivedBytes = answeredBytes + unfinishedBytes;
-    if (queueMillis <= targetMillis && inUse && arrivedBytes > countedBytes) {
-      windowBytes = Math.min(MAX_BYTES, windowBytes + (arrivedBytes - countedBytes) * growth);
-    }
-    countedBytes = Math.max(countedBytes, arrivedBytes);
-  }
-
-  public void answered(int bytes, long tookMillis, int queueMillis, long nowMillis) {
-    answerMillis += (tookMillis - answerMillis) / (answerMillis == 0 ? 1 : 8);
-    leastQueueMillis = Math.min(leastQueueMillis, queueMillis);
-    mostQueueMillis = Math.max(mostQueueMillis, queueMillis);
-    answeredBytes += bytes;
-    arriving(Math.max(0, unfinishedBytes - bytes), queueMillis);
-    if (nowMillis - roundSinceMillis > answerMillis) {
-      endRound(nowMillis);
-    }
-    askedBytes -= bytes;
-  }
-
-  /**
-   * An answer, timely or late, took this much longer than its round trips, with those of its
-   * resends. If the window would soon arrive at the present rate, only its donor was slow.
-   */
-  public void waited(long millis, double arrivingBytesPerSecond) {
-    if (Math.min(millis, answerMillis()) > SLOW_MILLIS) {
-      shrink(0.5, Math.max(MIN_PULL_BYTES, arrivingBytesPerSecond * SLOW_MILLIS / 1000));
-    }
   }
 
   /** What has been asked for, and has not come. */
@@ -149,35 +112,74 @@ public final class PullWindow {
     return askedBytes;
   }
 
+  /** The bytes are a guess at the answer's size. */
+  public void asked(int bytes, long nowMillis) {
+    askedBytes += bytes;
+    pace.spend(bytes, nowMillis);
+    inUse = awaitedBytes() > windowBytes / 2;
+  }
+
+  public void answered(int guessedBytes, long bytes, long tookMillis, long nowMillis) {
+    askedBytes -= guessedBytes;
+    if (bytes == 0) {
+      pace.spend(-guessedBytes, nowMillis);
+    } else {
+      answerMillis += (tookMillis - answerMillis) / (answerMillis == 0 ? 1 : 8);
+      answeredBytes += bytes;
+      count(Math.max(0, unfinishedBytes - bytes));
+    }
+  }
+
   /** An answer that came after it was given up shows that the hub is too impatient. */
   public void late(long tookMillis) {
     answerMillis = Math.max(answerMillis, tookMillis / 3.0);
   }
 
-  public void abandoned(int bytes) {
-    askedBytes -= bytes;
+  public void abandoned(int guessedBytes) {
+    askedBytes -= guessedBytes;
   }
 
-  /** A link has ended with that much under way. Smaller answers may fit before it ends again. */
-  public void brokenOff(int bytes) {
-    shrink(1 - Math.min(0.5, bytes / windowBytes / 2), MIN_PULL_BYTES);
-  }
-
-  private void shrink(double share, double leastBytes) {
-    windowBytes = Math.min(windowBytes, Math.max(leastBytes, share * windowBytes));
-  }
-
-  private void endRound(long nowMillis) {
-    if (leastQueueMillis > targetMillis) {
-      // Answers come in bursts, so a link with no queue at all would stand idle between them.
-      double queuedShare = (leastQueueMillis - targetMillis / 2.0) / (answerMillis + 1);
-      shrink(1 - Math.min(queuedShare, MAX_CUT), MIN_BYTES);
-      growth = GROWTH_AFTER_A_CUT;
-    } else if (mostQueueMillis <= targetMillis) {
-      growth = Math.min(1, 2 * growth);
+  /** Call it many times a second while anything is asked for. */
+  public void review(Measures now, long nowMillis) {
+    pace.review(now, nowMillis);
+    lagging = now.lagMillis() > LAG_MILLIS && windowBytes > LAGGING_BYTES;
+    if (lagging && inUse) {
+      double rounds = Math.min(1, (nowMillis - reviewedAtMillis) / (answerMillis + LAG_MILLIS));
+      windowBytes *=
+          1 - rounds * Math.min(0.5, (now.lagMillis() - LAG_MILLIS) / (answerMillis + 1));
     }
-    roundSinceMillis = nowMillis;
-    leastQueueMillis = Integer.MAX_VALUE;
-    mostQueueMillis = 0;
+    reviewedAtMillis = nowMillis;
+    count(now.unfinishedBytes());
+    if (askedBytes == 0) {
+      beginSpell(nowMillis);
+    } else if (nowMillis - spellSinceMillis > SLOW_MILLIS + 2 * now.roundTripMillis()) {
+      if (inUse) {
+        long spellBytes = Math.max(MIN_PULL_BYTES, arrivedBytes - arrivedBeforeSpellBytes);
+        windowBytes = Math.min(windowBytes, (double) spellBytes);
+      }
+      beginSpell(nowMillis);
+    }
+  }
+
+  /**
+   * What has come of an answer has left the link, so one that waits a round trip for a lost packet
+   * holds up no other. But a thin link overflows if many donors are resending at once.
+   */
+  private double awaitedBytes() {
+    return askedBytes - Math.clamp(windowBytes - FIRST_BYTES, 0, (double) unfinishedBytes);
+  }
+
+  private void count(long nowUnfinishedBytes) {
+    unfinishedBytes = nowUnfinishedBytes;
+    long moreBytes = Math.max(0, answeredBytes + unfinishedBytes - arrivedBytes);
+    arrivedBytes += moreBytes;
+    if (inUse && !lagging) {
+      windowBytes = Math.min(MAX_BYTES, windowBytes + moreBytes);
+    }
+  }
+
+  private void beginSpell(long nowMillis) {
+    spellSinceMillis = nowMillis;
+    arrivedBeforeSpellBytes = arrivedBytes;
   }
 }

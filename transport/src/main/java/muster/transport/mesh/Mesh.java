@@ -109,7 +109,7 @@ public final class Mesh {
     this.reassembly = new Reassembly(maxMessageBytes);
     this.use = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
     this.tally = tally;
-    this.arriving = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
+    this.arriving = new RateMeter(LinkState.ARRIVING_MEMORY_MILLIS, nowMicros / 1000);
 
     this.sentPackets = new RateMeter(LOSS_MEMORY_MILLIS, nowMicros / 1000);
     this.lostPackets = new RateMeter(LOSS_MEMORY_MILLIS, nowMicros / 1000);
@@ -299,7 +299,17 @@ public final class Mesh {
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
     int largeMillis = (int) (reassembly.largeArrivalMicros(nowMicros) / 1000);
-    state = new LinkState(uplink, own, peers, paths, loss, stream, sharedQueueMillis, largeMillis);
+    state =
+        new LinkState(
+            uplink,
+            own,
+            peers,
+            paths,
+            loss,
+            stream,
+            endpoint.fullDownlinkBytesPerSecond(),
+            sharedQueueMillis,
+            largeMillis);
     broadcaster.tick(state, stream, lag, answering, nowMicros);
   }
 

@@ -54,6 +54,17 @@ class FeedingChoiceTest {
     assertThat(feedingAfter(1_300, 9_000)).isEqualTo(Feeding.PUSHED);
   }
 
+  @Test
+  void aFewHundredRecordsAreFarWhilePullsFillAThinLink() {
+    LinkState full = new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 200, 0), PEERS);
+    for (long second = 1; second <= 20; second++) {
+      choice.review(
+          full, 1, 80, new FeedingChoice.Progress(20 * second, 500 - second, true, 1_000 * second));
+
+      assertThat(choice.feeding()).isEqualTo(second > 1 ? Feeding.OUTRUN : Feeding.PUSHED);
+    }
+  }
+
   private Feeding feedingAfter(long millis, long storedPerSecond) {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
       nowMillis += 100;

@@ -29,6 +29,7 @@ class RoundPaceTest {
       paths.put(
           paths.size(), new PathState(new CircuitClock(0, 0), Feeding.PUSHED, millis, 0, 0, 0, 0));
     }
-    return new LinkState(1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond, 0, 0);
+    return new LinkState(
+        1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond, 0, 0, 0);
   }
 }
