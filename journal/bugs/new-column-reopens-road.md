@@ -14,13 +14,13 @@ So no changed row can be known to be newer than a report that came in between, n
 |---|---|
 | Compare by the columns that both versions have, with case folded | Our first plan. It passes `opne` to `open`, `open` to `passable`, a renamed column and an edited remark, each of which reopens the road |
 | List every changed row whose key has any later report | Needless where patrols confirm the sheet each day, or have already reported what the clerk now types |
-| List it only if the later report is neither its old value nor its new one | Chosen. It is the conflict of a three-way merge, and needs no notion of what a cell means |
+| List it only if the later report is neither its old value nor its new one | Built first. It is the conflict of a three-way merge, and needs no notion of what a cell means. But it refused a ward's list that went from `missing` to `found`, which the manual has always taken, and five tests had to change |
+| The same, but a `--value` cell that differs by more than capitals and spaces is a new report | Chosen. Whoever types another word in that one cell reports it. `opne` to `open` thus still reopens the road |
 
 **Fix.** `ReportRows` marks an edited row with the time and the fingerprint of the row before it, and `OlderRows` treats it as it does a row that may not have changed.
 `--older skip` never drops such a row, since it may be a true closure, unless the file is older than the report.
 
-**What it costs.** A true change from `open` to `flooded`, after a report of `closed`, needs `--accept`. So does the correction of a row that was withdrawn.
+**What it costs.** With no `--value`, a true change from `open` to `flooded`, after a report of `closed`, needs `--accept`. So does the correction of a row that was withdrawn.
 With no `--hub`, another unit's report is still not seen, and leaves the key contested.
 
-**Tests.** `ImportedReportsTest.norDoesANewColumnOfAValue` and the three after it. `theNewerOfARowAndAReportWinsWhateverWasSkipped` now also demands that exactly those rows are listed.
-Four other tests had such a row pass unasked, and now accept it or expect the list.
+**Tests.** `ImportedReportsTest.norDoesANewColumnOfAValue` and the three after it.

@@ -16,7 +16,7 @@ So `KeptOpener` opens the earlier rows and the later reports of an erasable kind
 No fix keeps the seal. If the unit could tell whether a row has changed, its thief could import each likely value in a copy of the folder, and see which is unchanged.
 A keyed hash in each row's name would do just that, also after an erasure, and a `set` row often has one of a few states. A question costs less than that leak.
 
-**Tests.** `ImportedReportsTest.aRowThatCannotBeComparedIsNeverSkipped`, `ProtectedImportsTest.aChangedRowReplacesALaterReportUnasked` and `AwayUnitTest.aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot`.
+**Tests.** `ImportedReportsTest.aRowThatCannotBeComparedIsNeverSkipped`, `ProtectedImportsTest.aChangedRowReplacesALaterReportUnaskedAndARespeltOneDoesNot` and `AwayUnitTest.aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot`.
 `alsoAtAUnitThatMayNotReadTheKind` is expected to fail.
 
 **Cost.** An import of a protected `set` sheet decrypts its earlier rows.

@@ -135,7 +135,7 @@ final class ReportRows {
     if (!asSaved) {
       boolean isKept = past.same != null && past.same.timeMillis() == row.timeMillis();
       TableRow old = isKept ? past.same : last;
-      return old == null || old.timeMillis() != row.timeMillis()
+      return old == null || old.timeMillis() != row.timeMillis() || saysOtherwise(row, old)
           ? row
           : row.withCells(old.writer() == holders.getLast() ? old.number() : -1)
               .tagged((isKept ? UNCHANGED : EDITED) | past.endedSince(row));
@@ -148,20 +148,31 @@ final class ReportRows {
 
   private static TableRow skippedAgain(TableRow row, SkippedRow left, @Nullable TableRow written) {
     TableRow dated = row.dated(left.sinceMillis());
-    return left.cells() == SkippedRow.AS_WRITTEN
-        ? comparedWith(written, dated, ENDED)
-        : comparedWith(left.cells(), dated, ENDED);
+    if (left.cells() == SkippedRow.AS_WRITTEN) {
+      return comparedWith(written, dated, ENDED);
+    }
+    return saysOtherwise(row, left.words()) ? row : comparedWith(left.cells(), dated, ENDED);
   }
 
   private static TableRow comparedWith(@Nullable TableRow old, TableRow row, int ended) {
-    return old == null || old.value().isEmpty()
-        ? row.tagged(UNSURE | ended)
-        : comparedWith(CheckedRows.fingerprintOf(old), row, ended);
+    if (old == null || old.value().isEmpty()) {
+      return row.tagged(UNSURE | ended);
+    }
+    return saysOtherwise(row, old) ? row : comparedWith(CheckedRows.fingerprintOf(old), row, ended);
   }
 
   private static TableRow comparedWith(long fingerprint, TableRow row, int ended) {
     return row.withCells(fingerprint)
         .tagged((fingerprint == CheckedRows.fingerprintOf(row) ? UNCHANGED : EDITED) | ended);
+  }
+
+  private static boolean saysOtherwise(TableRow row, TableRow old) {
+    return !row.value().equals(old.value()) && saysOtherwise(row, SkippedRow.wordsOf(old));
+  }
+
+  private static boolean saysOtherwise(TableRow row, int oldWords) {
+    int words = SkippedRow.wordsOf(row);
+    return words != 0 && oldWords != 0 && words != oldWords;
   }
 
   /** Lists a row that only seems to have changed, since the file has missed a later version. */

@@ -147,7 +147,7 @@ class ProtectedImportsTest extends OnAnImportSite {
           .extracting(SkippedRow::cells)
           .containsExactly(SkippedRow.AS_WRITTEN);
     }
-    assertThat(u0.agree("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
+    assertThat(u0.load("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
   }
 
   @Test
@@ -161,10 +161,10 @@ class ProtectedImportsTest extends OnAnImportSite {
   }
 
   @Test
-  void aChangedRowReplacesALaterReportUnaskedOnlyIfThatConfirmedTheOldRow() throws IOException {
+  void aChangedRowReplacesALaterReportUnaskedAndARespeltOneDoesNot() throws IOException {
     protect();
     u0.load("R12,slow", "set --sheet roads");
-    u0.report("R12", "slow");
+    u0.report("R12", "open");
     assertThat(u0.load("R12,closed", "set --sheet roads").rows()).isEqualTo(1);
     u0.report("R12", "open");
     assertThat(u0.refusal("R12,Closed", "set --sheet roads --older skip")).contains("tidied");
