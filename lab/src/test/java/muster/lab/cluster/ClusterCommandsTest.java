@@ -35,10 +35,10 @@ class ClusterCommandsTest {
   void initStatesTheFaultBudgetAndKeepsKeysPrivate() throws IOException {
     JsonNode made = muster("init", cluster.path(), "--hubs=60", "--units=2", "--json").json();
 
-    assertThat(made.path("receipts").asInt()).isEqualTo(21);
-    assertThat(made.path("witnesses").asInt()).isEqualTo(41);
-    assertThat(made.path("down_before_saving_stops").asInt()).isEqualTo(39);
-    assertThat(made.path("down_before_proving_stops").asInt()).isEqualTo(19);
+    assertThat(made.path("receipts").asInt()).isEqualTo(24);
+    assertThat(made.path("witnesses").asInt()).isEqualTo(38);
+    assertThat(made.path("down_before_saving_stops").asInt()).isEqualTo(36);
+    assertThat(made.path("down_before_proving_stops").asInt()).isEqualTo(22);
     assertThat(NodeFolder.open(cluster.unit(1)).roster().cluster().hex())
         .isEqualTo(made.path("cluster").asText());
     assertThat(Files.getPosixFilePermissions(cluster.authority().resolve("key")))
