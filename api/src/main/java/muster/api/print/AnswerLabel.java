@@ -45,6 +45,10 @@ public final class AnswerLabel {
     return first.withDoubts(List.copyOf(doubts));
   }
 
+  boolean hasDoubts() {
+    return !doubts.isEmpty();
+  }
+
   boolean isOfACount() {
     return ofACount;
   }

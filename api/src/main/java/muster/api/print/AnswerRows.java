@@ -1,5 +1,6 @@
 package muster.api.print;
 
+import java.util.LinkedHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
@@ -38,7 +39,10 @@ public final class AnswerRows {
       List.of("count", "sum", "unsummed", "contested", "in_doubt", "also_reported");
   private static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
 
+  private static final int USUAL_CELLS = 20;
+
   private final ObjectNode common = ApiJson.MAPPER.createObjectNode();
+  private final ObjectNode undoubted;
   private final AnswerLabel label;
   private final boolean counted;
   private long leftOut;
@@ -53,6 +57,7 @@ public final class AnswerRows {
       common.put(
           "as_of", asked.minusMillis(first.ageMillis()).truncatedTo(ChronoUnit.SECONDS).toString());
     }
+    undoubted = labelWith(AnswerLabel.warnings(first.withDoubts(List.of())));
   }
 
   /** The columns before those of a value's fields. */
@@ -83,19 +88,14 @@ public final class AnswerRows {
     if (counted) {
       return List.of(ofGroup(result));
     }
-    List<ObjectNode> rows = new ArrayList<>();
-    List<String> warnings = label.warningsOn(result.path("key").asText());
-    String uncounted = whyUncounted(result);
-    if (uncounted != null) {
-      warnings.addFirst("This record does not count: " + uncounted + ".");
-    }
-    ObjectNode own = labelWith(warnings);
+    List<ObjectNode> rows = new ArrayList<>(1);
+    ObjectNode own = labelOf(result);
     for (JsonNode report : reportsIn(result)) {
       if (isLog(result) && report.path("superseded").asBoolean()) {
         leftOut++;
         continue;
       }
-      ObjectNode row = ApiJson.MAPPER.createObjectNode();
+      ObjectNode row = new ObjectNode(ApiJson.MAPPER.getNodeFactory(), LinkedHashMap.newLinkedHashMap(USUAL_CELLS));
       copy(SERIES, result, row);
       copy(List.of(VALUE), report, row);
       copy(List.of("contested"), result, row);
@@ -111,6 +111,18 @@ public final class AnswerRows {
       rows.add(row);
     }
     return rows;
+  }
+
+  private ObjectNode labelOf(JsonNode result) {
+    String uncounted = whyUncounted(result);
+    if (uncounted == null && !label.hasDoubts()) {
+      return undoubted;
+    }
+    List<String> warnings = label.warningsOn(result.path("key").asText());
+    if (uncounted != null) {
+      warnings.addFirst("This record does not count: " + uncounted + ".");
+    }
+    return labelWith(warnings);
   }
 
   /** What it is grouped by stands where a value would. Any doubt may bear on any group. */

@@ -1,5 +1,6 @@
 package muster.api.print;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,7 +34,10 @@ public final class CsvPrinter implements TablePrinter {
   /** With the other columns, under the 1,024 that older spreadsheets hold. */
   public static final int MAX_FIELD_COLUMNS = 1000;
 
-  private static final int READ_BYTES = 64 << 10;
+  private static final int BLOCK_BYTES = 64 << 10;
+
+  /** In the spool, a cell follows one more than the number of its column. */
+  private static final int END_OF_ROW = 0;
 
   /** Without it Excel reads UTF-8 as a local code page. */
   private static final char BYTE_ORDER_MARK = '\uFEFF';
@@ -47,15 +51,26 @@ public final class CsvPrinter implements TablePrinter {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
 
-  /** Every column has a number, in the order in which it was first seen. */
-  private final Map<String, Integer> fixed = new HashMap<>();
+  /** A column, with its last cell. Those of the label are the same in row after row. */
+  private static final class Column {
+    /** In the order in which they were first seen. */
+    final int number;
 
-  private final Map<String, Integer> fields = new HashMap<>();
+    @Nullable JsonNode value;
+    byte[] cell = {};
+
+    Column(int number) {
+      this.number = number;
+    }
+  }
+
+  private final Map<String, Column> fixed = new HashMap<>();
+  private final Map<String, Column> fields = new HashMap<>();
   private final Encoder cells = new Encoder();
+  private final Encoder lines = new Encoder();
   private final AnswerLabel label;
   private final AnswerRows rows;
   private final RowBuffer spool;
-  private final DataOutputStream spooled;
   private final Writer out;
   private long rowCount;
 
@@ -64,10 +79,9 @@ public final class CsvPrinter implements TablePrinter {
     this.label = label;
     this.rows = new AnswerRows(label, asked);
     this.spool = spool;
-    this.spooled = new DataOutputStream(spool);
     this.out = out;
-    rows.leadingColumns().forEach(name -> fixed.put(name, fixed.size()));
-    rows.trailingColumns().forEach(name -> fixed.put(name, fixed.size()));
+    rows.leadingColumns().forEach(name -> fixed.put(name, new Column(fixed.size())));
+    rows.trailingColumns().forEach(name -> fixed.put(name, new Column(fixed.size())));
   }
 
   @Override
@@ -78,7 +92,6 @@ public final class CsvPrinter implements TablePrinter {
   }
 
   private void keep(ObjectNode row) throws IOException {
-    cells.clear();
     for (Map.Entry<String, JsonNode> cell : row.properties()) {
       JsonNode value = cell.getValue();
       boolean spreads =
@@ -88,26 +101,48 @@ public final class CsvPrinter implements TablePrinter {
         keep(Objects.requireNonNull(fixed.get(cell.getKey())), left);
       }
     }
-    spooled.writeInt(cells.size());
-    spooled.write(cells.toByteArray());
+    cells.varint(END_OF_ROW);
     rowCount++;
+    if (cells.size() >= BLOCK_BYTES) {
+      spoolCells();
+    }
   }
 
-  private void keep(int column, JsonNode value) {
-    if (!value.isNull()) {
-      String text = value.isContainerNode() ? value.toString() : value.asText();
-      cells.varint(column).bytes((value.isNumber() ? text : asText(text)).getBytes(UTF_8));
+  private void keep(Column column, JsonNode value) {
+    if (value.isNull()) {
+      return;
     }
+    if (!isSame(value, column.value)) {
+      String text = value.isContainerNode() ? value.toString() : value.asText();
+      column.cell = escaped(value.isNumber() ? text : asText(text));
+      column.value = value.isTextual() && text.length() < BLOCK_BYTES ? value : null;
+    }
+    cells.varint(column.number + 1).bytes(column.cell);
+  }
+
+  private static boolean isSame(JsonNode value, @Nullable JsonNode text) {
+    return text != null && value.isTextual() && value.textValue().equals(text.textValue());
+  }
+
+  /** What goes between a cell's quotes. */
+  private static byte[] escaped(String text) {
+    return text.replace("\"", "\"\"").getBytes(UTF_8);
+  }
+
+  private void spoolCells() throws IOException {
+    new DataOutputStream(spool).writeInt(cells.size());
+    spool.write(cells.take());
   }
 
   /** Returns the fields that come after the columns have run out, which stay in {@code value}. */
   private JsonNode spread(JsonNode value) {
     ObjectNode rest = ApiJson.MAPPER.createObjectNode();
     for (Map.Entry<String, JsonNode> field : value.properties()) {
-      if (fields.size() < MAX_FIELD_COLUMNS) {
-        fields.putIfAbsent(field.getKey(), fixed.size() + fields.size());
+      Column column = fields.get(field.getKey());
+      if (column == null && fields.size() < MAX_FIELD_COLUMNS) {
+        column = new Column(fixed.size() + fields.size());
+        fields.put(field.getKey(), column);
       }
-      Integer column = fields.get(field.getKey());
       if (column == null) {
         rest.set(field.getKey(), field.getValue());
       } else {
@@ -123,30 +158,49 @@ public final class CsvPrinter implements TablePrinter {
       // An empty table would read as "there are none".
       keep(rows.label());
     }
-    Map<String, Integer> columns = new LinkedHashMap<>();
+    Map<String, Column> columns = new LinkedHashMap<>();
     rows.leadingColumns().forEach(name -> columns.put(name, fixed.get(name)));
     new TreeMap<>(fields).forEach((name, column) -> columns.put(rows.columnOf(name), column));
     rows.trailingColumns().forEach(name -> columns.put(name, fixed.get(name)));
-    int[] places = new int[columns.size()];
-    int place = 0;
-    for (int column : columns.values()) {
-      places[column] = place++;
-    }
+    int[] order = columns.values().stream().mapToInt(column -> column.number).toArray();
 
+    Encoder header = new Encoder();
+    columns.forEach((name, column) -> header.varint(column.number + 1).bytes(escaped(asText(name))));
     out.write(BYTE_ORDER_MARK);
-    CsvWriter csv = CsvWriter.builder().quoteStrategy(QuoteStrategies.NON_EMPTY).build(out);
-    csv.writeRecord(columns.keySet().stream().map(CsvPrinter::asText).toList());
-    var kept = new DataInputStream(new BufferedInputStream(spool.fromStart(), READ_BYTES));
-    for (long i = 0; i < rowCount; i++) {
-      String[] row = new String[places.length];
-      for (Decoder in = new Decoder(kept.readNBytes(kept.readInt())); in.remaining() > 0; ) {
-        int column = in.count(places.length);
-        int length = in.count(in.remaining());
-        row[places[column]] = new String(in.source(), in.skip(length), length, UTF_8);
-      }
-      csv.writeRecord(row);
+    writeRows(header.varint(END_OF_ROW).take(), order);
+    var kept = new DataInputStream(spool.fromStart());
+    for (long left = spool.size(); left > 0; ) {
+      byte[] block = new byte[kept.readInt()];
+      kept.readFully(block);
+      writeRows(block, order);
+      left -= Integer.BYTES + block.length;
     }
-    csv.flush();
+    writeRows(cells.take(), order);
+    out.flush();
+  }
+
+  /** As RFC 4180 has it, with quotes around every cell that is not empty. */
+  private void writeRows(byte[] block, int[] order) throws IOException {
+    int[] starts = new int[order.length];
+    int[] lengths = new int[order.length];
+    for (Decoder in = new Decoder(block); in.remaining() > 0; ) {
+      for (int next; (next = in.count(order.length)) != END_OF_ROW; ) {
+        lengths[next - 1] = in.count(in.remaining());
+        starts[next - 1] = in.skip(lengths[next - 1]);
+      }
+      for (int place = 0; place < order.length; place++) {
+        int column = order[place];
+        if (lengths[column] > 0) {
+          lines.u8('"').raw(block, starts[column], lengths[column]).u8('"');
+          lengths[column] = 0;
+        }
+        lines.u8(place + 1 < order.length ? ',' : '\r');
+      }
+      lines.u8('\n');
+      if (lines.size() >= BLOCK_BYTES || in.remaining() == 0) {
+        out.write(new String(lines.take(), UTF_8));
+      }
+    }
   }
 
   @Override
@@ -162,7 +216,8 @@ public final class CsvPrinter implements TablePrinter {
   /** Whether neither pattern can match. Nearly every cell is so, and the patterns are slow. */
   private static boolean isPlain(String text) {
     for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) == ';' || Character.isISOControl(text.charAt(i))) {
+      char next = text.charAt(i);
+      if (next < ' ' || next == ';' || (next >= 0x7f && next <= 0x9f)) {
         return false;
       }
     }

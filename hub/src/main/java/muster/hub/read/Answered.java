@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,7 +61,7 @@ record Answered(
       StateTrees trees) {
     byte[] query = asked.encode();
     List<JsonNode> results = new ArrayList<>();
-    long[] authors = answer.results().stream().flatMapToLong(Answered::authorsOf).toArray();
+    long[] authors = answer.results().stream().mapMultiToLong(Answered::addAuthors).toArray();
     long heldBytes = (long) Long.BYTES * authors.length + query.length + canonical.length;
     if (render != null) {
       // A page of a bulk read is seldom sent twice.
@@ -115,10 +116,12 @@ record Answered(
         heldBytes);
   }
 
-  static LongStream authorsOf(Result result) {
-    return result instanceof Result.Sum sum
-        ? sum.parts().stream().mapToLong(Part::unit)
-        : result.ids().mapToLong(RecordId::unit);
+  static void addAuthors(Result result, LongConsumer authors) {
+    switch (result) {
+      case Result.Sum sum -> sum.parts().forEach(part -> authors.accept(part.unit()));
+      case Result.Latest latest -> latest.mentions().forEach(one -> authors.accept(one.id().unit()));
+      default -> result.ids().forEach(id -> authors.accept(id.unit()));
+    }
   }
 
   private static byte @Nullable [] unitProof(Query asked, ReadPoint proof, StateTrees trees) {

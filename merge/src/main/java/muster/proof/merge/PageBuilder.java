@@ -11,6 +11,7 @@ public final class PageBuilder {
   private final Query query;
   private final List<Result> results = new ArrayList<>();
   private final List<Report> openLog = new ArrayList<>();
+  private final Encoder encoded = new Encoder();
   private int rows;
   private long bytes;
 
@@ -121,9 +122,8 @@ public final class PageBuilder {
     return true;
   }
 
-  private static long sizeOf(Result row) {
-    Encoder encoded = new Encoder();
-    row.write(encoded);
+  private long sizeOf(Result row) {
+    row.write(encoded.clear());
     return encoded.size();
   }
 

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.ArrayList;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,6 +54,8 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
    */
   record Latest(Series series, List<Candidate> candidates, List<Mention> omitted)
       implements Result {
+    private static final Comparator<Candidate> BY_RANK = Comparator.comparing(Candidate::mention, Mention.RANK);
+
     public Latest {
       candidates = List.copyOf(candidates);
       omitted = List.copyOf(omitted);
@@ -64,20 +67,22 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
 
     /** The candidate with the highest time, and then the highest id. */
     public Candidate winner() {
-      return Collections.max(candidates, Comparator.comparing(Candidate::mention, Mention.RANK));
+      return Collections.max(candidates, BY_RANK);
     }
 
     /** Every candidate, omitted or not, in id order. */
     public List<Mention> mentions() {
-      return Stream.concat(candidates.stream().map(Candidate::mention), omitted.stream())
-          .sorted(Comparator.comparing(Mention::id))
-          .toList();
+      List<Mention> all = new ArrayList<>(candidates.size() + omitted.size());
+      candidates.forEach(candidate -> all.add(candidate.mention()));
+      all.addAll(omitted);
+      all.sort(Comparator.comparing(Mention::id));
+      return Collections.unmodifiableList(all);
     }
 
     /** Whether any two candidates differ in the bytes of their values or blobs. */
     public boolean contested() {
       Content first = candidates.getFirst().content();
-      return candidates.stream().anyMatch(candidate -> !candidate.content().agreesWith(first));
+      return candidates.size() > 1 && candidates.stream().anyMatch(candidate -> !candidate.content().agreesWith(first));
     }
   }
 

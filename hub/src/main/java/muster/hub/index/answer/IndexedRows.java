@@ -176,21 +176,26 @@ public final class IndexedRows implements RowSource {
     }
 
     private Stream<Report> inOrder(Page first) {
+      DatedRecords dated = listed == null && query.history() ? DatedRecords.of(open(), query.filter()) : null;
+      if (dated != null && dated.isEmpty()) {
+        return Stream.empty();
+      }
+      Consumer<FirstSlots> offer = dated == null ? listed : dated::offerTo;
       return Stream.iterate(
-              Optional.of(listed(first)),
+              Optional.of(listed(first, offer)),
               Optional::isPresent,
-              last -> last.map(Answer::next).map(place -> listed(first.startingAfter(place))))
+              last -> last.map(Answer::next).map(place -> listed(first.startingAfter(place), offer)))
           .flatMap(some -> some.orElseThrow().results().stream())
           .map(Report.class::cast);
     }
 
-    private Answer listed(Page wanted) {
+    private Answer listed(Page wanted, @Nullable Consumer<FirstSlots> offer) {
       PageBuilder page = new PageBuilder(new Query.History(query.keys(), wanted));
       Lister lister = new Lister(source, page, wanted.blobs());
       Place after = wanted.after();
       RecordId resume = after != null && series.equals(after.series()) ? after.record() : null;
-      if (listed != null) {
-        lister.listOffered(listed, resume);
+      if (offer != null) {
+        lister.listOffered(offer, resume);
       } else if (query.history()) {
         lister.listAll(open(), resume);
       } else {

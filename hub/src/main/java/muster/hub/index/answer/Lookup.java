@@ -1,5 +1,6 @@
 package muster.hub.index.answer;
 
+import muster.hub.index.doubt.PlainSeries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -45,6 +46,9 @@ public final class Lookup {
   private final Place after;
   private final PageBuilder page;
   private final Lister lister;
+
+  /** Those that it has visited for their values, and that may be in doubt. */
+  private final List<Series> suspects = new ArrayList<>(0);
 
   public Lookup(Query query, QuerySource source) {
     this.query = query;
@@ -98,9 +102,18 @@ public final class Lookup {
   }
 
   private Answer firstDoubt(Query.Values values, @Nullable Place next) {
-    return values.keys().exact()
-        ? new Lookup(values.firstDoubt(), source).answer()
-        : doubtsBetween(values.firstDoubt(), after.series(), Place.seriesOf(next), source);
+    Lookup doubts = new Lookup(values.firstDoubt(), source);
+    if (values.keys().exact()) {
+      return doubts.answer();
+    }
+    Series last = Place.seriesOf(next);
+    try (StoreView view = source.store().view()) {
+      suspects.stream()
+          .filter(series -> after.series() == null || series.compareTo(after.series()) > 0)
+          .takeWhile(series -> !doubts.page.closed() && (last == null || series.compareTo(last) <= 0))
+          .forEach(series -> doubts.visit(view, series));
+    }
+    return doubts.page.build();
   }
 
   /** See {@code QueryIndex.doubtsBetween}. */
@@ -272,6 +285,7 @@ public final class Lookup {
 
   private void addValue(OpenSeries open, @Nullable RecordId resume) {
     Op op = open.series().op();
+    SetReader set = op == Op.SET ? new SetReader(open) : null;
     if (op == Op.LOG) {
       lister.listCounted(open, resume);
     } else if (op == Op.ADD) {
@@ -279,12 +293,14 @@ public final class Lookup {
       if (!sum.parts().isEmpty()) {
         page.add(sum);
       }
-    } else {
-      SetReader set = new SetReader(open);
-      if (!set.tips().isEmpty()) {
-        page.add(
-            set.row(query instanceof Query.Overruled ? set.overruled() : set.candidates(), query));
-      }
+    } else if (set != null && !set.tips().isEmpty()) {
+      page.add(
+          set.row(query instanceof Query.Overruled ? set.overruled() : set.candidates(), query));
+    }
+    if (query instanceof Query.Values values
+        && !values.keys().exact()
+        && !(set == null ? PlainSeries.isPlain(open) : PlainSeries.isPlain(set))) {
+      suspects.add(open.series());
     }
   }
 }

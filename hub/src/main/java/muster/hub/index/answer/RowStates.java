@@ -250,10 +250,6 @@ final class RowStates implements RowCandidates {
   }
 
   private Optional<SheetChoice> unlessInDoubt(Series sheet) {
-    return Optional.of(source.sheets().choice(sheet))
-        .filter(choice ->
-            choice.rivals().isEmpty()
-                && !source.holds(new SheetReader.HasLookAlike(sheet))
-                && !source.holds(new SheetReader.IsSuperseded(sheet)));
+    return Optional.of(sheet).filter(source.sheets()::isPlain).map(source.sheets()::choice);
   }
 }

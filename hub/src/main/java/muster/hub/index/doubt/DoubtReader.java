@@ -103,7 +103,7 @@ public final class DoubtReader {
       if (isPossible(Cause.ENTERED_TWICE)) {
         findFirst(Cause.ENTERED_TWICE, new RecordDoubts.LoggedTwice());
       }
-      if (mayRevive()) {
+      if (series.mayHaveFlags()) {
         findFirst(Cause.REVIVED, RevivalReader.Rows.of(series));
         findFirst(Cause.REVIVED, new RevivalReader.Namesakes());
       }
@@ -112,6 +112,9 @@ public final class DoubtReader {
 
   private void findInSet() {
     SetReader set = new SetReader(series);
+    if (own && PlainSeries.isPlain(set)) {
+      return;
+    }
     List<SetReader.Tip> candidates = set.candidates();
     if (!candidates.isEmpty() && !own) {
       page.add(new Result.Doubt(Cause.LOOK_ALIKE, set.row(candidates, query)));
@@ -124,7 +127,7 @@ public final class DoubtReader {
           .map(SetReader.Tip::posting)
           .filter(one -> DeviceReportReader.isWithdrawn(one, source.verdicts()))
           .forEach(one -> note(Cause.STILL_COUNTED, one.address()));
-      if (!candidates.isEmpty() && mayRevive()) {
+      if (!candidates.isEmpty() && series.mayHaveFlags()) {
         RecordAddress winner = winnerOf(candidates).posting().address();
         if (RevivalReader.isRevived(winner, set)) {
           note(Cause.REVIVED, winner);
@@ -134,15 +137,13 @@ public final class DoubtReader {
     if (own) {
       DeviceReportReader.buriedIn(set).forEach(one -> note(Cause.HIDDEN_REPORT, one));
       HiddenReportReader.in(set).forEach(address -> note(Cause.HIDDEN_REPORT, address));
-      if (!candidates.isEmpty() && mayRevive()) {
+      if (!candidates.isEmpty() && series.mayHaveFlags()) {
         findRevived(winnerOf(candidates).posting().address());
       }
     }
   }
 
-  private boolean mayRevive() {
-    return series.hasFlags() || source.relations().hasFlagsOfUnknownSeries();
-  }
+
 
   private void findRevived(RecordAddress winner) {
     FieldRecord again = source.read(winner);
@@ -171,7 +172,7 @@ public final class DoubtReader {
 
   private boolean hasSum() {
     Series sum = new Series(series.series().kind(), series.series().key(), Op.ADD);
-    return source.withSeries(sum, open -> new SumReader(open).value().total().signum() != 0);
+    return series.keyMayHave(Op.ADD) && source.withSeries(sum, open -> new SumReader(open).value().total().signum() != 0);
   }
 
   private void findInSum() {
@@ -181,11 +182,14 @@ public final class DoubtReader {
       return;
     }
     SumReader sum = new SumReader(series);
+    if (own && PlainSeries.isPlain(series)) {
+      return;
+    }
     if (!own || series.hasAny(Trait.TAKE)) {
       findInTotal(sum.value());
     }
     AddsAfterCount onTop = sum.onTop();
-    if (maybeSuperseded || series.hasFlags()) {
+    if (series.mayHaveFlags()) {
       findFirst(
           Cause.STILL_COUNTED,
           new SumRecordDoubts.StillCounted(onTop, source.relations().hasOrigins(series.key())));
@@ -212,7 +216,7 @@ public final class DoubtReader {
     if (series.hasBatches()) {
       new BatchDoubts(series, onTop, this::note).findImports();
     }
-    if (series.hasBatches() && mayRevive()) {
+    if (series.hasBatches() && series.mayHaveFlags()) {
       findFirst(Cause.REVIVED, RevivalReader.Rows.of(series, onTop));
     }
     if (!sum.counts().isEmpty()) {
@@ -308,7 +312,7 @@ public final class DoubtReader {
   }
 
   private void findInAnyOp(AddsAfterCount onTop) {
-    if (series.hasFlags() || source.relations().hasFlagsOfUnknownSeries()) {
+    if (series.mayHaveFlags()) {
       findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
     }
     if (isPossible(Cause.NAME_CONFLICT)) {

@@ -1,5 +1,6 @@
 package muster.hub.index.judge;
 
+import muster.proof.log.Op;
 import java.util.stream.Stream;
 import muster.hub.index.format.Fold;
 import muster.hub.index.format.IndexKeys;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One series as one query reads it. It serves until the next is opened on the same view. */
 public final class OpenSeries {
   private final QuerySource source;
+  private final StoreView view;
   private final Series series;
   private final byte[] key;
   private final SeriesReader reader;
@@ -21,6 +23,7 @@ public final class OpenSeries {
 
   public OpenSeries(QuerySource source, StoreView view, Series series) {
     this.source = source;
+    this.view = view;
     this.series = series;
     this.key = IndexKeys.series(series);
     this.reader = source.store().read(view, key);
@@ -70,5 +73,15 @@ public final class OpenSeries {
       flags = source.relations().hasFlags(key);
     }
     return flags;
+  }
+
+  /** False only if no other record bears on any of its own, at any frontier. */
+  public boolean mayHaveFlags() {
+    return hasFlags() || source.relations().hasFlagsOfUnknownSeries();
+  }
+
+  /** False only if its key has no record of that op. */
+  public boolean keyMayHave(Op op) {
+    return source.store().mayHave(view, IndexKeys.series(new Series(series.kind(), series.key(), op)));
   }
 }

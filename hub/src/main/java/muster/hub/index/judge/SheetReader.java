@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class SheetReader {
   private static final int KEPT_BYTES = 4 << 20;
   private static final int BYTES_PER_ITEM = 120;
+  private static final int KEPT_SHEETS = 4096;
 
   /** A sheet as the frontier has it or, unless {@code within} is null, as those records do. */
   private record Known(Series sheet, @Nullable ListedLogs within) {}
@@ -87,6 +88,8 @@ public final class SheetReader {
   private final BoundedCache<Known, SheetChoice> choices =
       new BoundedCache<>(KEPT_BYTES, SheetReader::heldBytes);
 
+  private final BoundedCache<Series, Boolean> plain = new BoundedCache<>(KEPT_SHEETS);
+
   SheetReader(QuerySource source) {
     this.source = source;
   }
@@ -126,6 +129,15 @@ public final class SheetReader {
             tracer.any(
                 IndexKeys.replacers(kind, one),
                 link -> tracer.stands(link.address()) && test.test(link.address())));
+  }
+
+  /** Whether it has no rival versions and no look-alike, and is not superseded. */
+  public boolean isPlain(Series sheet) {
+    return plain.get(
+        sheet,
+        () -> choice(sheet).rivals().isEmpty()
+                && !source.holds(new HasLookAlike(sheet))
+                && !source.holds(new IsSuperseded(sheet)));
   }
 
   public SheetChoice choice(Series sheet) {

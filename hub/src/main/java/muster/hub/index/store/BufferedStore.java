@@ -166,6 +166,18 @@ public final class BufferedStore {
     return new SeriesReader(view, series, postings.toByteArray());
   }
 
+  /** False only if the series has no posting. It leaves the view's last reader as it is. */
+  public boolean mayHave(StoreView view, byte[] series) {
+    synchronized (this) {
+      if (lastStoredEpoch() > view.lastEpoch()
+          || unstored.stream().anyMatch(epoch -> epoch.postings().newest(series) != null)) {
+        return true;
+      }
+    }
+    byte[] chunk = view.chunks().moveTo(series);
+    return chunk != null && IndexKeys.startsWith(chunk, series);
+  }
+
   /** The series with a prefix that have postings in memory, in no order and perhaps twice. */
   public synchronized List<byte[]> unstoredSeries(byte[] prefix) {
     List<byte[]> series = new ArrayList<>();

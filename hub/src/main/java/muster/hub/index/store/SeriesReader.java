@@ -1,5 +1,7 @@
 package muster.hub.index.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -27,9 +29,17 @@ public final class SeriesReader {
     static final Checkpoint NONE = new Checkpoint(-1, new byte[0]);
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Chunk(long epoch, byte[] bytes) {}
+
+  private static final int MAX_KEPT_BYTES = 4 << 10;
+
   private final StoreView view;
   private final byte[] series;
   private final byte[] unstored;
+
+  /** All its chunks, newest first, once it has turned out to be short. It saves a seek back. */
+  private @Nullable List<Chunk> kept;
 
   /** {@code unstored} has the series' postings from all epochs after the view's last. */
   SeriesReader(StoreView view, byte[] series, byte[] unstored) {
@@ -41,14 +51,21 @@ public final class SeriesReader {
   /** Visits the postings that are in no listing, newest first. Returns the number of listings. */
   public long visitUnlisted(Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);
-    for (byte[] key = newestChunk(); isChunk(key); key = view.chunks().step()) {
-      byte[] chunk = view.chunks().value();
-      if (PostingChunk.leaves(chunk) > 0) {
-        return PostingChunk.leaves(chunk);
-      }
-      visitChunk(chunk, visitor);
+    Chunk listed = visitUntil(chunk -> PostingChunk.leaves(chunk.bytes) > 0, visitor);
+    return listed == null ? 0 : PostingChunk.leaves(listed.bytes);
+  }
+
+  /** Whether an earlier call has found it to be short, and every posting passes a test. */
+  public boolean isShortAndAll(Predicate<Postings> test) {
+    if (kept == null || unstored.length > MAX_KEPT_BYTES || !allPass(unstored, 0, test)) {
+      return false;
     }
-    return 0;
+    for (Chunk chunk : kept) {
+      if (!allPass(chunk.bytes, PostingChunk.postingsStart(chunk.bytes), test)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Visits every posting, newest first. */
@@ -59,11 +76,7 @@ public final class SeriesReader {
   /** Visits the postings of this epoch and later ones, newest first. */
   public void visitFrom(long epoch, Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);
-    for (byte[] key = newestChunk();
-        key != null && isChunk(key) && IndexKeys.epochOf(key) >= epoch;
-        key = view.chunks().step()) {
-      visitChunk(view.chunks().value(), visitor);
-    }
+    var _ = visitUntil(chunk -> chunk.epoch < epoch, visitor);
   }
 
   /**
@@ -72,20 +85,43 @@ public final class SeriesReader {
    */
   public boolean visitFolding(Predicate<Postings> usable, Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);
-    for (byte[] key = newestChunk(); key != null && isChunk(key); key = view.chunks().step()) {
-      byte[] chunk = view.chunks().value();
-      byte[] fold = PostingChunk.isFolded(chunk) ? foldAt(IndexKeys.epochOf(key)) : null;
-      if (fold != null && allPass(fold, usable)) {
-        visit(fold, 0, visitor);
-        return true;
-      }
-      visitChunk(chunk, visitor);
+    Chunk folded = visitUntil(chunk -> PostingChunk.isFolded(chunk.bytes) && allPass(foldAt(chunk.epoch), 0, usable), visitor);
+    if (folded != null) {
+      visit(foldAt(folded.epoch), 0, visitor);
     }
-    return false;
+    return folded != null;
   }
 
-  private static boolean allPass(byte[] bytes, Predicate<Postings> test) {
-    for (Postings postings = new Postings(bytes, 0); postings.next(); ) {
+  /** Visits the stored chunks, newest first, and returns the first at which it is to stop. */
+  private @Nullable Chunk visitUntil(Predicate<Chunk> stop, Consumer<Postings> visitor) {
+    if (kept != null) {
+      for (Chunk chunk : kept) {
+        if (stop.test(chunk)) {
+          return chunk;
+        }
+        visitChunk(chunk.bytes, visitor);
+      }
+      return null;
+    }
+    List<Chunk> passed = new ArrayList<>(1);
+    long bytes = 0;
+    for (byte[] key = newestChunk(); key != null && isChunk(key); key = view.chunks().step()) {
+      Chunk chunk = new Chunk(IndexKeys.epochOf(key), view.chunks().value());
+      if (stop.test(chunk)) {
+        return chunk;
+      }
+      visitChunk(chunk.bytes, visitor);
+      bytes += chunk.bytes.length;
+      if (bytes <= MAX_KEPT_BYTES) {
+        passed.add(chunk);
+      }
+    }
+    kept = bytes <= MAX_KEPT_BYTES ? passed : null;
+    return null;
+  }
+
+  private static boolean allPass(byte[] bytes, int offset, Predicate<Postings> test) {
+    for (Postings postings = new Postings(bytes, offset); postings.next(); ) {
       if (!test.test(postings)) {
         return false;
       }
@@ -131,9 +167,11 @@ public final class SeriesReader {
     Consumer<Postings> add = adder(fold, ends);
     visit(unstored, 0, add);
     Checkpoint newest = visitUnfolded(add);
+    if (newest.epoch() >= 0) {
     visit(newest.postings(), 0, add);
     new Search(fold, ends, epochGuess, newest.epoch())
         .fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch());
+    }
     return fold;
   }
 
@@ -234,15 +272,8 @@ public final class SeriesReader {
 
   /** Visits the chunks after the newest fold, and returns that. */
   private Checkpoint visitUnfolded(Consumer<Postings> visitor) {
-    for (byte[] key = newestChunk(); key != null && isChunk(key); key = view.chunks().step()) {
-      byte[] chunk = view.chunks().value();
-      if (PostingChunk.isFolded(chunk)) {
-        long epoch = IndexKeys.epochOf(key);
-        return new Checkpoint(epoch, foldAt(epoch));
-      }
-      visitChunk(chunk, visitor);
-    }
-    return Checkpoint.NONE;
+    Chunk folded = visitUntil(chunk -> PostingChunk.isFolded(chunk.bytes), visitor);
+    return folded == null ? Checkpoint.NONE : new Checkpoint(folded.epoch, foldAt(folded.epoch));
   }
 
   /** Newest first. */

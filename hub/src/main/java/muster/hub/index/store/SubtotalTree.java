@@ -1,5 +1,7 @@
 package muster.hub.index.store;
 
+import java.util.function.Predicate;
+import muster.hub.index.format.Postings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +55,18 @@ public final class SubtotalTree {
               blockSize);
     }
 
+    private void visitWhere(Predicate<Subtotal> wanted, Consumer<Postings> visitor) {
+      if (subtotals.stream().noneMatch(wanted)) {
+        return;
+      }
+      if (level == 0) {
+        reader.visitChunksBetween(afterEpoch, lastEpoch, visitor);
+      } else {
+        load(level - 1, 2 * index + 1).visitWhere(wanted, visitor);
+        load(level - 1, 2 * index).visitWhere(wanted, visitor);
+      }
+    }
+
     private Pair toPair() {
       Encoder out = new Encoder().varint(afterEpoch + 1).varint(lastEpoch);
       return new Pair(
@@ -78,13 +92,24 @@ public final class SubtotalTree {
   /** Every posting of the series once, oldest first on each segment. */
   public List<SeriesStretch> stretches() {
     List<SeriesStretch.Block> unlisted = unlisted();
-    List<SeriesStretch> all = new ArrayList<>();
-    for (long rest = leaves; rest > 0; rest -= Long.highestOneBit(rest)) {
-      int level = Long.numberOfTrailingZeros(Long.highestOneBit(rest));
-      all.add(load(level, (leaves - rest) >> level));
-    }
+    List<SeriesStretch> all = new ArrayList<>(roots());
     all.addAll(unlisted);
     return all;
+  }
+
+  /** Visits the postings that are in no leaf, and those of each leaf with a wanted subtotal. */
+  public void visitWhere(Predicate<Subtotal> wanted, Consumer<Postings> visitor) {
+    leaves = reader.visitUnlisted(visitor);
+    roots().forEach(root -> root.visitWhere(wanted, visitor));
+  }
+
+  private List<Node> roots() {
+    List<Node> roots = new ArrayList<>();
+    for (long rest = leaves; rest > 0; rest -= Long.highestOneBit(rest)) {
+      int level = Long.numberOfTrailingZeros(Long.highestOneBit(rest));
+      roots.add(load(level, (leaves - rest) >> level));
+    }
+    return roots;
   }
 
   /** Makes a leaf of the postings that are in none. Returns how many leaves there are then. */

@@ -55,7 +55,7 @@ public final class SetReader {
   }
 
   public List<Tip> candidates() {
-    return tips.stream().filter(tip -> !source.verdicts().isSuperseded(tip.posting())).toList();
+    return set.mayHaveFlags() ? tips.stream().filter(tip -> !source.verdicts().isSuperseded(tip.posting())).toList() : tips;
   }
 
   /** The tips that another unit supersedes. */
@@ -67,7 +67,8 @@ public final class SetReader {
 
   /** The row with these tips as its candidates. */
   public Result.Latest row(List<Tip> shown, Query query) {
-    List<Mention> mentions = shown.stream().map(Tip::mention).toList();
+    List<Mention> mentions = new ArrayList<>(shown.size());
+    shown.forEach(tip -> mentions.add(tip.mention()));
     Comparator<Mention> byId = Comparator.comparing(Mention::id);
     return SetRow.answering(
         query,
