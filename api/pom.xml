@@ -21,11 +21,6 @@
       <artifactId>okhttp-jvm</artifactId>
       <version>5.5.1</version>
     </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.1.0</version>
-    </dependency>
     <!-- Only servers need these. -->
     <dependency>
       <groupId>io.netty</groupId>

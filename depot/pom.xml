@@ -16,6 +16,11 @@
       <artifactId>client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.1.0</version>
+    </dependency>
     <!-- Only the gateway for phones needs these, and a project that embeds the rest gets none. -->
     <dependency>
       <groupId>io.netty</groupId>

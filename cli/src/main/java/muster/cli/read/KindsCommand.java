@@ -31,7 +31,7 @@ public final class KindsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Exports exports = Exports.among(sources, output);
     if (exports != null) {
-      return exports.read(null, null, reads -> print(reads.label(), reads.kinds()));
+      return exports.readKinds(reads -> print(reads.label(), reads.kinds()));
     }
     return Hubs.use(
         sources.getFirst(),

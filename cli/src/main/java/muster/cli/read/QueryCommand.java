@@ -138,7 +138,8 @@ public final class QueryCommand implements Callable<Integer> {
           "An export is not current and signs nothing, so it takes no -o, --fresh or --max-age, and cannot be followed.",
           "Leave that out. --at reads at the frontier of a proof that you have.");
     }
-    return exports.read(
+    return exports.readAbout(
+ subject.contestedOfEveryKind() ? null : subject.subject(false),
         trusted == null ? null : VerifyCommand.trust(trusted).cluster(),
         options.at(),
         reads -> {

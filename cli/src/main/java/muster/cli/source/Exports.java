@@ -1,5 +1,9 @@
 package muster.cli.source;
 
+import muster.proof.log.FieldRecord;
+import muster.client.read.Question;
+import muster.hub.index.write.RecordCensus;
+import muster.proof.merge.Keys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -87,8 +91,26 @@ public final class Exports {
 
   /** Throws {@link MalformedException}, which names the file, if one is damaged or forged. */
   public ExportChain check(@Nullable Hash cluster) throws IOException {
+    return check(cluster, null);
+  }
+
+  private ExportChain check(@Nullable Hash cluster, @Nullable RecordCensus census) throws IOException {
+    ExportChain.Listener listener =
+        new ExportChain.Listener() {
+          @Override
+          public void checked(int records) {
+            count(records);
+          }
+
+          @Override
+          public void joined(long unit, long start, List<FieldRecord> records) {
+            if (census != null) {
+              census.add(unit, start, records);
+            }
+          }
+        };
     try {
-      return ExportChain.open(files, cluster, TemporaryScratch.inTemporaryFolder(), this::count);
+      return ExportChain.open(files, cluster, TemporaryScratch.inTemporaryFolder(), listener);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -111,10 +133,24 @@ public final class Exports {
     return gaps;
   }
 
-  /** Reads at that frontier, or with none at all that the files hold. */
-  public <T> T read(@Nullable Hash cluster, @Nullable Frontier at, Use<T> use) throws IOException {
-    try (ExportChain chain = checkOrFail(cluster);
-        ExportReads reads = at == null ? readsOfAll(chain) : readsAt(at, chain)) {
+  /** For reads that ask for nothing but the list of kinds. */
+  public <T> T readKinds(Use<T> use) throws IOException {
+    return read(null, null, new RecordCensus(null, TemporaryScratch.inTemporaryFolder()), use);
+  }
+
+  /**
+   * Reads at that frontier, or with none at all that the files hold.
+   *
+   * @param subject what will be asked about; null for anything
+   */
+  public <T> T readAbout(Question.@Nullable Subject subject, @Nullable Hash cluster, @Nullable Frontier at, Use<T> use) throws IOException {
+    Keys keys = subject == null ? null : ExportReads.keysFor(subject);
+    return read(cluster, at, keys == null ? null : new RecordCensus(keys, TemporaryScratch.inTemporaryFolder()), use);
+  }
+
+  private <T> T read(@Nullable Hash cluster, @Nullable Frontier at, @Nullable RecordCensus census, Use<T> use) throws IOException {
+    try (ExportChain chain = checkOrFail(cluster, census);
+        ExportReads reads = at == null ? readsOfAll(chain, census) : readsAt(at, chain, census)) {
       reads.awaitIndex(left -> output.progress(Words.count(left, "record") + " left to index."));
       T result = use.with(reads);
       output.progress(
@@ -201,25 +237,29 @@ public final class Exports {
   }
 
   public ExportChain checkOrFail(@Nullable Hash cluster) throws IOException {
+    return checkOrFail(cluster, null);
+  }
+
+  private ExportChain checkOrFail(@Nullable Hash cluster, @Nullable RecordCensus census) throws IOException {
     try {
-      return check(cluster);
+      return check(cluster, census);
     } catch (MalformedException e) {
       throw CommandFailure.failed(
           "Cannot use " + e.getMessage() + ".", "Use another copy of that file.");
     }
   }
 
-  private static ExportReads readsOfAll(ExportChain chain) throws IOException {
+  private static ExportReads readsOfAll(ExportChain chain, @Nullable RecordCensus census) throws IOException {
     Holdings held = chain.holdings(chain.roster());
     List<String> reasons = new ArrayList<>();
     gapsIn(chain).forEach(gap -> reasons.add("The answer leaves out " + gap + "."));
     if (held.rosterForked()) {
       reasons.add("The roster is forked, and the authority had not chosen a branch.");
     }
-    return new ExportReads(held, held.frontier(), NAME, reasons);
+    return new ExportReads(held, held.frontier(), NAME, reasons, census);
   }
 
-  private static ExportReads readsAt(Frontier at, ExportChain chain) throws IOException {
+  private static ExportReads readsAt(Frontier at, ExportChain chain, @Nullable RecordCensus census) throws IOException {
     String lack = lackOf(at, chain);
     if (lack != null) {
       throw new CommandFailure(
@@ -227,7 +267,7 @@ public final class Exports {
           "No answer, since " + lack + ".",
           "Name every export of the chain, up to one made after the proof.");
     }
-    return new ExportReads(chain.holdings(chain.rosterAt(at)), at, NAME, List.of());
+    return new ExportReads(chain.holdings(chain.rosterAt(at)), at, NAME, List.of(), census);
   }
 
   /** Null if the chain holds all of a proof's frontier. */

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.hub.index.write.OmittedRecords;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,14 +139,14 @@ public final class QueryIndex implements AutoCloseable {
   private volatile boolean idle;
   private volatile boolean closed;
 
-  private QueryIndex(StoreHome home, Supplier<? extends Loan> lendTurn) {
+  private QueryIndex(StoreHome home, Supplier<? extends Loan> lendTurn, OmittedRecords omitted) {
     this.longReads = new LongReads(lendTurn);
     this.questions = new QuestionThreads(lendTurn);
     this.index =
         new Index(
             home,
             Tuning.DEFAULT.staggered(new SplittableRandom()),
-            new IndexHelpers(writer, readers, prefetchers, MAX_AWAITED_RECORDS));
+            new IndexHelpers(writer, readers, prefetchers, MAX_AWAITED_RECORDS, omitted));
   }
 
   /**
@@ -154,21 +155,25 @@ public final class QueryIndex implements AutoCloseable {
    * @param lendTurn called on a reader's thread when its read turns out to be long
    */
   public static QueryIndex start(Path folder, Supplier<? extends Loan> lendTurn) {
-    return start(new RocksHome(folder), lendTurn);
+    return new QueryIndex(new RocksHome(folder), lendTurn, OmittedRecords.NONE).started(true);
   }
 
   /** For readers who take no turns. */
   public static QueryIndex start(StoreHome home) {
-    return start(home, () -> () -> {});
+    return new QueryIndex(home, () -> () -> {}, OmittedRecords.NONE).started(true);
   }
 
-  private static QueryIndex start(StoreHome home, Supplier<? extends Loan> lendTurn) {
-    QueryIndex started = new QueryIndex(home, lendTurn);
-    for (Thread own : List.of(started.thread, started.readingAhead, started.keepingTables)) {
+  /** For one command. It prepares nothing for questions that may come later. */
+  public static QueryIndex startBriefly(StoreHome home, OmittedRecords omitted) {
+    return new QueryIndex(home, () -> () -> {}, omitted).started(false);
+  }
+
+  private QueryIndex started(boolean prepares) {
+    for (Thread own : prepares ? List.of(thread, readingAhead, keepingTables) : List.of(thread)) {
       own.setDaemon(true);
       own.start();
     }
-    return started;
+    return this;
   }
 
   /** Says what the hub now holds on disk. Never blocks. */

@@ -1,5 +1,8 @@
 package muster.hub.read;
 
+import muster.hub.index.write.RecordCensus;
+import muster.hub.index.write.OmittedRecords;
+import muster.proof.merge.Keys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,11 +40,13 @@ public final class ExportReads implements AutoCloseable {
 
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
   private static final int MAX_IDLE_WAITS = 12;
+  private static final int MIN_OMITTED_RECORDS = 8;
 
   private record Point(Frontier frontier, Roster roster) implements ReadPoint {}
 
   private final Point point;
   private final Holdings held;
+  private final @Nullable RecordCensus census;
   private final String name;
   private final List<String> gaps;
   private final @Nullable RocksHome temporary;
@@ -56,21 +61,24 @@ public final class ExportReads implements AutoCloseable {
    * @param frontier one that they hold, whose roster is theirs
    * @param name stands in answers for that of a hub
    * @param gaps why the files may lack records that they were meant to have
+   * @param census of all their records, for the keys of every question; null to index them all
    */
-  public ExportReads(Holdings held, Frontier frontier, String name, List<String> gaps)
+  public ExportReads(Holdings held, Frontier frontier, String name, List<String> gaps, @Nullable RecordCensus census)
       throws IOException {
     this.point = new Point(frontier, held.roster());
     this.name = name;
     this.held = held;
     this.gaps = gaps;
     this.opener = KeyReader.ofExport(held).opener(null);
-    if (held.records() > MAX_HEAP_RECORDS) {
+    this.census = census;
+    OmittedRecords omitted = census == null ? OmittedRecords.NONE : census.omitted(held, MIN_OMITTED_RECORDS);
+    if (held.records() - omitted.count() > MAX_HEAP_RECORDS) {
       loadRocksDb();
       temporary = new RocksHome(Files.createTempDirectory("muster-index-"));
     } else {
       temporary = null;
     }
-    index = QueryIndex.start(temporary == null ? new MemoryHome() : new EncryptedHome(temporary));
+    index = QueryIndex.startBriefly(temporary == null ? new MemoryHome() : new EncryptedHome(temporary), omitted);
     answerer = new Answerer(index);
     Runtime.getRuntime().addShutdownHook(cleanUp);
     index.follow(held);
@@ -91,7 +99,23 @@ public final class ExportReads implements AutoCloseable {
     }
   }
 
+  /** The keys that an index must serve for that subject, or null if it needs every record. */
+  public static @Nullable Keys keysFor(Question.Subject subject) {
+    return switch (subject) {
+      case Question.Keyed one when one.exact() -> Keys.one(one.kind(), one.text());
+      case Question.Keyed some -> Keys.all(some.kind());
+      case Question.Selected some -> Keys.all(some.keyed().kind());
+      case Question.ContestedKeys some -> Keys.all(some.kind());
+      case Question.OneCandidate one -> Keys.one(one.kind(), one.key());
+      default -> null;
+    };
+  }
+
   public Reading query(Question question) throws IOException {
+    Keys keys = keysFor(question.subject());
+    if (census != null && (keys == null || !census.serves(keys))) {
+      throw new IllegalArgumentException("the index was made for other keys");
+    }
     Cursor cursor = question.cursor() == null ? null : Cursor.parse(question.cursor());
     try {
       Answered page = answerer.answer(question, cursor, point);

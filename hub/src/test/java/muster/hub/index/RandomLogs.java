@@ -332,10 +332,14 @@ public final class RandomLogs {
 
   /** An index with epochs and folds small enough for these logs to have many. */
   public Index index(StoreHome home) {
+ return index(home, IndexHelpers.NONE);
+}
+
+  Index index(StoreHome home, IndexHelpers helpers) {
     Tuning tuning =
         new Tuning(
             pick(List.of(1, 2_000, 10_000)), pick(List.of(1, 12, 60)), pick(List.of(1, 12, 60)), 3);
-    return new Index(home, tuning, IndexHelpers.NONE);
+    return new Index(home, tuning, helpers);
   }
 
   Query query() {

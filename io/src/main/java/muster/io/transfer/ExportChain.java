@@ -1,5 +1,6 @@
 package muster.io.transfer;
 
+import muster.proof.log.FieldRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -44,6 +45,15 @@ import org.jspecify.annotations.Nullable;
  * may come in any order, and overlap. It takes 80 bytes of scratch memory for each record.
  */
 public final class ExportChain implements Closeable {
+  /** Follows the reading of the files. */
+  public interface Listener {
+    /** So many more records have been checked. */
+    void checked(int records);
+
+    /** Gives each record of a unit's branch once, from that position on. */
+    void joined(long unit, long start, List<FieldRecord> records);
+  }
+
   private final Hash cluster;
   private final ScratchSpace space;
   private final List<ExportBranch.Source> sources = new ArrayList<>();
@@ -68,11 +78,10 @@ public final class ExportChain implements Closeable {
    * Reads and checks every file to its end.
    *
    * @param trusted the cluster id; null to take the one that the files give
-   * @param progress is told the number of records in each run
    * @throws MalformedException which names a file that is damaged, or has what was not signed
    */
   public static ExportChain open(
-      List<Path> files, @Nullable Hash trusted, Scratch scratch, IntConsumer progress)
+      List<Path> files, @Nullable Hash trusted, Scratch scratch, Listener listener)
       throws IOException {
     Hash cluster = trusted;
     Map<Path, Long> listedRecords = new LinkedHashMap<>();
@@ -88,7 +97,7 @@ public final class ExportChain implements Closeable {
     try {
       List<Path> unjoined = new ArrayList<>(listedRecords.keySet());
       unjoined.sort(Comparator.comparing(listedRecords::get));
-      chain.joinAll(unjoined, progress);
+      chain.joinAll(unjoined, listener);
       return chain;
     } catch (IOException | RuntimeException e) {
       chain.close();
@@ -172,7 +181,7 @@ public final class ExportChain implements Closeable {
   }
 
   /** Exports of different hubs need not grow in step, so one that came too early is read again. */
-  private void joinAll(List<Path> files, IntConsumer progress) throws IOException {
+  private void joinAll(List<Path> files, Listener listener) throws IOException {
     record Pending(int source, long joinedRuns) {}
     Deque<Pending> pending = new ArrayDeque<>();
     for (Path file : files) {
@@ -181,23 +190,24 @@ public final class ExportChain implements Closeable {
     }
     while (!pending.isEmpty()) {
       Pending next = pending.remove();
-      if (next.joinedRuns() < joinedRuns && !join(next.source(), progress)) {
+      if (next.joinedRuns() < joinedRuns && !join(next.source(), listener)) {
         pending.add(new Pending(next.source(), joinedRuns));
       }
     }
   }
 
   /** Says whether all of the file's runs have found their place. */
-  private boolean join(int source, IntConsumer progress) throws IOException {
+  private boolean join(int source, Listener listener) throws IOException {
     Path file = sources.get(source).path();
     Set<Entry> stray = new HashSet<>();
     try (TransferReader reader = new TransferReader(Files.newInputStream(file))) {
+      reader.readAhead();
       Consumer<Run> each =
           run -> {
-            if (!join(run, source, reader.bytesRead() - TransferFormat.CHECKSUM_BYTES)) {
+            if (!join(run, source, reader.bytesRead() - TransferFormat.CHECKSUM_BYTES, listener)) {
               stray.add(run.head().entry());
             }
-            progress.accept(run.records().size());
+            listener.checked(run.records().size());
           };
       TransferCheck.of(reader, cluster, List.of(), each).rosters().forEach(this::addRoster);
       for (Entry entry : reader.frontier().entries()) {
@@ -214,7 +224,7 @@ public final class ExportChain implements Closeable {
   }
 
   /** Says false if the run follows records that are not here. */
-  private boolean join(Run run, int source, long endOffset) {
+  private boolean join(Run run, int source, long endOffset, Listener listener) {
     List<ExportBranch> branches = logs.computeIfAbsent(run.unit(), _ -> new ArrayList<>());
     ExportBranch base = run.start() == 0 ? null : baseOf(run, branches);
     Peaks before = base == null ? Peaks.EMPTY : Peaks.of(base, run.start());
@@ -227,6 +237,10 @@ public final class ExportChain implements Closeable {
     if (grown == null) {
       grown = new ExportBranch(run.unit(), branches.size(), base, run.start(), sources, space);
       branches.add(grown);
+    }
+    if (run.unit() != UnitId.ROSTER) {
+      int known = (int) (grown.size() - run.start());
+      listener.joined(run.unit(), grown.size(), run.records().subList(known, run.records().size()));
     }
     grown.extend(run, source, endOffset);
     joinedRuns++;

@@ -1,5 +1,9 @@
 package muster.io.transfer;
 
+import java.util.concurrent.CompletionException;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -31,9 +35,17 @@ public final class TransferReader implements Closeable {
     }
   }
 
+  private static final int RUNS_AHEAD = 16;
+  private static final int BYTES_AHEAD = 4 << 20;
+
+  private record Coming(CompletableFuture<Run> run, int bytes) {}
+
+  private final Deque<Coming> coming = new ArrayDeque<>();
   private final DataInputStream in;
   private final Hash cluster;
   private final Frontier frontier;
+  private boolean readsAhead;
+  private boolean ended;
   private long frames;
   private long bytesRead = TransferFormat.MAGIC.length + 1L;
 
@@ -84,18 +96,51 @@ public final class TransferReader implements Closeable {
     return frontier.entries().stream().allMatch(entry -> entry.unit() == UnitId.ROSTER);
   }
 
+  /** Up to the end of the last run that was given. */
   public long bytesRead() {
-    return bytesRead;
+return bytesRead - bytesAhead() - (readsAhead && ended ? TransferFormat.FRAMING_BYTES : 0);
   }
 
   /** The next run, or null at the end mark. */
   public @Nullable Run next() throws IOException {
-    byte[] content = frame();
-    if (content.length > 0) {
-      return Decoder.whole(content, Run::read);
+    if (!readsAhead) {
+      byte[] content = nextContent();
+      return content == null ? null : Decoder.whole(content, Run::read);
     }
-    MalformedException.require(in.read() < 0, "it goes on past its end, at byte " + bytesRead);
-    return null;
+    for (byte[] content; !ended && coming.size() < RUNS_AHEAD && bytesAhead() < BYTES_AHEAD && (content = nextContent()) != null; ) {
+      byte[] run = content;
+      coming.add(new Coming(CompletableFuture.supplyAsync(() -> hashed(run)), run.length));
+    }
+    try {
+      return coming.isEmpty() ? null : coming.remove().run.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /**
+   * Has other threads decode and hash the next few runs. Damage may then show before the last good
+   * runs have been given.
+   */
+  void readAhead() {
+    readsAhead = true;
+  }
+
+  private long bytesAhead() {
+    return coming.stream().mapToLong(one -> (long) one.bytes + TransferFormat.FRAMING_BYTES).sum();
+  }
+
+  private byte @Nullable [] nextContent() throws IOException {
+    byte[] content = frame();
+    ended = content.length == 0;
+    MalformedException.require(!ended || in.read() < 0, "it goes on past its end, at byte " + bytesRead);
+    return ended ? null : content;
+  }
+
+  private static Run hashed(byte[] content) {
+    Run run = Decoder.whole(content, Run::read);
+    var _ = run.subtrees();
+    return run;
   }
 
   @Override

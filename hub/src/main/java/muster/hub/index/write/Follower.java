@@ -213,7 +213,7 @@ public final class Follower {
     return batches;
   }
 
-  private static List<Visited> read(List<Visit> batch, ByteBuffer scratch) {
+  private List<Visited> read(List<Visit> batch, ByteBuffer scratch) {
     List<Visited> read = new ArrayList<>(batch.size());
     long bytes = 0;
     Encoder out = new Encoder();
@@ -226,13 +226,13 @@ public final class Follower {
     return read;
   }
 
-  private static Visited read(Visit visit, ByteBuffer scratch, Encoder out) {
+  private Visited read(Visit visit, ByteBuffer scratch, Encoder out) {
     boolean deferred = false;
     for (Share share : visit.shares()) {
       try {
         if (share.records() > 0) {
           return new Visited(
-              visit, ReadRun.of(share.gap(), share.records(), scratch, out), deferred);
+              visit, ReadRun.of(share.gap(), share.records(), helpers.omitted(), scratch, out), deferred);
         }
         deferred = true;
       } catch (DamagedException _) {
@@ -247,7 +247,7 @@ public final class Follower {
     Visit visit = visited.visit();
     ReadRun run = visited.run();
     boolean added = run != null && add(visit.log(), run, holdings);
-    long left = run == null ? 0 : run.gap().length() - run.items().size();
+    long left = run == null ? 0 : run.gap().length() - run.count();
     if (added) {
       longestGapThisRound = Math.max(longestGapThisRound, left);
     }
@@ -289,7 +289,7 @@ public final class Follower {
           new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
       BranchSegment segment =
           gap.segment()
-              .grownTo(gap.segment().end() + run.items().size(), run.root(), run.quotaBytes());
+              .grownTo(gap.segment().end() + run.count(), run.root(), run.quotaBytes());
       ExposedRecords nowExposed = exposed.after(run, holdings.roster());
       if (nowExposed.count() > exposed.count()) {
         entries.put(IndexKeys.exposed(), nowExposed.encode());
@@ -298,7 +298,7 @@ public final class Follower {
       store.add(entries);
       exposed = nowExposed;
       store.touches().note(entries.touched(), holdings);
-      indexedRecords.addAndGet(run.items().size());
+      indexedRecords.addAndGet(run.count());
       segmentCount = Math.max(segmentCount, segment.id() + 1);
       tables.note(log.unit(), entries, () -> logs.put(log.unit(), log.with(segment, gap.branch())));
       return true;

@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * The first records of a gap, with all that can be worked out of them without the index. That is
  * most of the work of indexing, and any thread may do it.
  *
+ * @param count as many as the items, unless they are {@link OmittedRecords}
  * @param root the branch's root after the last of them
  */
-record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
+record ReadRun(IndexedLog.Gap gap, List<Item> items, long count, Hash root, long bytes, long quotaBytes) {
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_INLINE_VALUE_BYTES = 256;
 
@@ -47,10 +48,15 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
    * Reads one record at least, or throws {@link DamagedException}. The records may lie in {@code
    * scratch}, so nothing may keep them once the run is indexed.
    */
-  static ReadRun of(IndexedLog.Gap gap, int maxRecords, ByteBuffer scratch, Encoder out) {
+  static ReadRun of(IndexedLog.Gap gap, int maxRecords, OmittedRecords omitted, ByteBuffer scratch, Encoder out) {
     Branch branch = gap.branch();
     long position = gap.segment().end();
-    List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES, scratch);
+    OmittedRecords.Stretch next = omitted.from(branch.unit(), position);
+    if (next != null && next.start() == position) {
+      return new ReadRun(gap, List.of(), next.end() - position, branch.rootAt(next.end()), 0, next.quotaBytes());
+    }
+    long end = Math.min(position + maxRecords, next == null ? Long.MAX_VALUE : next.start());
+    List<FieldRecord> records = branch.read(position, end, MAX_BYTES, scratch);
     List<Item> items = new ArrayList<>(records.size());
     OldTakes oldTakes =
         OldTakes.from(
@@ -58,6 +64,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
             position,
             earlier -> branch.read(earlier, earlier + 1, 1).getFirst());
     long bytes = 0;
+    long quotaBytes = 0;
     for (FieldRecord record : records) {
       String oldTakeId = oldTakes.next(record);
       items.add(
@@ -69,19 +76,13 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
               ImportBatch.of(branch.unit(), record),
               oldTakeId));
       bytes += record.encodedSize();
+      quotaBytes += WriteGrant.bytesOf(record);
     }
     Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);
-    return new ReadRun(gap, items, root, bytes);
+    return new ReadRun(gap, items, items.size(), root, bytes, quotaBytes);
   }
 
-  /** What a quota counts of them. */
-  long quotaBytes() {
-    long sum = 0;
-    for (Item item : items) {
-      sum += WriteGrant.bytesOf(item.record);
-    }
-    return sum;
-  }
+
 
   private static byte[] body(FieldRecord record, Branch branch, long position, Encoder out) {
     return switch (record.op()) {
