@@ -1,11 +1,11 @@
 package muster.api.print;
 
-import java.util.LinkedHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
@@ -95,7 +95,9 @@ public final class AnswerRows {
         leftOut++;
         continue;
       }
-      ObjectNode row = new ObjectNode(ApiJson.MAPPER.getNodeFactory(), LinkedHashMap.newLinkedHashMap(USUAL_CELLS));
+      ObjectNode row =
+          new ObjectNode(
+              ApiJson.MAPPER.getNodeFactory(), LinkedHashMap.newLinkedHashMap(USUAL_CELLS));
       copy(SERIES, result, row);
       copy(List.of(VALUE), report, row);
       copy(List.of("contested"), result, row);

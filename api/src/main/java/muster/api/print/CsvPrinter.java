@@ -1,11 +1,9 @@
 package muster.api.print;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -23,6 +21,7 @@ import muster.api.ApiJson;
 import muster.api.Words;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer as CSV, with a column for each field of its values. The header is known only after the
@@ -163,7 +162,8 @@ public final class CsvPrinter implements TablePrinter {
     int[] order = columns.values().stream().mapToInt(column -> column.number).toArray();
 
     Encoder header = new Encoder();
-    columns.forEach((name, column) -> header.varint(column.number + 1).bytes(escaped(asText(name))));
+    columns.forEach(
+        (name, column) -> header.varint(column.number + 1).bytes(escaped(asText(name))));
     out.write(BYTE_ORDER_MARK);
     writeRows(header.varint(END_OF_ROW).take(), order);
     var kept = new DataInputStream(spool.fromStart());

@@ -139,7 +139,7 @@ public final class QueryCommand implements Callable<Integer> {
           "Leave that out. --at reads at the frontier of a proof that you have.");
     }
     return exports.readAbout(
- subject.contestedOfEveryKind() ? null : subject.subject(false),
+        subject.contestedOfEveryKind() ? null : subject.subject(false),
         trusted == null ? null : VerifyCommand.trust(trusted).cluster(),
         options.at(),
         reads -> {

@@ -1,9 +1,5 @@
 package muster.cli.source;
 
-import muster.proof.log.FieldRecord;
-import muster.client.read.Question;
-import muster.hub.index.write.RecordCensus;
-import muster.proof.merge.Keys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +18,8 @@ import muster.client.read.ApiException;
 import muster.client.read.ListedIn;
 import muster.client.read.Names;
 import muster.client.read.ProtectedJson;
+import muster.client.read.Question;
+import muster.hub.index.write.RecordCensus;
 import muster.hub.read.EncryptedCopies;
 import muster.hub.read.ExportReads;
 import muster.hub.read.KeyReader;
@@ -32,7 +30,9 @@ import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +94,8 @@ public final class Exports {
     return check(cluster, null);
   }
 
-  private ExportChain check(@Nullable Hash cluster, @Nullable RecordCensus census) throws IOException {
+  private ExportChain check(@Nullable Hash cluster, @Nullable RecordCensus census)
+      throws IOException {
     ExportChain.Listener listener =
         new ExportChain.Listener() {
           @Override
@@ -143,12 +144,20 @@ public final class Exports {
    *
    * @param subject what will be asked about; null for anything
    */
-  public <T> T readAbout(Question.@Nullable Subject subject, @Nullable Hash cluster, @Nullable Frontier at, Use<T> use) throws IOException {
+  public <T> T readAbout(
+      Question.@Nullable Subject subject, @Nullable Hash cluster, @Nullable Frontier at, Use<T> use)
+      throws IOException {
     Keys keys = subject == null ? null : ExportReads.keysFor(subject);
-    return read(cluster, at, keys == null ? null : new RecordCensus(keys, TemporaryScratch.inTemporaryFolder()), use);
+    return read(
+        cluster,
+        at,
+        keys == null ? null : new RecordCensus(keys, TemporaryScratch.inTemporaryFolder()),
+        use);
   }
 
-  private <T> T read(@Nullable Hash cluster, @Nullable Frontier at, @Nullable RecordCensus census, Use<T> use) throws IOException {
+  private <T> T read(
+      @Nullable Hash cluster, @Nullable Frontier at, @Nullable RecordCensus census, Use<T> use)
+      throws IOException {
     try (ExportChain chain = checkOrFail(cluster, census);
         ExportReads reads = at == null ? readsOfAll(chain, census) : readsAt(at, chain, census)) {
       reads.awaitIndex(left -> output.progress(Words.count(left, "record") + " left to index."));
@@ -240,7 +249,8 @@ public final class Exports {
     return checkOrFail(cluster, null);
   }
 
-  private ExportChain checkOrFail(@Nullable Hash cluster, @Nullable RecordCensus census) throws IOException {
+  private ExportChain checkOrFail(@Nullable Hash cluster, @Nullable RecordCensus census)
+      throws IOException {
     try {
       return check(cluster, census);
     } catch (MalformedException e) {
@@ -249,7 +259,8 @@ public final class Exports {
     }
   }
 
-  private static ExportReads readsOfAll(ExportChain chain, @Nullable RecordCensus census) throws IOException {
+  private static ExportReads readsOfAll(ExportChain chain, @Nullable RecordCensus census)
+      throws IOException {
     Holdings held = chain.holdings(chain.roster());
     List<String> reasons = new ArrayList<>();
     gapsIn(chain).forEach(gap -> reasons.add("The answer leaves out " + gap + "."));
@@ -259,7 +270,8 @@ public final class Exports {
     return new ExportReads(held, held.frontier(), NAME, reasons, census);
   }
 
-  private static ExportReads readsAt(Frontier at, ExportChain chain, @Nullable RecordCensus census) throws IOException {
+  private static ExportReads readsAt(Frontier at, ExportChain chain, @Nullable RecordCensus census)
+      throws IOException {
     String lack = lackOf(at, chain);
     if (lack != null) {
       throw new CommandFailure(

@@ -50,7 +50,12 @@ public final class OpenIndex implements AutoCloseable {
     tables =
         new KindTables(
             new TableSources(
-                home, store, saved, stored.segmentsByUnit().keySet(), helpers.prefetchers()));
+                home,
+                store,
+                saved,
+                stored.segmentsByUnit().keySet(),
+                helpers.prefetchers(),
+                helpers.readers()));
     follower = new Follower(store, stored, helpers, tables);
     scopes = new Scopes(follower.logs());
   }

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.hub.index.write.OmittedRecords;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +40,7 @@ import muster.hub.index.store.KindScan;
 import muster.hub.index.store.Prefetch;
 import muster.hub.index.write.ExposedRecords;
 import muster.hub.index.write.IndexHelpers;
+import muster.hub.index.write.OmittedRecords;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;

@@ -16,8 +16,8 @@ import muster.proof.merge.RowReport;
 
 /**
  * Spares questions the wait for a {@code KindTable}. It keeps up and saves those that were asked
- * about lately. While the hub is quiet it keeps up the rest too, and makes one for each large kind
- * with fields.
+ * about or imported lately. While the hub is quiet it keeps up the rest too, and makes one for each
+ * large kind with fields.
  */
 final class TableUpkeep {
   static final Duration PERIOD = Duration.ofMillis(250);
@@ -65,6 +65,9 @@ final class TableUpkeep {
           .filter(kind -> !tables.has(kind) && isLargeWithFields(kind, index))
           .forEach(kind -> tables.begin(kind, index.logs()));
     }
+    tables.takeImported().stream()
+        .filter(kind -> tables.has(kind) || isLargeWithFields(kind, index))
+        .forEach(kind -> tables.expect(kind, index.logs()));
     tables.renew(index.logs());
     List<LiveTable> due = new ArrayList<>(tables.retained(true, WANTED_FOR));
     due.addAll(quiet ? tables.retained(false, WANTED_FOR) : List.of());

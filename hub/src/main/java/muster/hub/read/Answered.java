@@ -1,13 +1,12 @@
 package muster.hub.read;
 
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.LongConsumer;
 import muster.api.print.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
@@ -19,7 +18,6 @@ import muster.proof.log.StateTrees;
 import muster.proof.log.UnitProof;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
-import muster.proof.merge.Part;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
@@ -119,7 +117,8 @@ record Answered(
   static void addAuthors(Result result, LongConsumer authors) {
     switch (result) {
       case Result.Sum sum -> sum.parts().forEach(part -> authors.accept(part.unit()));
-      case Result.Latest latest -> latest.mentions().forEach(one -> authors.accept(one.id().unit()));
+      case Result.Latest latest ->
+          latest.mentions().forEach(one -> authors.accept(one.id().unit()));
       default -> result.ids().forEach(id -> authors.accept(id.unit()));
     }
   }

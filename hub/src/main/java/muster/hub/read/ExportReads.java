@@ -1,8 +1,5 @@
 package muster.hub.read;
 
-import muster.hub.index.write.RecordCensus;
-import muster.hub.index.write.OmittedRecords;
-import muster.proof.merge.Keys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,8 +19,11 @@ import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.EncryptedHome;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.RocksHome;
+import muster.hub.index.write.OmittedRecords;
+import muster.hub.index.write.RecordCensus;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -63,7 +63,12 @@ public final class ExportReads implements AutoCloseable {
    * @param gaps why the files may lack records that they were meant to have
    * @param census of all their records, for the keys of every question; null to index them all
    */
-  public ExportReads(Holdings held, Frontier frontier, String name, List<String> gaps, @Nullable RecordCensus census)
+  public ExportReads(
+      Holdings held,
+      Frontier frontier,
+      String name,
+      List<String> gaps,
+      @Nullable RecordCensus census)
       throws IOException {
     this.point = new Point(frontier, held.roster());
     this.name = name;
@@ -71,14 +76,17 @@ public final class ExportReads implements AutoCloseable {
     this.gaps = gaps;
     this.opener = KeyReader.ofExport(held).opener(null);
     this.census = census;
-    OmittedRecords omitted = census == null ? OmittedRecords.NONE : census.omitted(held, MIN_OMITTED_RECORDS);
+    OmittedRecords omitted =
+        census == null ? OmittedRecords.NONE : census.omitted(held, MIN_OMITTED_RECORDS);
     if (held.records() - omitted.count() > MAX_HEAP_RECORDS) {
       loadRocksDb();
       temporary = new RocksHome(Files.createTempDirectory("muster-index-"));
     } else {
       temporary = null;
     }
-    index = QueryIndex.startBriefly(temporary == null ? new MemoryHome() : new EncryptedHome(temporary), omitted);
+    index =
+        QueryIndex.startBriefly(
+            temporary == null ? new MemoryHome() : new EncryptedHome(temporary), omitted);
     answerer = new Answerer(index);
     Runtime.getRuntime().addShutdownHook(cleanUp);
     index.follow(held);

@@ -106,7 +106,8 @@ final class ShortProver {
         (outcome instanceof Proved proved ? proved.proof().answers() : List.<Bytes>of())
             .stream()
                 .flatMap(page -> Answer.decode(page.toArray()).results().stream())
-                .flatMap(row -> Answered.authorsOf(row).boxed())
+                .mapMultiToLong(Answered::addAuthors)
+                .boxed()
                 .collect(Collectors.toSet());
     List<Long> silent =
         proof.claim().reasons().silent().stream().map(Reasons.Silence::unit).toList();

@@ -332,8 +332,8 @@ public final class RandomLogs {
 
   /** An index with epochs and folds small enough for these logs to have many. */
   public Index index(StoreHome home) {
- return index(home, IndexHelpers.NONE);
-}
+    return index(home, IndexHelpers.NONE);
+  }
 
   Index index(StoreHome home, IndexHelpers helpers) {
     Tuning tuning =

@@ -1,24 +1,24 @@
 package muster.hub.index;
 
-import java.util.HashSet;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import muster.hub.index.write.OmittedRecords;
-import muster.proof.merge.Page;
-import muster.hub.index.kv.MemoryHome;
-import muster.proof.scratch.Scratch;
-import muster.protocol.view.Holdings;
-import muster.proof.log.FieldRecord;
-import muster.proof.merge.Filter;
-import java.util.List;
-import muster.hub.index.write.RecordCensus;
-import muster.proof.merge.Query;
-import muster.hub.index.write.IndexHelpers;
-import muster.proof.merge.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
+import muster.hub.index.kv.MemoryHome;
+import muster.hub.index.write.IndexHelpers;
+import muster.hub.index.write.OmittedRecords;
+import muster.hub.index.write.RecordCensus;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.scratch.Scratch;
+import muster.protocol.view.Holdings;
+import org.junit.jupiter.api.Test;
 
 /** Holds to the merge the reads that leave records or series unread. */
 class ShortcutsTwinTest {
@@ -38,11 +38,16 @@ class ShortcutsTwinTest {
         all.logs().forEach(log -> census.add(log.unit(), 0, log.records()));
         OmittedRecords omitted = census.omitted(held, 1);
         omittedRecords += omitted.count();
-        IndexHelpers helpers = new IndexHelpers(Runnable::run, Runnable::run, null, Long.MAX_VALUE, omitted);
+        IndexHelpers helpers =
+            new IndexHelpers(Runnable::run, Runnable::run, null, Long.MAX_VALUE, omitted);
         try (Index index = logs.index(new MemoryHome(), helpers)) {
           IndexTest.catchUp(index, held);
           for (Cut at : List.of(all, logs.limited(logs.below(all)))) {
-            for (Query query : List.of(new Query.Values(keys, Page.FIRST), new Query.History(keys, Page.FIRST), new Query.Doubts(keys, Page.FIRST))) {
+            for (Query query :
+                List.of(
+                    new Query.Values(keys, Page.FIRST),
+                    new Query.History(keys, Page.FIRST),
+                    new Query.Doubts(keys, Page.FIRST))) {
               IndexTest.assertPagesMatch(index, query, at, "seed " + seed);
             }
           }
@@ -67,7 +72,8 @@ class ShortcutsTwinTest {
               List.of(
                   new Query.Values(keys, Page.first(logs.pick(List.of(2, 20)))),
                   new Query.Doubts(keys, Page.FIRST),
-                  new Query.Select(keys, true, times, null, Page.first(logs.pick(List.of(3, 1000)))))) {
+                  new Query.Select(
+                      keys, true, times, null, Page.first(logs.pick(List.of(3, 1000)))))) {
             IndexTest.assertPagesMatch(index, query, at, "seed " + seed);
           }
         }

@@ -1,9 +1,5 @@
 package muster.io.transfer;
 
-import java.util.concurrent.CompletionException;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -12,7 +8,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -98,7 +98,7 @@ public final class TransferReader implements Closeable {
 
   /** Up to the end of the last run that was given. */
   public long bytesRead() {
-return bytesRead - bytesAhead() - (readsAhead && ended ? TransferFormat.FRAMING_BYTES : 0);
+    return bytesRead - bytesAhead() - (readsAhead && ended ? TransferFormat.FRAMING_BYTES : 0);
   }
 
   /** The next run, or null at the end mark. */
@@ -107,7 +107,11 @@ return bytesRead - bytesAhead() - (readsAhead && ended ? TransferFormat.FRAMING_
       byte[] content = nextContent();
       return content == null ? null : Decoder.whole(content, Run::read);
     }
-    for (byte[] content; !ended && coming.size() < RUNS_AHEAD && bytesAhead() < BYTES_AHEAD && (content = nextContent()) != null; ) {
+    for (byte[] content;
+        !ended
+            && coming.size() < RUNS_AHEAD
+            && bytesAhead() < BYTES_AHEAD
+            && (content = nextContent()) != null; ) {
       byte[] run = content;
       coming.add(new Coming(CompletableFuture.supplyAsync(() -> hashed(run)), run.length));
     }
@@ -133,7 +137,8 @@ return bytesRead - bytesAhead() - (readsAhead && ended ? TransferFormat.FRAMING_
   private byte @Nullable [] nextContent() throws IOException {
     byte[] content = frame();
     ended = content.length == 0;
-    MalformedException.require(!ended || in.read() < 0, "it goes on past its end, at byte " + bytesRead);
+    MalformedException.require(
+        !ended || in.read() < 0, "it goes on past its end, at byte " + bytesRead);
     return ended ? null : content;
   }
 

@@ -1,7 +1,7 @@
 package muster.proof.merge;
 
-import java.util.ArrayList;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +54,8 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
    */
   record Latest(Series series, List<Candidate> candidates, List<Mention> omitted)
       implements Result {
-    private static final Comparator<Candidate> BY_RANK = Comparator.comparing(Candidate::mention, Mention.RANK);
+    private static final Comparator<Candidate> BY_RANK =
+        Comparator.comparing(Candidate::mention, Mention.RANK);
 
     public Latest {
       candidates = List.copyOf(candidates);
@@ -82,7 +83,8 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
     /** Whether any two candidates differ in the bytes of their values or blobs. */
     public boolean contested() {
       Content first = candidates.getFirst().content();
-      return candidates.size() > 1 && candidates.stream().anyMatch(candidate -> !candidate.content().agreesWith(first));
+      return candidates.size() > 1
+          && candidates.stream().anyMatch(candidate -> !candidate.content().agreesWith(first));
     }
   }
 

@@ -24,7 +24,10 @@ public interface RowSource {
     /** Those of its key. */
     Answer doubts(Query.Doubts query);
 
-    /** Every record for a history, and otherwise the counted ones. Any that fails the filter by its time may be left out of a history. */
+    /**
+     * Every record for a history, and otherwise the counted ones. Any that fails the filter by its
+     * time may be left out of a history.
+     */
     Stream<Report> records();
 
     /** Adds to the page the first of {@link #records} that it wants and that pass a test. */

@@ -1,19 +1,20 @@
 package muster.hub.index.answer;
 
-import java.util.Objects;
-import muster.hub.index.judge.FirstSlots;
-import muster.hub.index.format.Trait;
-import muster.proof.merge.Filter;
-import muster.hub.index.format.RecordAddress;
-import muster.hub.index.judge.QuerySource;
-import muster.hub.index.format.Subtotal;
-import org.jspecify.annotations.Nullable;
-import muster.hub.index.format.Slot;
-import muster.hub.index.format.Postings;
-import java.util.List;
-import muster.hub.index.format.Fold;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import muster.hub.index.format.Fold;
+import muster.hub.index.format.Postings;
+import muster.hub.index.format.RecordAddress;
+import muster.hub.index.format.Slot;
+import muster.hub.index.format.Subtotal;
+import muster.hub.index.format.Trait;
+import muster.hub.index.judge.FirstSlots;
 import muster.hub.index.judge.OpenSeries;
+import muster.hub.index.judge.QuerySource;
+import muster.proof.merge.Filter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The records of one series that may be within a filter's times. The postings of sums and {@code
  * set} values have those times, so no other record need be read.
@@ -42,7 +43,10 @@ final class DatedRecords {
       return null;
     }
     DatedRecords records = new DatedRecords(series.source(), filter);
-    series.reader().tree(series.source().store().tuning()).visitWhere(records::mayHave, records::take);
+    series
+        .reader()
+        .tree(series.source().store().tuning())
+        .visitWhere(records::mayHave, records::take);
     return records.isOverfull() ? null : records;
   }
 

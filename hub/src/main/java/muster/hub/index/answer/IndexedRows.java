@@ -176,7 +176,8 @@ public final class IndexedRows implements RowSource {
     }
 
     private Stream<Report> inOrder(Page first) {
-      DatedRecords dated = listed == null && query.history() ? DatedRecords.of(open(), query.filter()) : null;
+      DatedRecords dated =
+          listed == null && query.history() ? DatedRecords.of(open(), query.filter()) : null;
       if (dated != null && dated.isEmpty()) {
         return Stream.empty();
       }
@@ -184,7 +185,8 @@ public final class IndexedRows implements RowSource {
       return Stream.iterate(
               Optional.of(listed(first, offer)),
               Optional::isPresent,
-              last -> last.map(Answer::next).map(place -> listed(first.startingAfter(place), offer)))
+              last ->
+                  last.map(Answer::next).map(place -> listed(first.startingAfter(place), offer)))
           .flatMap(some -> some.orElseThrow().results().stream())
           .map(Report.class::cast);
     }

@@ -1,6 +1,5 @@
 package muster.hub.index.answer;
 
-import muster.hub.index.doubt.PlainSeries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import muster.hub.index.doubt.DoubtReader;
+import muster.hub.index.doubt.PlainSeries;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.Posting;
@@ -110,7 +110,8 @@ public final class Lookup {
     try (StoreView view = source.store().view()) {
       suspects.stream()
           .filter(series -> after.series() == null || series.compareTo(after.series()) > 0)
-          .takeWhile(series -> !doubts.page.closed() && (last == null || series.compareTo(last) <= 0))
+          .takeWhile(
+              series -> !doubts.page.closed() && (last == null || series.compareTo(last) <= 0))
           .forEach(series -> doubts.visit(view, series));
     }
     return doubts.page.build();

@@ -3,6 +3,8 @@ package muster.hub.index.column;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -13,6 +15,9 @@ import java.nio.ByteOrder;
 final class ColumnChunk {
   static final int BYTES = 32 << 10;
   static final int WORDS = BYTES / Integer.BYTES;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final ByteBuffer memory;
   private final ColumnSpace space;
@@ -45,15 +50,14 @@ final class ColumnChunk {
 
   /** Writes a length and the bytes, over words that were never written. */
   void setBytes(int word, byte[] bytes) {
-    set(word, bytes.length);
     // Through a copy, so that only what was meant to be written is summed.
-    ByteBuffer words =
-        ByteBuffer.allocate((wordsFor(bytes) - 1) * Integer.BYTES)
-            .order(memory.order())
-            .put(0, bytes);
-    for (int next = word + 1; words.hasRemaining(); next++) {
-      set(next, words.getInt());
+    byte[] words = new byte[wordsFor(bytes) * Integer.BYTES];
+    WORD.set(words, 0, bytes.length);
+    System.arraycopy(bytes, 0, words, Integer.BYTES, bytes.length);
+    for (int at = 0; at < words.length; at += Integer.BYTES) {
+      sum += (int) WORD.get(words, at);
     }
+    memory.put(word * Integer.BYTES, words);
   }
 
   int sum() {

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,8 +19,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import muster.proof.codec.Decoder;
 import muster.proof.field.FieldName;
-import muster.proof.field.ValueFields;
-import muster.proof.merge.RowReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ public final class FieldColumns {
   static final int UNKNOWN = -1;
 
   private static final int MAX_COLUMNS = 256;
-  private static final int MAX_VALUE_CHARS = 64;
 
   /** A column with more values than this shares none from then on. */
   private static final int MAX_SHARED_IN_A_COLUMN = 8192;
@@ -66,22 +64,21 @@ public final class FieldColumns {
   }
 
   /** One thread at a time. */
-  public void put(int row, RowReport report) {
-    ValueFields.forEachName(
-        report.value(),
-        name -> {
-          Field column =
-              columns.computeIfAbsent(
-                  name, _ -> columns.size() < MAX_COLUMNS ? new Field(space) : null);
-          if (column == null) {
-            hasAllNames = false;
-          } else {
-            column.cells.set(row, cellOf(report.field(name), column));
-          }
-        });
-    JsonNode geometry = report.geometry();
-    if (geometry != null) {
-      places.put(row, geometry);
+  public void put(int row, RowCells record) {
+    for (RowCells.Cell cell : record.cells()) {
+      Field column = columns.get(cell.field());
+      if (column == null && columns.size() < MAX_COLUMNS) {
+        column = new Field(space);
+        columns.put(cell.field(), column);
+      }
+      if (column == null) {
+        hasAllNames = false;
+      } else {
+        column.cells.set(row, cellOf(cell.text(), column));
+      }
+    }
+    if (record.place() != null) {
+      places.put(row, record.place());
       hasPlaces = true;
     }
   }
@@ -122,21 +119,16 @@ public final class FieldColumns {
     return bytes[0] == '#' ? DecimalNode.valueOf(new BigDecimal(text)) : TextNode.valueOf(text);
   }
 
-  private int cellOf(JsonNode field, Field column) {
-    if (!field.isTextual() && !field.isNumber() && !field.isBoolean()) {
-      return 0;
-    }
-    String text = (field.isNumber() ? "#" : "'") + field.asText();
-    if (text.length() > MAX_VALUE_CHARS) {
-      return UNKNOWN;
+  private int cellOf(@Nullable String text, Field column) {
+    if (text == null || text.isEmpty()) {
+      return text == null ? UNKNOWN : 0;
     }
     Map<String, Integer> shared = column.shared;
     Integer known = shared == null ? null : shared.get(text);
     if (known != null) {
       return known;
     }
-    byte[] bytes = text.getBytes(UTF_8);
-    int cell = new String(bytes, UTF_8).equals(text) ? values.add(bytes) : UNKNOWN;
+    int cell = values.add(text.getBytes(UTF_8));
     if (shared != null) {
       shared.put(text, cell);
       if (++sharedCount > MAX_SHARED || shared.size() > MAX_SHARED_IN_A_COLUMN) {
@@ -159,7 +151,7 @@ public final class FieldColumns {
               column.shared,
               (shared, to) ->
                   to.list(
-                      shared.entrySet().stream().filter(one -> one.getValue() != UNKNOWN).toList(),
+                      List.copyOf(shared.entrySet()),
                       (one, into) -> into.text(one.getKey()).varint(one.getValue())));
       column.cells.save(out);
     });

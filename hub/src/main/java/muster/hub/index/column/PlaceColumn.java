@@ -15,6 +15,23 @@ final class PlaceColumn {
   /** Far more than floats lose, and 6 m on the ground. */
   private static final double MARGIN = 1e-6;
 
+  record Ball(Circle.Vector middle, double radius) {
+    static Ball around(JsonNode geometry) {
+      DoubleSummaryStatistics latitudes = new DoubleSummaryStatistics();
+      DoubleSummaryStatistics longitudes = new DoubleSummaryStatistics();
+      addPositions(geometry, latitudes, longitudes);
+      double height = latitudes.getMax() - latitudes.getMin();
+      double width = longitudes.getMax() - longitudes.getMin();
+      double angle = Math.toRadians(height + width) / 2;
+      // Arcs stay within a cap only if that is less than a hemisphere.
+      return latitudes.getCount() == 0 || angle > 1
+          ? new Ball(Circle.Vector.at(0, 0), Double.POSITIVE_INFINITY)
+          : new Ball(
+              Circle.Vector.at(latitudes.getMin() + height / 2, longitudes.getMin() + width / 2),
+              angle + MARGIN);
+    }
+  }
+
   private final IntColumn x;
   private final IntColumn y;
   private final IntColumn z;
@@ -27,24 +44,11 @@ final class PlaceColumn {
     radii = new IntColumn(space);
   }
 
-  void put(int row, JsonNode geometry) {
-    DoubleSummaryStatistics latitudes = new DoubleSummaryStatistics();
-    DoubleSummaryStatistics longitudes = new DoubleSummaryStatistics();
-    addPositions(geometry, latitudes, longitudes);
-    double height = latitudes.getMax() - latitudes.getMin();
-    double width = longitudes.getMax() - longitudes.getMin();
-    double angle = Math.toRadians(height + width) / 2;
-    // Arcs stay within a cap only if that is less than a hemisphere.
-    if (latitudes.getCount() == 0 || angle > 1) {
-      set(radii, row, Double.POSITIVE_INFINITY);
-      return;
-    }
-    Circle.Vector middle =
-        Circle.Vector.at(latitudes.getMin() + height / 2, longitudes.getMin() + width / 2);
-    set(x, row, middle.x());
-    set(y, row, middle.y());
-    set(z, row, middle.z());
-    set(radii, row, angle + MARGIN);
+  void put(int row, Ball place) {
+    set(x, row, place.middle.x());
+    set(y, row, place.middle.y());
+    set(z, row, place.middle.z());
+    set(radii, row, place.radius);
   }
 
   boolean has(int row) {

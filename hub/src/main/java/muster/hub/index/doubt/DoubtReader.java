@@ -143,8 +143,6 @@ public final class DoubtReader {
     }
   }
 
-
-
   private void findRevived(RecordAddress winner) {
     FieldRecord again = source.read(winner);
     long unit = source.scope().unitOf(winner.segment());
@@ -172,7 +170,8 @@ public final class DoubtReader {
 
   private boolean hasSum() {
     Series sum = new Series(series.series().kind(), series.series().key(), Op.ADD);
-    return series.keyMayHave(Op.ADD) && source.withSeries(sum, open -> new SumReader(open).value().total().signum() != 0);
+    return series.keyMayHave(Op.ADD)
+        && source.withSeries(sum, open -> new SumReader(open).value().total().signum() != 0);
   }
 
   private void findInSum() {

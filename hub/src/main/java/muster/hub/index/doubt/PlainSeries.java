@@ -1,18 +1,19 @@
 package muster.hub.index.doubt;
 
 import java.util.Objects;
-import muster.proof.log.SheetRow;
+import muster.hub.index.format.Group;
+import muster.hub.index.format.ImportBatch;
+import muster.hub.index.format.Postings;
 import muster.hub.index.format.Trait;
+import muster.hub.index.judge.OpenSeries;
 import muster.hub.index.judge.QuerySource;
 import muster.hub.index.judge.SheetReader;
-import org.jspecify.annotations.Nullable;
-import muster.hub.index.format.Group;
+import muster.hub.index.scope.Scope;
 import muster.hub.index.value.SetReader;
 import muster.proof.log.Op;
-import muster.hub.index.format.Postings;
-import muster.hub.index.scope.Scope;
-import muster.hub.index.judge.OpenSeries;
-import muster.hub.index.format.ImportBatch;
+import muster.proof.log.SheetRow;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tells cheaply that a series is in no doubt, which is so of nearly all. It says false whenever
  * {@link DoubtReader} would have to look closer. It does not tell of look-alike keys.
@@ -49,7 +50,8 @@ public final class PlainSeries {
       if (!tip.isNewest()) {
         return false;
       }
-      mayBeAmount |= tip.content() == null || tip.content().mayBeWholeNumber(series.source().version());
+      mayBeAmount |=
+          tip.content() == null || tip.content().mayBeWholeNumber(series.source().version());
     }
     return !mayBeAmount || !series.keyMayHave(Op.ADD);
   }

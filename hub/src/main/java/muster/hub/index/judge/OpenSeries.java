@@ -1,12 +1,12 @@
 package muster.hub.index.judge;
 
-import muster.proof.log.Op;
 import java.util.stream.Stream;
 import muster.hub.index.format.Fold;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.Trait;
 import muster.hub.index.store.SeriesReader;
 import muster.hub.index.store.StoreView;
+import muster.proof.log.Op;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +82,8 @@ public final class OpenSeries {
 
   /** False only if its key has no record of that op. */
   public boolean keyMayHave(Op op) {
-    return source.store().mayHave(view, IndexKeys.series(new Series(series.kind(), series.key(), op)));
+    return source
+        .store()
+        .mayHave(view, IndexKeys.series(new Series(series.kind(), series.key(), op)));
   }
 }

@@ -135,7 +135,8 @@ public final class SheetReader {
   public boolean isPlain(Series sheet) {
     return plain.get(
         sheet,
-        () -> choice(sheet).rivals().isEmpty()
+        () ->
+            choice(sheet).rivals().isEmpty()
                 && !source.holds(new HasLookAlike(sheet))
                 && !source.holds(new IsSuperseded(sheet)));
   }

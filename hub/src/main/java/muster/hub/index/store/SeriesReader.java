@@ -1,8 +1,8 @@
 package muster.hub.index.store;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -85,7 +85,10 @@ public final class SeriesReader {
    */
   public boolean visitFolding(Predicate<Postings> usable, Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);
-    Chunk folded = visitUntil(chunk -> PostingChunk.isFolded(chunk.bytes) && allPass(foldAt(chunk.epoch), 0, usable), visitor);
+    Chunk folded =
+        visitUntil(
+            chunk -> PostingChunk.isFolded(chunk.bytes) && allPass(foldAt(chunk.epoch), 0, usable),
+            visitor);
     if (folded != null) {
       visit(foldAt(folded.epoch), 0, visitor);
     }
@@ -168,9 +171,9 @@ public final class SeriesReader {
     visit(unstored, 0, add);
     Checkpoint newest = visitUnfolded(add);
     if (newest.epoch() >= 0) {
-    visit(newest.postings(), 0, add);
-    new Search(fold, ends, epochGuess, newest.epoch())
-        .fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch());
+      visit(newest.postings(), 0, add);
+      new Search(fold, ends, epochGuess, newest.epoch())
+          .fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch());
     }
     return fold;
   }

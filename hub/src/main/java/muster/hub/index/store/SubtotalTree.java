@@ -1,16 +1,16 @@
 package muster.hub.index.store;
 
-import java.util.function.Predicate;
-import muster.hub.index.format.Postings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.hub.index.format.Group;
 import muster.hub.index.format.IndexKeys;
+import muster.hub.index.format.Postings;
 import muster.hub.index.format.Subtotal;
 import muster.hub.index.format.Tuning;
 import muster.hub.index.kv.OrderedStore.Pair;

@@ -16,6 +16,7 @@ import muster.hub.index.column.ColumnSpace;
 import muster.hub.index.column.FieldColumns;
 import muster.hub.index.column.IntColumn;
 import muster.hub.index.column.LongColumn;
+import muster.hub.index.column.RowCells;
 import muster.hub.index.column.SeriesNumbers;
 import muster.hub.index.format.Group;
 import muster.hub.index.format.ImportBatch;
@@ -26,6 +27,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
 import muster.proof.merge.FileCarriers;
 import muster.proof.merge.Keys;
@@ -73,6 +75,9 @@ public final class KindTable implements ColumnRows {
 
   /** What many rows share. */
   public record Origin(long unit, Group group, @Nullable ImportBatch batch) {}
+
+  /** What a row takes from its record. */
+  record Filling(RowCells cells, long digest, boolean onlyFiles) {}
 
   private final Map<Long, IndexedLog> logs;
   private final SeriesNumbers numbers;
@@ -188,23 +193,34 @@ public final class KindTable implements ColumnRows {
     return row;
   }
 
-  void fill(int row, FieldRecord record) {
-    if (record.op() == Op.LOG && FileCarriers.hasId(record.requestId())) {
-      flags.flag(row, ONLY_FILES);
-    }
-    fill(row, RowReport.of(record), isSet(row) ? Content.of(record, false) : null);
+  /** Any thread may call it. */
+  Filling filling(FieldRecord record) {
+    return new Filling(
+        RowCells.of(RowReport.of(record)),
+        record.op() == Op.SET ? digestOf(Content.of(record, false)) : 0,
+        record.op() == Op.LOG && FileCarriers.hasId(record.requestId()));
   }
 
-  /** Only a {@code set} record needs its content. */
-  void fill(int row, RowReport report, @Nullable Content content) {
+  /** The same for a {@code set} record, from its posting. */
+  Filling filling(Series series, Candidate report) {
+    return new Filling(
+        RowCells.of(RowReport.of(series, report.timeMillis(), report.content())),
+        digestOf(report.content()),
+        false);
+  }
+
+  private long digestOf(Content content) {
+    return Hash.of(content.writeWhatItSays(new Encoder().i64(digestKey))).w0();
+  }
+
+  void fill(int row, Filling with) {
     int zone = row / ZONE_ROWS;
-    times.set(row, report.timeMillis());
-    newest.set(zone, Math.max(newestIn(zone), report.timeMillis()) ^ Long.MIN_VALUE);
-    fields.put(row, report);
-    if (content != null) {
-      digests.set(row, Hash.of(content.writeWhatItSays(new Encoder().i64(digestKey))).w0());
-    }
-    flags.flag(row, FILLED);
+    long timeMillis = with.cells.timeMillis();
+    times.set(row, timeMillis);
+    newest.set(zone, Math.max(newestIn(zone), timeMillis) ^ Long.MIN_VALUE);
+    fields.put(row, with.cells);
+    digests.set(row, with.digest);
+    flags.flag(row, FILLED | (with.onlyFiles ? ONLY_FILES : 0));
   }
 
   boolean isFilled(int row) {

@@ -5,15 +5,18 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import muster.hub.index.format.Group;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.IndexedLog;
 import muster.hub.index.format.Postings;
@@ -21,6 +24,7 @@ import muster.hub.index.format.Slot;
 import muster.hub.index.format.TableUpdate;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.store.Entries;
+import muster.proof.log.Op;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ public final class KindTables implements AutoCloseable {
   public static final int MAX_TABLES = 24;
   private static final int MAX_NEWS_BYTES = 24 << 20;
   private static final int MAX_FOLDS = 1024;
+  private static final int IMPORT_RUN_RECORDS = 256;
 
   private final TableSources sources;
 
@@ -39,6 +44,7 @@ public final class KindTables implements AutoCloseable {
 
   private final Map<String, Long> askedNanos = new HashMap<>();
   private final Map<String, String> folds = new HashMap<>();
+  private final Set<String> imported = new HashSet<>();
   private final AtomicBoolean warned = new AtomicBoolean();
   private int notedSinceCheck;
 
@@ -53,6 +59,7 @@ public final class KindTables implements AutoCloseable {
    */
   public synchronized void note(long unit, Entries entries, Runnable publish) {
     publish.run();
+    noteImport(entries.postings());
     if (tables.isEmpty()) {
       return;
     }
@@ -77,6 +84,37 @@ public final class KindTables implements AutoCloseable {
       if (tables.values().stream().mapToInt(LiveTable::newsBytes).sum() > MAX_NEWS_BYTES) {
         drop(Collections.max(tables.values(), Comparator.comparingInt(LiveTable::newsBytes)));
       }
+    }
+  }
+
+  /** People ask about what they have just imported. It goes by a run's last record. */
+  private void noteImport(List<OrderedStore.Pair> postings) {
+    if (postings.size() < IMPORT_RUN_RECORDS) {
+      return;
+    }
+    OrderedStore.Pair last = postings.getLast();
+    Postings posting = new Postings(last.value(), 0);
+    if (!IndexKeys.isRequest(last.key())
+        && IndexKeys.opOf(last.key()) != Op.ADD
+        && posting.next()
+        && posting.batch() != Group.NO_BATCH
+        && imported.size() < MAX_TABLES) {
+      imported.add(IndexKeys.kindOf(last.key()));
+    }
+  }
+
+  /** The kinds that have had many rows imported since the last call. */
+  public synchronized List<String> takeImported() {
+    List<String> kinds = List.copyOf(imported);
+    imported.clear();
+    return kinds;
+  }
+
+  /** Has it kept up as if it had been asked about, if there is room. */
+  public synchronized void expect(String kind, Map<Long, IndexedLog> logs) {
+    begin(kind, logs);
+    if (has(kind)) {
+      askedNanos.put(foldOf(kind), System.nanoTime());
     }
   }
 

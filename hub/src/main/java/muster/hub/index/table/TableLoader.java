@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,7 +43,6 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
 import muster.proof.merge.Result;
-import muster.proof.merge.RowReport;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import muster.protocol.replica.Branch;
@@ -55,7 +55,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableLoader {
   private static final int ROWS_IN_A_STEP = 2048;
-  private static final int READ_BYTES = 256 << 10;
+  private static final int READ_BYTES = 512 << 10;
+  private static final int SLICE_RECORDS = 64;
 
   /** Only reads that wait for the disk are worth threads of the usual priority. */
   private static final long SLOW_READ_NANOS = 100_000;
@@ -72,6 +73,7 @@ final class TableLoader {
   private final BufferedStore store;
   private final KeptResults sides;
   private final @Nullable Executor prefetchers;
+  private final Executor parsers;
   private final String fold;
   private final Map<Integer, BranchSegment> segments;
   private final Map<Group, Integer> origins = new HashMap<>();
@@ -103,6 +105,7 @@ final class TableLoader {
     this.sides = sides;
     store = sources.store();
     prefetchers = sources.prefetchers();
+    parsers = sources.parsers();
     this.fold = fold;
     this.segments = segments;
     sorted = new SortedTableRows(table);
@@ -261,12 +264,26 @@ final class TableLoader {
           count == 1
               ? List.of(prefetch.read(start, branch))
               : branch.read(start.position(), start.position() + count, READ_BYTES);
-      for (FieldRecord record : records) {
-        table.fill(filled++, record);
-      }
+      fill(records);
     } catch (DamagedException _) {
       table.makeOpaque(table.seriesOf(filled++));
     }
+  }
+
+  /** Other threads parse all but the first few, while this one writes the columns. */
+  private void fill(List<FieldRecord> records) {
+    List<CompletableFuture<List<KindTable.Filling>>> later = new ArrayList<>();
+    for (int from = SLICE_RECORDS; from < records.size(); from += SLICE_RECORDS) {
+      List<FieldRecord> slice =
+          records.subList(from, Math.min(from + SLICE_RECORDS, records.size()));
+      later.add(
+          CompletableFuture.supplyAsync(
+              () -> slice.stream().map(table::filling).toList(), parsers));
+    }
+    records.stream()
+        .limit(SLICE_RECORDS)
+        .forEach(record -> table.fill(filled++, table.filling(record)));
+    later.forEach(slice -> slice.join().forEach(filling -> table.fill(filled++, filling)));
   }
 
   private void loadSeries(byte[] series, StoreView view, Relations relations) {
@@ -340,8 +357,7 @@ final class TableLoader {
         table.noteEarlier(row);
       }
       if (!few && one.whole != null) {
-        table.fill(
-            row, RowReport.of(name, one.timeMillis, one.whole.content()), one.whole.content());
+        table.fill(row, table.filling(name, one.whole));
         if (lasts.remove(one.group.segment()) != null) {
           lastRows.put(one.whole, row);
         }

@@ -16,4 +16,5 @@ public record TableSources(
     BufferedStore store,
     SavedTables saved,
     Set<Long> storedUnits,
-    @Nullable Executor prefetchers) {}
+    @Nullable Executor prefetchers,
+    Executor parsers) {}

@@ -55,7 +55,9 @@ public final class SetReader {
   }
 
   public List<Tip> candidates() {
-    return set.mayHaveFlags() ? tips.stream().filter(tip -> !source.verdicts().isSuperseded(tip.posting())).toList() : tips;
+    return set.mayHaveFlags()
+        ? tips.stream().filter(tip -> !source.verdicts().isSuperseded(tip.posting())).toList()
+        : tips;
   }
 
   /** The tips that another unit supersedes. */

@@ -232,7 +232,9 @@ public final class Follower {
       try {
         if (share.records() > 0) {
           return new Visited(
-              visit, ReadRun.of(share.gap(), share.records(), helpers.omitted(), scratch, out), deferred);
+              visit,
+              ReadRun.of(share.gap(), share.records(), helpers.omitted(), scratch, out),
+              deferred);
         }
         deferred = true;
       } catch (DamagedException _) {
@@ -288,8 +290,7 @@ public final class Follower {
       Entries entries =
           new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
       BranchSegment segment =
-          gap.segment()
-              .grownTo(gap.segment().end() + run.count(), run.root(), run.quotaBytes());
+          gap.segment().grownTo(gap.segment().end() + run.count(), run.root(), run.quotaBytes());
       ExposedRecords nowExposed = exposed.after(run, holdings.roster());
       if (nowExposed.count() > exposed.count()) {
         entries.put(IndexKeys.exposed(), nowExposed.encode());

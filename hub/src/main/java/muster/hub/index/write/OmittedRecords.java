@@ -1,8 +1,9 @@
 package muster.hub.index.write;
 
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
 /** Stretches of logs with no fork that an index passes over. See {@link RecordCensus}. */
 public final class OmittedRecords {
   public static final OmittedRecords NONE = new OmittedRecords(Map.of());

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param count as many as the items, unless they are {@link OmittedRecords}
  * @param root the branch's root after the last of them
  */
-record ReadRun(IndexedLog.Gap gap, List<Item> items, long count, Hash root, long bytes, long quotaBytes) {
+record ReadRun(
+    IndexedLog.Gap gap, List<Item> items, long count, Hash root, long bytes, long quotaBytes) {
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_INLINE_VALUE_BYTES = 256;
 
@@ -48,12 +49,14 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, long count, Hash root, long
    * Reads one record at least, or throws {@link DamagedException}. The records may lie in {@code
    * scratch}, so nothing may keep them once the run is indexed.
    */
-  static ReadRun of(IndexedLog.Gap gap, int maxRecords, OmittedRecords omitted, ByteBuffer scratch, Encoder out) {
+  static ReadRun of(
+      IndexedLog.Gap gap, int maxRecords, OmittedRecords omitted, ByteBuffer scratch, Encoder out) {
     Branch branch = gap.branch();
     long position = gap.segment().end();
     OmittedRecords.Stretch next = omitted.from(branch.unit(), position);
     if (next != null && next.start() == position) {
-      return new ReadRun(gap, List.of(), next.end() - position, branch.rootAt(next.end()), 0, next.quotaBytes());
+      return new ReadRun(
+          gap, List.of(), next.end() - position, branch.rootAt(next.end()), 0, next.quotaBytes());
     }
     long end = Math.min(position + maxRecords, next == null ? Long.MAX_VALUE : next.start());
     List<FieldRecord> records = branch.read(position, end, MAX_BYTES, scratch);
@@ -81,8 +84,6 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, long count, Hash root, long
     Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);
     return new ReadRun(gap, items, items.size(), root, bytes, quotaBytes);
   }
-
-
 
   private static byte[] body(FieldRecord record, Branch branch, long position, Encoder out) {
     return switch (record.op()) {

@@ -1,28 +1,29 @@
 package muster.hub.index.write;
 
-import muster.protocol.view.Holdings;
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableMap;
-import muster.proof.roster.WriteGrant;
-import java.util.Map;
-import muster.proof.log.Count;
+import java.util.ArrayList;
 import java.util.HashMap;
-import muster.proof.scratch.ScratchSpace;
-import muster.proof.scratch.Scratch;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import muster.hub.index.format.Slot;
+import muster.proof.log.Count;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Restatement;
 import muster.proof.merge.Spelling;
-import java.util.List;
-import muster.proof.merge.Keys;
-import muster.proof.log.RecordId;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import muster.hub.index.format.Slot;
-import java.util.TreeMap;
-import muster.proof.log.Op;
-import muster.proof.log.FieldRecord;
+import muster.proof.roster.WriteGrant;
+import muster.proof.scratch.Scratch;
+import muster.proof.scratch.ScratchSpace;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the records that cannot bear on some keys, so that an index for one question need not have
  * them.
@@ -115,7 +116,8 @@ public final class RecordCensus {
     return new OmittedRecords(found);
   }
 
-  private void addStretches(Batch batch, int least, NavigableMap<Long, OmittedRecords.Stretch> log) {
+  private void addStretches(
+      Batch batch, int least, NavigableMap<Long, OmittedRecords.Stretch> log) {
     long bytes = 0;
     for (int i = 0, from = 0; i <= batch.count; i++) {
       long word = i < batch.count ? space.longAt(batch.address + (long) RECORD_BYTES * i) : 0;
@@ -123,7 +125,9 @@ public final class RecordCensus {
           || circles.contains((int) (word >> Integer.SIZE))
           || firsts.contains(new Slot(batch.unit, batch.start + i))) {
         if (i - from >= least) {
-          log.put(batch.start + from, new OmittedRecords.Stretch(batch.start + from, batch.start + i, bytes));
+          log.put(
+              batch.start + from,
+              new OmittedRecords.Stretch(batch.start + from, batch.start + i, bytes));
         }
         from = i + 1;
         bytes = 0;
