@@ -80,6 +80,9 @@ final class Sockets {
     tuning.tune(channel);
     Handshakes.Handshake handshake = handshakes.open(engine.getUseClientMode());
     channel.closeFuture().addListener(_ -> handshake.abandon());
+    if (!engine.getUseClientMode()) {
+      channel.pipeline().addLast(new HubClaim(handshake::claimedByHub));
+    }
     SslHandler handler = new SslHandler(engine, handshake);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
     // The connection has its own limit on saying goodbye, and does not log a warning at it.

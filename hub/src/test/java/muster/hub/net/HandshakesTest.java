@@ -2,10 +2,17 @@ package muster.hub.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
+import muster.io.tls.Tls;
+import muster.proof.crypto.SigningKey;
 import org.junit.jupiter.api.Test;
 
 class HandshakesTest {
@@ -40,5 +47,26 @@ class HandshakesTest {
     closed.abandon();
     worker.forEach(Runnable::run);
     assertThat(done).containsExactly("dialled", "new", "old");
+  }
+
+  @Test
+  void hubsAndOthersTakeTurns() {
+    for (String caller : List.of("hub 1", "hub 2", "hub 3", "unit 1", "unit 2", "unit 3")) {
+      Handshakes.Handshake handshake = handshakes.open(false);
+      SSLEngine engine = dialling(caller.startsWith("hub"));
+      EmbeddedChannel listener = new EmbeddedChannel(new HubClaim(handshake::claimedByHub));
+      ByteBuf hello = new EmbeddedChannel(new SslHandler(engine)).readOutbound();
+      listener.writeInbound(hello);
+      assertThat(listener.finishAndReleaseAll()).as("the hello is passed on").isTrue();
+      handshake.execute(() -> done.add(caller));
+    }
+    worker.forEach(Runnable::run);
+    assertThat(done).containsExactly("hub 3", "unit 3", "hub 2", "unit 2", "hub 1", "unit 1");
+  }
+
+  private static SSLEngine dialling(boolean asHub) {
+    SigningKey key = SigningKey.generate(new SecureRandom());
+    return new Tls(key)
+        .dialling(key.verifyingKey(), asHub ? Purpose.HUB_PROTOCOLS : List.of(Tls.UNIT_PROTOCOL));
   }
 }

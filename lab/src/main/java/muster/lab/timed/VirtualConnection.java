@@ -156,7 +156,7 @@ final class VirtualConnection {
         () -> {
           if (peer.card.socket() instanceof VirtualPort theirs) {
             theirs.handshakes.add(
-                () -> new VirtualConnection(theirs, computer, false, id).answer(this));
+                computer, () -> new VirtualConnection(theirs, computer, false, id).answer(this));
           } else {
             peer.card.signal(computer, this::reset);
           }
@@ -179,7 +179,7 @@ final class VirtualConnection {
     if (closed) {
       computer.card.signal(peer, answerer::reset);
     } else if (port.owner.admits(this)) {
-      port.handshakes.add(() -> {});
+      port.handshakes.add(peer, () -> {});
       open();
     } else {
       lose();
