@@ -1,5 +1,8 @@
 package muster.api;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -57,6 +60,22 @@ public final class Words {
   /** A hub keeps in memory when it heard from whom, so it cannot say "never". */
   public static String heard(@Nullable Long millis) {
     return millis == null ? "not since start" : ago(millis);
+  }
+
+  /** As ISO 8601 in UTC, rounded down to the second. */
+  public static String second(long timeMillis) {
+    return Instant.ofEpochSecond(Math.floorDiv(timeMillis, 1_000)).toString();
+  }
+
+  /** When a provisional copy was last complete. The time is a hub's word, and may be no time. */
+  public static String lastComplete(@Nullable String asOf, Instant now) {
+    try {
+      long ageMillis = Duration.between(Instant.parse(String.valueOf(asOf)), now).toMillis();
+      return "It was last complete at %s%s, by that hub's clock."
+          .formatted(asOf, ageMillis < 0 ? "" : " (" + ago(ageMillis) + ")");
+    } catch (DateTimeParseException | ArithmeticException _) {
+      return "When it was last complete is unknown.";
+    }
   }
 
   public static String count(long number, String noun) {

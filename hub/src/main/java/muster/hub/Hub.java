@@ -31,6 +31,7 @@ import muster.hub.net.Port;
 import muster.hub.net.Threads;
 import muster.hub.net.Traffic;
 import muster.hub.read.HubGauges;
+import muster.hub.read.LastComplete;
 import muster.hub.read.PauseWatch;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.ReadService;
@@ -149,12 +150,17 @@ public final class Hub implements AutoCloseable {
             key -> Introducer.introduce(key, view, store),
             peer -> rosterCalls.refusedBy(peer, view),
             rosterCalls::broughtBy);
+    PauseWatch pauses = own(PauseWatch.ofThisMachine(parts.clock()));
+    LastComplete lastComplete =
+        new LastComplete(parts.clock(), pauses, LastCompleteFile.read(folder.lastComplete()));
+    own(new LastCompleteFile(folder.lastComplete(), lastComplete, () -> view));
     reads =
         own(
             new ReadService(
                 node.key(),
                 parts.clock(),
-                own(PauseWatch.ofThisMachine(parts.clock())),
+                pauses,
+                lastComplete,
                 index,
                 loop::post,
                 loop::confirm,

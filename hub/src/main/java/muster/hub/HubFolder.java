@@ -55,6 +55,11 @@ public record HubFolder(NodeFolder node, HubInfo enrolled) {
     return path().resolve("denials");
   }
 
+  /** When the copy was last complete. */
+  Path lastComplete() {
+    return path().resolve("last-complete");
+  }
+
   /** RocksDB's native code misspells a character beyond U+FFFF, and would never find the index. */
   void requireUsablePath() throws BadFolderException {
     if (index().toString().codePoints().anyMatch(Character::isSupplementaryCodePoint)) {

@@ -56,6 +56,8 @@ public final class AnswerRows {
     if (first.complete() && first.ageMillis() != null) {
       common.put(
           "as_of", asked.minusMillis(first.ageMillis()).truncatedTo(ChronoUnit.SECONDS).toString());
+    } else if (first.completeAsOf() != null) {
+      common.put("as_of", first.completeAsOf());
     }
     undoubted = labelWith(AnswerLabel.warnings(first.withDoubts(List.of())));
   }

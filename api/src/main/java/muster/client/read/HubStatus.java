@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param release the release whose formats the roster has turned on
  * @param status the label that an ordinary read would get now
+ * @param completeAsOf see {@link Reading#completeAsOf}
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param refusals says that hubs are refusing reports; else null
  * @param records how many records the hub's frontier holds
@@ -45,6 +46,7 @@ public record HubStatus(
     String status,
     String root,
     @JsonProperty("age_ms") @Nullable Long ageMillis,
+    @Nullable String completeAsOf,
     List<String> reasons,
     @Nullable String declaredLoss,
     @Nullable List<String> refusals,
@@ -81,6 +83,7 @@ public record HubStatus(
         status,
         root,
         ageMillis,
+        completeAsOf,
         reasons,
         declaredLoss,
         refusals,

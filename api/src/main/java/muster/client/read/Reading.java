@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param hub the name of the hub that answered
  * @param root the state root of the frontier, in hex
  * @param ageMillis how old the evidence of currency is; null if there is none
+ * @param completeAsOf if it is provisional, when its copy was last complete: it has all that was
+ *     saved before this time, by the hub's clock. Null if that is unknown.
+ * @param cutOff null unless the hub has long heard from too few others to prove anything
  * @param reasons why the answer is provisional, in words; empty otherwise
  * @param hubsNeeded how many more hubs must be heard from
  * @param unheardHubs hubs with no inventory that is recent enough
@@ -38,6 +41,8 @@ public record Reading(
     String hub,
     String root,
     @JsonProperty("age_ms") @JsonInclude @Nullable Long ageMillis,
+    @Nullable String completeAsOf,
+    @Nullable CutOff cutOff,
     List<String> reasons,
     int hubsNeeded,
     List<String> unheardHubs,
@@ -58,6 +63,13 @@ public record Reading(
   public static final String COMPLETE = "complete";
   public static final String PROVISIONAL = "provisional";
   public static final String HISTORICAL = "historical";
+
+  /**
+   * What a hub that is cut off can still do.
+   *
+   * @param canSave whether it still hears from enough hubs to have records saved
+   */
+  public record CutOff(boolean canSave) {}
 
   /** Positions {@code from} up to but not including {@code to} of a unit's log. */
   public record Range(String unit, long from, long to) {
@@ -103,6 +115,8 @@ public record Reading(
         hub,
         root,
         ageMillis,
+        completeAsOf,
+        cutOff,
         reasons,
         hubsNeeded,
         unheardHubs,
@@ -151,6 +165,8 @@ public record Reading(
         hub,
         root,
         ageMillis,
+        completeAsOf,
+        cutOff,
         reasons,
         hubsNeeded,
         unheardHubs,

@@ -130,7 +130,11 @@ public final class DecideCommand implements Callable<Integer> {
         DecisionText.lines(recorded.ruling(), Instant.now()).forEach(output::line);
         output.out().flush();
       }
-      return finish(recorded.ruling(), sending.await(submitter, recorded.from(), recorded.to()));
+      return finish(
+          recorded.ruling(),
+          recorded.ruling().decision().cannotBeSavedThere()
+              ? sending.awaitWhileCutOff(submitter, recorded.from(), recorded.to())
+              : sending.await(submitter, recorded.from(), recorded.to()));
     } catch (IdInUseException e) {
       throw CommandFailure.badInput(
           String.valueOf(e.getMessage()),

@@ -12,6 +12,7 @@ import muster.cli.write.Sent;
 import muster.client.decision.Decision;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
+import muster.client.read.Reading;
 
 /** A decision as {@code decide}, {@code verify} and a unit's API show it. */
 public final class DecisionText {
@@ -114,6 +115,10 @@ public final class DecisionText {
       lines.add(
           "copy complete at %s, checked %s before deciding"
               .formatted(decision.hub(), Words.duration(decision.ageMillis())));
+    }
+    if (decision.status().equals(Reading.PROVISIONAL)) {
+      lines.add("PROVISIONAL: the copy at " + decision.hub() + " may lack saved records");
+      lines.add(Words.lastComplete(decision.completeAsOf(), now));
     }
     lines.addAll(signers(ruling));
     Decision.Unheard unheard = decision.unheard();

@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import muster.api.Words;
@@ -27,6 +28,9 @@ final class ReadingText {
               "historical: complete at root " + reading.root() + ", which may not be current";
           default -> "PROVISIONAL: the copy at " + reading.hub() + " may lack saved records";
         });
+    if (reading.provisional()) {
+      lines.add(Words.lastComplete(reading.completeAsOf(), Instant.now()));
+    }
     lines.addAll(AnswerLabel.warnings(reading));
     List<String> unoffered = reading.unoffered().stream().map(Reading.Range::text).toList();
     lines.addAll(unheard(reading.silent(), reading.silentCount(), unoffered));

@@ -2,6 +2,7 @@ package muster.cli.read;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -63,6 +64,9 @@ public final class StatusCommand implements Callable<Integer> {
         hub.status().equals(Reading.COMPLETE)
             ? hub.hub() + ": copy complete, checked " + Words.ago(hub.ageMillis())
             : hub.hub() + ": PROVISIONAL, the copy may lack saved records");
+    if (!hub.status().equals(Reading.COMPLETE)) {
+      output.line(Words.lastComplete(hub.completeAsOf(), Instant.now()));
+    }
     hub.reasons().forEach(output::line);
     if (hub.refusals() != null) {
       hub.refusals().forEach(output::line);

@@ -217,6 +217,9 @@ public final class VerifyCommand implements Callable<Integer> {
     Checker checker = new Checker(trust.cluster(), Stream::parallel);
     Verdict.Valid offline = trust.require(checker.check(file));
     report.claims(offline);
+    if (offline.label() == Label.PROVISIONAL) {
+      report.lastComplete(file.lastCompleteMillis());
+    }
     report.roster(offline, trust);
     if (maxAge != null) {
       requireRecent(offline.currency().asOfMillis(), maxAge);

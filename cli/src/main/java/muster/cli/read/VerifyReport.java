@@ -166,6 +166,13 @@ final class VerifyReport {
     fact("Proof", "full: every head and witness was checked here");
   }
 
+  /** When a provisional file's copy was last complete. */
+  void lastComplete(@Nullable Long timeMillis) {
+    String asOf = timeMillis == null ? null : Words.second(timeMillis);
+    json.put("complete_as_of", asOf);
+    fact("", "%s", Words.lastComplete(asOf, now) + (asOf == null ? "" : " That is its word."));
+  }
+
   /** All that there is to say of a short proof. */
   void claims(ShortVerdict verdict, Trust trust) {
     ShortProof proof = verdict.proof();

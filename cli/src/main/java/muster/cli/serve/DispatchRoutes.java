@@ -85,12 +85,12 @@ final class DispatchRoutes {
     this.dispatcher = new Dispatcher(folder, unit);
   }
 
-  /** For one of {@link #PATHS}. */
-  JsonReply answer(String path, InputStream body, Duration fresh, Saving saving)
+  /** For one of {@link #PATHS}. {@code whileCutOff} waits if a hub says that it cannot save. */
+  JsonReply answer(String path, InputStream body, Duration fresh, Saving saving, Saving whileCutOff)
       throws IOException {
     unit.requireNotRevoked();
     return switch (path) {
-      case DECIDE -> decide(body, fresh, saving);
+      case DECIDE -> decide(body, fresh, saving, whileCutOff);
       case RESOLVE -> resolve(body, fresh, saving);
       case CANCEL -> cancel(body, fresh, saving);
       case BEGIN_COUNT -> beginCount(body, fresh);
@@ -100,7 +100,8 @@ final class DispatchRoutes {
     };
   }
 
-  private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
+  private JsonReply decide(InputStream body, Duration fresh, Saving saving, Saving whileCutOff)
+      throws IOException {
     var fields =
         new RequestFields(
             body, "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
@@ -128,7 +129,9 @@ final class DispatchRoutes {
     } finally {
       deciding.release();
     }
-    Sent sent = saving.await(recorded.from(), recorded.to());
+    Sent sent =
+        (recorded.ruling().decision().cannotBeSavedThere() ? whileCutOff : saving)
+            .await(recorded.from(), recorded.to());
     return new JsonReply(
         isNoGo(recorded.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
         DecisionText.json(recorded.ruling(), sent));

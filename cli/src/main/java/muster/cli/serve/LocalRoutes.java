@@ -285,7 +285,11 @@ final class LocalRoutes implements UnitServer.Routes {
         // A carry also takes over the files of the records that it need not copy.
         (from, to) ->
             sentWithAttachments(app, from, to, path.equals(DispatchRoutes.CARRY) ? 0 : from, wait);
-    DispatchRoutes.JsonReply reply = dispatch.answer(path, app.body(), fresh, saving);
+    DispatchRoutes.Saving whileCutOff =
+        parameters.containsKey("wait")
+            ? saving
+            : (from, to) -> Sent.onceAccepted(time -> sent(app, from, to, time), wait);
+    DispatchRoutes.JsonReply reply = dispatch.answer(path, app.body(), fresh, saving, whileCutOff);
     app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
   }
 

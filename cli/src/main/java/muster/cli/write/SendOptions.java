@@ -10,27 +10,35 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that writes. Declare it as {@code @Mixin SendOptions sending}. */
 public final class SendOptions {
+  private static final Duration USUAL_WAIT = Duration.ofSeconds(30);
+
   @Option(names = "--via", paramLabel = "HUB", description = "The name of the only hub to use.")
   private @Nullable String via;
 
   @Option(
       names = "--wait",
       paramLabel = "TIME",
-      defaultValue = "30s",
-      description = "How long to wait for the records to be saved (default: ${DEFAULT-VALUE}).")
-  private Duration wait;
+      description = "How long to wait for the records to be saved (default: 30s).")
+  private @Nullable Duration wait;
 
   /** Checks the unit's folder and {@code --via}. Nothing is written yet. */
   public Submitter submitter(Path unitFolder, Output output) throws IOException {
-    return new Submitter(unitFolder, UnitOptions.defaults(), via, wait, output::progress);
+    return new Submitter(unitFolder, UnitOptions.defaults(), via, patience(), output::progress);
   }
 
   /** Waits as long as the user asked for the records {@code [from, to)} to be saved. */
   public Sent await(Submitter submitter, long from, long to) throws IOException {
-    return submitter.await(from, to, wait);
+    return submitter.await(from, to, patience());
+  }
+
+  /** The same, when a hub has said that it cannot save them. Only {@code --wait} waits for that. */
+  public Sent awaitWhileCutOff(Submitter submitter, long from, long to) throws IOException {
+    return wait == null
+        ? Sent.onceAccepted(time -> submitter.await(from, to, time), USUAL_WAIT)
+        : await(submitter, from, to);
   }
 
   Duration patience() {
-    return wait;
+    return wait == null ? USUAL_WAIT : wait;
   }
 }

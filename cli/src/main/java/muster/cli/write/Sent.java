@@ -3,7 +3,11 @@ package muster.cli.write;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.api.Words;
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How far the records {@code [from, to)} had got when the wait for them ended. */
 public record Sent(Path folder, long from, long to, UnitStatus status, long unsavedAttachments) {
+  private static final Duration ACCEPTANCE_POLL = Duration.ofMillis(10);
   private static final String DENIED = "denied";
   private static final String NOT_SUPERSEDING =
       "It lists a record that this unit is not granted to supersede, so that one still counts.";
@@ -25,6 +30,29 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
 
   public Sent(Path folder, long from, long to, UnitStatus status) {
     this(folder, from, to, status, 0);
+  }
+
+  /** A wait for some records to be saved, which may be made again. */
+  public interface Wait {
+    Sent upTo(Duration time) throws IOException;
+  }
+
+  /**
+   * For records that cannot be saved now. It waits only until a hub has them, which passes them on
+   * when it can.
+   */
+  public static Sent onceAccepted(Wait saving, Duration wait) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Sent sent = saving.upTo(Collections.min(List.of(ACCEPTANCE_POLL, wait)));
+      if (sent.saved()
+          || sent.status.accepted() >= sent.to
+          || sent.status.revoked()
+          || System.nanoTime() - startNanos >= wait.toNanos()) {
+        return sent;
+      }
+      LockSupport.parkNanos(ACCEPTANCE_POLL.toNanos());
+    }
   }
 
   /** With so many more attachments that are not saved. */

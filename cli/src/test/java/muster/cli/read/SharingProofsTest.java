@@ -22,6 +22,7 @@ import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.net.PeerVersion;
 import muster.hub.read.HubGauges;
+import muster.hub.read.LastComplete;
 import muster.hub.read.PauseWatch;
 import muster.hub.read.ReadService;
 import muster.hub.store.DiskTrouble;
@@ -39,7 +40,9 @@ import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.HubView;
+import muster.protocol.view.SyncStatus;
 import muster.protocol.view.SyncStatus.Reach;
+import muster.protocol.view.Unsaved;
 import muster.transport.circuit.Tally;
 import muster.transport.flow.LinkState;
 import org.junit.jupiter.api.AfterAll;
@@ -100,12 +103,15 @@ class SharingProofsTest {
   @BeforeEach
   void start() {
     index = QueryIndex.start(new MemoryHome());
+    PauseWatch pauses =
+        new PauseWatch(
+            () -> now, () -> now.monotonicNanos(), List.of(() -> now.millis() + pausedMillis));
     reads =
         new ReadService(
             folder.key(),
             () -> now,
-            new PauseWatch(
-                () -> now, () -> now.monotonicNanos(), List.of(() -> now.millis() + pausedMillis)),
+            pauses,
+            new LastComplete(() -> now, pauses, null),
             index,
             _ -> {},
             _ -> new CompletableFuture<>(),
@@ -329,7 +335,7 @@ class SharingProofsTest {
     publish(after);
     Reading uncovered = read(brief.covering("u1", 3));
     assertThat(uncovered.provisional()).isTrue();
-    assertThat(uncovered.missing()).contains(new Reading.Range("u1", 0, 3));
+    assertThat(uncovered.missing()).contains(new Reading.Range("u1", 1, 3));
   }
 
   @Test
@@ -411,6 +417,67 @@ class SharingProofsTest {
 
     assertThat(fresh.get().complete()).isTrue();
     assertThat(fresh.get().results()).hasSize(1);
+  }
+
+  @Test
+  void aFreshReadGivesUpOnceACutHasOutlastedItsWait() throws Exception {
+    pass(80_000, 80_000);
+    publish(withPeersSilentFor(70_000));
+    FutureTask<Reading> fresh =
+        new FutureTask<>(() -> read(ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH)));
+    Thread.ofVirtual().start(fresh);
+
+    eventually(() -> fresh.isDone() || reads.awaitsProof(), settled -> settled);
+
+    assertThat(reads.awaitsProof()).isFalse();
+    assertThat(fresh.get().cutOff()).isEqualTo(new Reading.CutOff(false));
+  }
+
+  @Test
+  void aFreshReadOutwaitsACutThatIsShorterThanItsWait() throws Exception {
+    pass(20_000, 20_000);
+    publish(withPeersSilentFor(15_000));
+    FutureTask<Reading> fresh =
+        new FutureTask<>(() -> read(ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH)));
+    Thread.ofVirtual().start(fresh);
+
+    eventually(() -> fresh.isDone() || reads.awaitsProof(), settled -> settled);
+
+    assertThat(fresh).isNotDone();
+    fresh.cancel(true);
+  }
+
+  private static HubView withPeersSilentFor(long millis) {
+    List<SyncStatus.Peer> peers =
+        before.sync().peers().stream()
+            .map(peer ->
+                new SyncStatus.Peer(
+                    peer.hub(),
+                    Reach.NONE,
+                    peer.newest(),
+                    0,
+                    millis,
+                    0,
+                    false,
+                    true,
+                    true,
+                    false,
+                    false,
+                    null,
+                    null))
+            .toList();
+    return new HubView(
+        before.hub(),
+        true,
+        false,
+        before.holdings(),
+        before.standing(),
+        true,
+        before.witnesses(),
+        before.own(),
+        before.heard(),
+        new SyncStatus(
+            peers, 0, null, 0, false, 0, 0, Unsaved.NONE, 0, SyncStatus.Refusing.NOBODY));
   }
 
   private static boolean isLinkedToBoth(HubView view) {

@@ -355,6 +355,7 @@ final class Decider {
             .limit(MAX_UNOFFERED)
             .map(Reading.Range::text)
             .toList(),
-        reading.refusals());
+        reading.refusals(),
+        reading.cutOff());
   }
 }

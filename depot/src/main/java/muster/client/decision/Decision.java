@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.read.Question;
+import muster.client.read.Reading;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedBy the other hubs that signed the same answers
  * @param oneHub whether the dispatcher chose to do without them
  * @param ageMillis the age that the hub attested for a complete read
+ * @param completeAsOf when the hub attested that the copy of a provisional read was last complete
  * @param take the stock that was asked for, which all but a no-go has taken
  * @param unmet what stood in the way: for an override, exactly what was overridden
  * @param override the dispatcher's reason, if there was something to override
@@ -37,6 +39,7 @@ public record Decision(
     boolean oneHub,
     @Nullable String root,
     @JsonProperty("age_ms") @Nullable Long ageMillis,
+    @Nullable String completeAsOf,
     List<String> require,
     List<String> read,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> take,
@@ -74,12 +77,14 @@ public record Decision(
    * @param silent the first of the silent units, starting with those whose reports were read
    * @param unoffered the first of the ranges that a unit signed and no hub offers
    * @param refusals says that hubs were refusing reports; else null
+   * @param cutOff see {@link Reading#cutOff}
    */
   public record Unheard(
       int silentCount,
       List<String> silent,
       List<String> unoffered,
-      @Nullable List<String> refusals) {
+      @Nullable List<String> refusals,
+      Reading.@Nullable CutOff cutOff) {
     public Unheard {
       silent = List.copyOf(silent);
       unoffered = List.copyOf(unoffered);
@@ -155,8 +160,29 @@ public record Decision(
     return unmet.stream().anyMatch(one -> ROOM_FOR_NEWS.equals(one.what));
   }
 
+  /** Whether the hub that was read has said that it can have no record saved. */
+  public boolean cannotBeSavedThere() {
+    return unheard != null && unheard.cutOff != null && !unheard.cutOff.canSave();
+  }
+
+  /** As a dispatcher before 0.5 records it, whatever its hub attests. */
+  Decision withoutCompleteAsOf() {
+    return with(verdict, null, unmet, override, refuted, despite, unheard);
+  }
+
   private Decision with(
       String verdict,
+      List<Unmet> unmet,
+      @Nullable String override,
+      List<Unmet> refuted,
+      List<String> despite,
+      @Nullable Unheard unheard) {
+    return with(verdict, completeAsOf, unmet, override, refuted, despite, unheard);
+  }
+
+  private Decision with(
+      String verdict,
+      @Nullable String completeAsOf,
       List<Unmet> unmet,
       @Nullable String override,
       List<Unmet> refuted,
@@ -171,6 +197,7 @@ public record Decision(
         oneHub,
         root,
         ageMillis,
+        completeAsOf,
         require,
         read,
         take,

@@ -164,6 +164,9 @@ public final class DecisionRecord {
             : again.decision();
     // The dispatcher may have known of more reports than its proof has. They only stand in its way.
     expected = expected.refutedBy(recorded.refuted(), recorded.despite());
+    if (occasion.isBeforeSixthVersion() && recorded.completeAsOf() == null) {
+      expected = expected.withoutCompleteAsOf();
+    }
     MalformedException.require(
         record.series().key().equals(recorded.ref())
             && expected.withoutWords().equals(recorded.withoutWords()),

@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.api.Words;
 import muster.api.secret.RecordOpener;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.proof.check.CheckedProof;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
+import muster.proof.file.ProofFile;
 import muster.proof.file.ProvedAnswers;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -122,6 +124,12 @@ public final class Grounds {
 
   Answer counts(Item item) {
     return answer(new Query.Counts(item.keys(), Page.FIRST), item);
+  }
+
+  /** If they are provisional, when the hub signs that their copy was last complete. */
+  @Nullable String completeAsOf() {
+    Long millis = file instanceof ProofFile full ? full.lastCompleteMillis() : null;
+    return millis == null ? null : Words.second(millis);
   }
 
   public ProvedAnswers file() {

@@ -226,6 +226,7 @@ public record Terms(
             oneHub,
             proof == null ? null : proof.stateRoot().hex(),
             proof != null && complete ? proof.ageMillis() : null,
+            grounds == null ? null : grounds.completeAsOf(),
             requirements.stream().map(Requirement::text).toList(),
             reads.stream().map(Item::text).toList(),
             takes.stream().map(Take::text).toList(),

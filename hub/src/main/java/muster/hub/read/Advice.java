@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.api.Words;
 import muster.client.read.Names;
+import muster.protocol.Moment;
+import muster.protocol.prove.Isolation;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.HubView;
 
@@ -11,9 +13,12 @@ import muster.protocol.view.HubView;
 final class Advice {
   private Advice() {}
 
-  static List<String> on(Reasons reasons, boolean indexBehind, HubView view) {
+  static List<String> on(Reasons reasons, boolean indexBehind, HubView view, Moment now) {
     Names names = new Names(view.roster());
     List<String> lines = new ArrayList<>(reasons.faults().stream().map(Advice::on).toList());
+    if (Isolation.of(view, now).stopsProving() && view.roster().quorum().contains(view.hub())) {
+      lines.add("This hub is cut off from too many others to prove its copy complete.");
+    }
     if (reasons.hubsNeeded() > 0) {
       lines.addAll(WitnessAdvice.on(reasons, view, names));
     } else if (!reasons.unaccounted().isEmpty()) {

@@ -1,7 +1,6 @@
 package muster.hub.read;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import muster.api.Words;
 import muster.client.read.Evidence;
@@ -16,6 +15,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.log.Head;
 import muster.protocol.Moment;
+import muster.protocol.prove.Isolation;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Attester {
   private final SigningKey key;
   private final PauseWatch pauses;
+  private final LastComplete lastComplete;
   private final SilentUnits silentUnits = new SilentUnits();
 
-  Attester(SigningKey key, PauseWatch pauses) {
+  Attester(SigningKey key, PauseWatch pauses, LastComplete lastComplete) {
+    this.lastComplete = lastComplete;
     this.key = key;
     this.pauses = pauses;
   }
@@ -39,7 +41,7 @@ final class Attester {
       boolean includeProof,
       Published state,
       Moment now) {
-    Labelling label = Labelling.of(basis, state, now, pauses);
+    Labelling label = Labelling.of(basis, state, now, pauses, lastComplete);
     Proof proof = basis.proof().claim().proof();
     HubView view = state.view();
     Names names = new Names(view.roster());
@@ -63,6 +65,8 @@ final class Attester {
         names.hub(view.hub()),
         proof.frontier().root().hex(),
         label.ageMillis(),
+        label.completeAsOf(),
+        label.label() == Label.PROVISIONAL ? cutOff(view, now) : null,
         label.advice(),
         reasons.hubsNeeded(),
         reasons.unheardHubs().stream().map(names::hub).toList(),
@@ -81,6 +85,11 @@ final class Attester {
         evidence);
   }
 
+  private static Reading.@Nullable CutOff cutOff(HubView view, Moment now) {
+    Isolation isolation = Isolation.of(view, now);
+    return isolation.stopsProving() ? new Reading.CutOff(!isolation.stopsSaving()) : null;
+  }
+
   /** The reply to a read at a frontier that the hub does not hold. It has nothing to sign. */
   static Reading lacking(HubView view, ProofPicker.Lacking lack) {
     Names names = new Names(view.roster());
@@ -88,6 +97,8 @@ final class Attester {
         Reading.PROVISIONAL,
         names.hub(view.hub()),
         lack.root.hex(),
+        null,
+        null,
         null,
         List.of(Advice.onMissing(lack.ranges, names)),
         0,
@@ -116,7 +127,7 @@ final class Attester {
             view.hub(),
             proof,
             label.label(),
-            label.label() == Label.COMPLETE ? Objects.requireNonNull(label.ageMillis()) : 0,
+            label.attestedAgeMillis(now),
             now.wallMillis(),
             page == null ? Bytes.EMPTY : Bytes.of(page.query()),
             page == null ? Hash.ZERO : page.answerHash())

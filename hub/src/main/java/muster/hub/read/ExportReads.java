@@ -163,6 +163,8 @@ public final class ExportReads implements AutoCloseable {
         name,
         point.frontier().root().hex(),
         null,
+        null,
+        null,
         gaps,
         0,
         List.of(),

@@ -2,6 +2,9 @@ package muster.hub.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import muster.api.Words;
+import muster.proof.file.Attestation;
 import muster.proof.file.Label;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
@@ -14,27 +17,30 @@ import org.jspecify.annotations.Nullable;
  * What a read may be called at one moment.
  *
  * @param ageMillis how long ago the proof's frontier held all that was saved; null if unknown
+ * @param completeAsOfMillis if it is provisional, when it was last complete; null if unknown
  * @param advice why it is provisional, in words
  * @param withdrawn whether the hub can no longer vouch even for holding the frontier
  */
 record Labelling(
     Label label,
     @Nullable Long ageMillis,
+    @Nullable Long completeAsOfMillis,
     Reasons reasons,
     List<String> advice,
     boolean withdrawn) {
 
-  static Labelling of(Basis basis, Published state, Moment byHubClock, PauseWatch pauses) {
+  static Labelling of(
+      Basis basis, Published state, Moment byHubClock, PauseWatch pauses, LastComplete last) {
     Claim claim = basis.proof().claim();
     Moment now = pauses.corrected(byHubClock, claim.asOf());
     HubView view = state.view();
     boolean withdrawn = view.damaged() || !view.enrolled() || basis.proof().era() != state.era();
     Long ageMillis = withdrawn || claim.asOf() == null ? null : now.millisSince(claim.asOf());
     if (!withdrawn && basis.proof().choice() == SharedProof.Choice.NAMED) {
-      return new Labelling(Label.HISTORICAL, null, claim.reasons(), List.of(), false);
+      return new Labelling(Label.HISTORICAL, null, null, claim.reasons(), List.of(), false);
     }
     if (!withdrawn && basis.unmet() == null && claim.completeAt(now, basis.maxAgeMillis(), view)) {
-      return new Labelling(Label.COMPLETE, ageMillis, claim.reasons(), List.of(), false);
+      return new Labelling(Label.COMPLETE, ageMillis, null, claim.reasons(), List.of(), false);
     }
     boolean explained =
         !withdrawn
@@ -43,8 +49,21 @@ record Labelling(
             && basis.maxAgeMillis() == view.roster().maxAgeMillis();
     Reasons reasons = explained ? claim.reasons() : reasonsNow(basis, view, now);
     List<String> advice =
-        Advice.on(reasons, basis.proof().choice() == SharedProof.Choice.INDEXED, view);
-    return new Labelling(Label.PROVISIONAL, ageMillis, reasons, advice, withdrawn);
+        Advice.on(reasons, basis.proof().choice() == SharedProof.Choice.INDEXED, view, byHubClock);
+    Long asOfMillis = withdrawn ? null : last.timeFor(claim, view, byHubClock);
+    return new Labelling(Label.PROVISIONAL, ageMillis, asOfMillis, reasons, advice, withdrawn);
+  }
+
+  @Nullable String completeAsOf() {
+    return completeAsOfMillis == null ? null : Words.second(completeAsOfMillis);
+  }
+
+  /** See {@link Attestation#ageMillis}. */
+  long attestedAgeMillis(Moment now) {
+    if (label == Label.COMPLETE) {
+      return Objects.requireNonNull(ageMillis);
+    }
+    return completeAsOfMillis == null ? 0 : now.wallMillis() - completeAsOfMillis;
   }
 
   private static Reasons reasonsNow(Basis basis, HubView view, Moment now) {

@@ -9,12 +9,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Proof;
 import muster.proof.log.Sizes;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
+import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,9 @@ public final class ProofBuilder {
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable CompletableFuture<SharedProof>> order =
       new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<SharedProof>> orderOfAllHeld =
+      new AtomicReference<>();
+  private volatile @Nullable SharedProof ofAllHeld;
   private volatile @Nullable Published published;
   private volatile @Nullable SharedProof latest;
 
@@ -70,7 +75,7 @@ public final class ProofBuilder {
   /** Called from one thread. Never blocks. */
   public void publish(HubView view) {
     Published before = published;
-    published = before == null ? new Published(view, 0) : before.then(view);
+    published = before == null ? new Published(view, 0, clock.get()) : before.then(view, clock);
     Moment since = earliestNeed;
     if (since != null
         && hasWaiters()
@@ -110,13 +115,29 @@ public final class ProofBuilder {
     return within(pace.followedIntervalMillis());
   }
 
+  /** A proof with all that the hub holds now, current or not. */
+  CompletableFuture<SharedProof> ofAllHeld() {
+    SharedProof last = lastOfAllHeld();
+    return last != null ? CompletableFuture.completedFuture(last) : place(orderOfAllHeld);
+  }
+
+  private @Nullable SharedProof lastOfAllHeld() {
+    SharedProof last = ofAllHeld;
+    Holdings held = Objects.requireNonNull(published).view().holdings();
+    return last != null && last.claim().version() == held.version() && !isSpent(last, clock.get())
+        ? last
+        : null;
+  }
+
   private CompletableFuture<SharedProof> within(long intervalMillis) {
     SharedProof last = latestIfNew(intervalMillis);
-    if (last != null) {
-      return CompletableFuture.completedFuture(last);
-    }
+    return last != null ? CompletableFuture.completedFuture(last) : place(order);
+  }
+
+  private CompletableFuture<SharedProof> place(
+      AtomicReference<@Nullable CompletableFuture<SharedProof>> wanted) {
     CompletableFuture<SharedProof> next =
-        Objects.requireNonNull(order.updateAndGet(o -> o == null ? new CompletableFuture<>() : o));
+        Objects.requireNonNull(wanted.updateAndGet(o -> o == null ? new CompletableFuture<>() : o));
     bell.run();
     return next;
   }
@@ -164,17 +185,23 @@ public final class ProofBuilder {
   public long turn() {
     // Taken before the view, so that the proof is no older than any read that waits for it.
     CompletableFuture<SharedProof> ordered = order.getAndSet(null);
+    CompletableFuture<SharedProof> orderedWhole = orderOfAllHeld.getAndSet(null);
     try {
       serveWaiters();
+      if (orderedWhole != null) {
+        SharedProof whole = build(null, true);
+        ofAllHeld = whole;
+        orderedWhole.complete(whole);
+      }
       if (ordered != null) {
         SharedProof last = latestIfNew(pace.followedIntervalMillis());
         ordered.complete(last != null ? last : build(null));
       }
     } catch (RuntimeException e) {
       waiters.forEach(waiter -> waiter.proof.completeExceptionally(e));
-      if (ordered != null) {
-        ordered.completeExceptionally(e);
-      }
+      Stream.of(ordered, orderedWhole)
+          .filter(Objects::nonNull)
+          .forEach(each -> each.completeExceptionally(e));
     }
     return Math.max(REST_NANOS, pace.takeRestNanos(clock.get().monotonicNanos()));
   }
@@ -278,13 +305,18 @@ public final class ProofBuilder {
   }
 
   private SharedProof build(@Nullable Hash challenge) {
+    return build(challenge, false);
+  }
+
+  private SharedProof build(@Nullable Hash challenge, boolean allHeld) {
     Published state = Objects.requireNonNull(published);
     HubView view = state.view();
     Moment start = clock.get();
     long maxAgeMillis = view.roster().maxAgeMillis();
     Claim claim =
         challenge == null
-            ? prover.proveOver(view, start, maxAgeMillis, floor(view, start))
+            ? prover.proveOver(
+                view, start, maxAgeMillis, allHeld ? view.holdings().sizes() : floor(view, start))
             : prover.proveAfter(view, start, maxAgeMillis, challenge);
     var choice = challenge == null ? SharedProof.Choice.NEWEST : SharedProof.Choice.CHALLENGED;
     SharedProof proof = new SharedProof(claim, state.era(), start, choice);

@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -17,6 +18,7 @@ import muster.proof.log.Frontier;
 import muster.protocol.Moment;
 import muster.protocol.node.Event;
 import muster.protocol.prove.Claim;
+import muster.protocol.prove.Isolation;
 import muster.protocol.prove.Prover;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.Holdings;
@@ -50,6 +52,9 @@ final class ProofPicker {
 
   /** How long a tight maximum age waits for a build that can start at once. */
   private static final Duration BUILD_WAIT = Duration.ofSeconds(5);
+
+  /** How often a hub that cannot prove looks for the records that a reader has named. */
+  private static final long LOOK_MILLIS = 50;
 
   private static final Duration SPREAD_LOOK = Duration.ofMillis(5);
   private static final int MAX_SPREAD_LOOKS = 60;
@@ -212,10 +217,33 @@ final class ProofPicker {
       node.accept(new Event.Challenge(need.challenge()));
     }
     node.accept(new Event.FreshRead(need.unit(), need.size()));
-    SharedProof proof = desk.await(need, wait);
+    SharedProof proof = unlessBlocked(need, wait);
     return proof != null
         ? new Basis(proof, maxAgeMillis, null)
-        : new Basis(desk.newest(), maxAgeMillis, need);
+        : new Basis(desk.ofAllHeld(), maxAgeMillis, need);
+  }
+
+  /**
+   * Waits for a proof, but not at a hub that has been unable to make one for longer than a stutter
+   * and for longer than this reader would wait. It still waits there for the reader's own records.
+   */
+  private @Nullable SharedProof unlessBlocked(Need need, Duration wait)
+      throws InterruptedException {
+    long patienceMillis = Math.max(Isolation.LASTING_MILLIS, wait.toMillis());
+    for (Duration left = wait; ; ) {
+      Published state = Objects.requireNonNull(desk.published());
+      long hopeMillis = patienceMillis - state.blockedMillis(clock.get());
+      if (hopeMillis <= 0 && need.heldIn(state.view().holdings())) {
+        return null;
+      }
+      Duration turn =
+          Collections.min(List.of(left, Duration.ofMillis(Math.max(hopeMillis, LOOK_MILLIS))));
+      SharedProof proof = desk.await(need, turn);
+      left = left.minus(turn);
+      if (proof != null || !left.isPositive()) {
+        return proof;
+      }
+    }
   }
 
   private SharedProof past(Frontier frontier, Published state)

@@ -82,6 +82,10 @@ final class ProofService implements AutoCloseable {
     return await(builder.newest());
   }
 
+  SharedProof ofAllHeld() throws InterruptedException {
+    return await(builder.ofAllHeld());
+  }
+
   SharedProof newestForFollowers() throws InterruptedException {
     return await(builder.newestForFollowers());
   }

@@ -58,6 +58,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final Supplier<Moment> clock;
   private final Moment started;
   private final PauseWatch pauses;
+  private final LastComplete lastComplete;
   private final QueryIndex index;
   private final Supplier<HubGauges> gauges;
   private final ProofService desk;
@@ -81,6 +82,7 @@ public final class ReadService implements Reads, AutoCloseable {
       SigningKey key,
       Supplier<Moment> clock,
       PauseWatch pauses,
+      LastComplete lastComplete,
       QueryIndex index,
       Consumer<Event> node,
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
@@ -88,6 +90,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.clock = clock;
     this.started = clock.get();
     this.pauses = pauses;
+    this.lastComplete = lastComplete;
     this.index = index;
     this.gauges = gauges;
     this.desk = new ProofService(clock, index::expectQuery);
@@ -96,7 +99,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.picker = new ProofPicker(desk, common, clock, node);
     this.confirming = new Confirming(index, confirmations);
     this.shortProver = new ShortProver(key, confirming);
-    this.attester = new Attester(key, pauses);
+    this.attester = new Attester(key, pauses, lastComplete);
     this.overview = new Overview(this, picker, answerer, index, clock);
   }
 
@@ -175,7 +178,7 @@ public final class ReadService implements Reads, AutoCloseable {
               answerer.requireIndexed(chosen.proof());
               return chosen;
             });
-    Labelling before = Labelling.of(basis, state(), clock.get(), pauses);
+    Labelling before = Labelling.of(basis, state(), clock.get(), pauses, lastComplete);
     ShortReply.Outcome outcome =
         before.label() == Label.COMPLETE
             ? shortProver.prove(
@@ -221,7 +224,7 @@ public final class ReadService implements Reads, AutoCloseable {
     HubGauges measured = gauges.get();
     return new StatusDocument(state.view(), now)
         .with(
-            Labelling.of(basis, state, now, pauses),
+            Labelling.of(basis, state, now, pauses, lastComplete),
             measured,
             index.backlogRecords(),
             index.exposed(),
@@ -308,7 +311,8 @@ public final class ReadService implements Reads, AutoCloseable {
   boolean isProvisional(Basis basis) {
     Published state = desk.published();
     return state == null
-        || Labelling.of(basis, state, clock.get(), pauses).label() == Label.PROVISIONAL;
+        || Labelling.of(basis, state, clock.get(), pauses, lastComplete).label()
+            == Label.PROVISIONAL;
   }
 
   static ApiException noAnswerYet(IndexBehindException cause) {
@@ -375,6 +379,7 @@ public final class ReadService implements Reads, AutoCloseable {
   Reading finish(Basis basis, @Nullable Answered page, long[] authors, boolean includeProof)
       throws ApiException {
     reads.increment();
+    lastComplete.note(basis.proof().claim());
     picker.keep(basis.proof(), page != null && page.next() != null);
     if (includeProof) {
       sent.add(basis.proof().claim().proof());

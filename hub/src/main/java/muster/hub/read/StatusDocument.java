@@ -78,6 +78,7 @@ final class StatusDocument {
         label.label().text(),
         holdings.frontier().root().hex(),
         label.ageMillis(),
+        label.completeAsOf(),
         label.advice(),
         Words.declaredLoss(roster),
         Refusals.in(view),

@@ -141,6 +141,8 @@ public final class LyingReads implements Reads {
         reading.hub(),
         reading.root(),
         overclaims ? Long.valueOf(0) : reading.ageMillis(),
+        null,
+        null,
         List.of(),
         0,
         List.of(),

@@ -9,12 +9,14 @@ import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's signature over its claim about a proof, and over a query and its answer if there is one.
  *
  * @param proof the proof's hash
- * @param ageMillis for a complete read, how long before signing the frontier was current
+ * @param ageMillis how long before signing the frontier was current. In a provisional read, 0 means
+ *     that this is unknown.
  * @param query the query's canonical bytes; empty if there is none
  * @param answer the hash of the answer's canonical bytes; zero if there is no query
  */
@@ -82,6 +84,12 @@ public record Attestation(
 
   public boolean verifies(Hash cluster, VerifyingKey key) {
     return key.verifies(message(cluster), signature);
+  }
+
+  /** When the frontier was last current, by the hub's word and clock; null if it does not say. */
+  public @Nullable Long completeAsOfMillis() {
+    boolean says = label == Label.COMPLETE || (label == Label.PROVISIONAL && ageMillis > 0);
+    return says && ageMillis <= timeMillis ? timeMillis - ageMillis : null;
   }
 
   public boolean hasQuery() {

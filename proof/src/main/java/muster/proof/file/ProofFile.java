@@ -5,11 +5,13 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that an outsider needs: one proof, and one or more of a hub's attestations over it, such as
@@ -120,5 +122,20 @@ public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> co
     Encoder out = new Encoder(proof.size() + 1024);
     write(out);
     return out.toByteArray();
+  }
+
+  /**
+   * When the copy of a provisional file was last complete, by the hub's word and clock: the
+   * earliest time that its reads give. Null if none gives one, or none is provisional.
+   */
+  public @Nullable Long lastCompleteMillis() {
+    List<Attestation> all = reads.stream().map(Attested::attestation).toList();
+    return all.stream().noneMatch(one -> one.label() == Label.PROVISIONAL)
+        ? null
+        : all.stream()
+            .map(Attestation::completeAsOfMillis)
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .orElse(null);
   }
 }

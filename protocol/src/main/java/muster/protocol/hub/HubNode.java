@@ -173,7 +173,8 @@ public final class HubNode implements Node {
         new CheckPlan(onDisk, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
     room = new SharedRoom(replica, onDisk, intake, peers, witnesses, turn);
     Admission admission = new Admission(onDisk, intake, room, logs, monitor, turn);
-    publisher = new Publisher(onDisk, currentStanding, intake, peers, witnesses, announcer, turn);
+    publisher =
+        new Publisher(onDisk, currentStanding, intake, peers, witnesses, announcer, monitor, turn);
     logRecovery = new LogRecovery(onDisk, intake, logs, bundler, monitor, turn);
     desk =
         new UnitService(

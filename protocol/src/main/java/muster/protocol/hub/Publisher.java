@@ -8,6 +8,8 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.InventoryAnnouncer;
 import muster.protocol.inventory.Witnesses;
+import muster.protocol.link.LinkMonitor;
+import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
@@ -30,9 +32,11 @@ final class Publisher {
   private final Peers peers;
   private final Witnesses witnesses;
   private final InventoryAnnouncer announcer;
+  private final LinkMonitor monitor;
   private final Turn turn;
   private final CatchUpMeter catchUp = new CatchUpMeter();
   private final Map<Integer, PeerPace> paces = new HashMap<>();
+  private final Map<Integer, PeerSilence> silences = new HashMap<>();
   private @Nullable HubView published;
   private SyncStatus status =
       new SyncStatus(
@@ -46,6 +50,7 @@ final class Publisher {
       Peers peers,
       Witnesses witnesses,
       InventoryAnnouncer announcer,
+      LinkMonitor monitor,
       Turn turn) {
     this.onDisk = onDisk;
     this.currentStanding = currentStanding;
@@ -53,6 +58,7 @@ final class Publisher {
     this.peers = peers;
     this.witnesses = witnesses;
     this.announcer = announcer;
+    this.monitor = monitor;
     this.turn = turn;
   }
 
@@ -63,7 +69,7 @@ final class Publisher {
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
     status =
         new SyncStatus(
-            SyncSummary.peers(peers, witnesses, held, paces, turn),
+            SyncSummary.peers(peers, witnesses, held, paces, this::silentMillis, turn),
             behindRecords,
             catchUp.read(turn.millis(), intake.addedRecords(), behindRecords),
             pulledRecords,
@@ -73,6 +79,12 @@ final class Publisher {
             unsaved,
             room.keptBackBytes(),
             room.refusing());
+  }
+
+  private long silentMillis(Peer peer) {
+    return silences
+        .computeIfAbsent(peer.hub(), _ -> new PeerSilence(turn.millis()))
+        .look(peer, monitor.loadOf(peer) != null, turn.millis());
   }
 
   /** What readers and peers are told of the disk. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import muster.proof.roster.Roster;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peer;
@@ -19,7 +20,12 @@ final class SyncSummary {
   private SyncSummary() {}
 
   static List<SyncStatus.Peer> peers(
-      Peers peers, Witnesses witnesses, Holdings held, Map<Integer, PeerPace> paces, Turn turn) {
+      Peers peers,
+      Witnesses witnesses,
+      Holdings held,
+      Map<Integer, PeerPace> paces,
+      ToLongFunction<Peer> silentMillis,
+      Turn turn) {
     Roster roster = held.roster();
     List<SyncStatus.Peer> lines = new ArrayList<>();
     for (Peer peer : peers.all()) {
@@ -34,6 +40,7 @@ final class SyncSummary {
               reach,
               newest,
               peer.roundTripMillis(),
+              silentMillis.applyAsLong(peer),
               newest == null ? 0 : held.sizes().excessOver(newest.sizes()),
               newest != null && newest.standing().lost(),
               newest == null || newest.echo().writable(),

@@ -45,6 +45,17 @@ public final class Prover {
         && CurrencyEvidence.since(view, asked.monotonicNanos()) != null;
   }
 
+  /** The latest moment as of which all that the hub holds is current, however long ago. */
+  public static @Nullable Moment lastCurrent(HubView view, Moment now) {
+    CurrencyEvidence currency =
+        Reasons.faultsOf(view).isEmpty()
+            ? CurrencyEvidence.freshest(view, now, Long.MAX_VALUE)
+            : null;
+    return currency == null || !new Shortfall(view, now).faults().isEmpty()
+        ? null
+        : currency.asOf();
+  }
+
   /**
    * Whether a proof is worth building for someone who asked at that moment. It checks no hash or
    * signature. A build remembers which inventories were false, so this is not fooled by them twice.

@@ -48,7 +48,16 @@ public record Reasons(
     /** It lacks a cut-off of the first rule, which then hides records below it. */
     CUT_OFF_HIDES,
     /** Other hubs have listed records for longer than the maximum age, and this one lacks them. */
-    LONG_BEHIND
+    LONG_BEHIND;
+
+    /** Whether only the authority can end it. */
+    public boolean needsAuthority() {
+      return switch (this) {
+        case EXHAUSTED, ROSTER_FORKED, ROSTER_UNDONE, NOT_ENROLLED, RESTORING, CUT_OFF_HIDES ->
+            true;
+        case LOST, DAMAGED, ROSTER_UNSTORED, NEW, LONG_BEHIND -> false;
+      };
+    }
   }
 
   /** The records {@code [from, to)} of a log. */

@@ -58,6 +58,7 @@ public record SyncStatus(
   /**
    * One other hub.
    *
+   * @param silentMillis for how long, of this hub's running time, it has given no sign of life
    * @param lagRecords how many of this hub's records its last inventory lacks
    * @param writable false if its last update said that its disk refuses writes
    * @param counts whether its last inventory counts in the present epoch, with no log damaged
@@ -72,6 +73,7 @@ public record SyncStatus(
       Reach reach,
       @Nullable ReceivedInventory newest,
       long roundTripMillis,
+      long silentMillis,
       long lagRecords,
       boolean lost,
       boolean writable,

@@ -25,13 +25,20 @@ export function searchAnswered(answer) {
 
 const exception = () => (hub.status.declared_loss ? ", but for a declared loss" : "");
 
+function lastComplete(asOf) {
+  const time = Date.parse(asOf);
+  if (Number.isNaN(time)) return "When this copy was last complete is unknown.";
+  const age = Date.now() >= time ? ` (${ago(Date.now() - time)})` : "";
+  return `This copy was last complete at ${new Date(time).toLocaleString()}${age}, by the hub's clock.`;
+}
+
 export function hubLabel() {
   const { problem, status, asked } = hub;
   if (problem) {
     return { tone: "bad", headline: "No answer from this hub", meaning: "Do not dispatch from this page.", reasons: [problem.message] };
   }
   if (status?.status === "provisional" && millisSince(asked) <= STATUS_LIFE_MILLIS) {
-    const meaning = "Records may be missing from this copy. Do not dispatch from it until this clears.";
+    const meaning = `Records may be missing from this copy. Do not dispatch from it until this clears. ${lastComplete(status.complete_as_of)}`;
     return { tone: "wait", headline: "Provisional", meaning, reasons: status.reasons };
   }
   const ageMillis = status && status.age_ms + millisSince(asked);
@@ -47,13 +54,13 @@ export function hubLabel() {
  * An answer is complete only while it is young, its last refresh worked and the hub is complete.
  * It was read fresh, so it holds all that was saved before it was asked for.
  */
-export function answerLabel({ complete, reasons, asked, doubts, denials, partial, unknown, contested }, problem) {
+export function answerLabel({ complete, completeAsOf, reasons, asked, doubts, denials, partial, unknown, contested }, problem) {
   const read = ago(millisSince(asked));
   const outOfDate = (tone, why) => ({ tone, text: `OUT OF DATE: read ${read}. Do not dispatch from this.`, reasons: why });
-  const provisional = (why) => ({ tone: "wait", text: `PROVISIONAL: read ${read}. Reports may be missing.`, reasons: why });
+  const provisional = (why, last) => ({ tone: "wait", text: `PROVISIONAL: read ${read}. Reports may be missing. ${last}`, reasons: why });
   if (hub.problem ?? problem) return outOfDate("bad", [(hub.problem ?? problem).message]);
-  if (!complete) return provisional(reasons);
-  if (hub.status?.status === "provisional") return provisional(hub.status.reasons);
+  if (!complete) return provisional(reasons, lastComplete(completeAsOf));
+  if (hub.status?.status === "provisional") return provisional(hub.status.reasons, "The copy was complete then.");
   if (hubLabel().tone !== "good" || millisSince(asked) > hub.status.budget.max_age_ms) return outOfDate("wait", []);
   if (doubts.length) return { tone: "bad", text: `IN DOUBT, though the copy is complete. Read the warnings. Checked ${read}.`, reasons: [] };
   if (denials.length) return { tone: "wait", text: `DENIED reports are left out, though the copy is complete. Read the warnings. Checked ${read}.`, reasons: [] };

@@ -79,7 +79,7 @@ async function read(question, before) {
     question.view === "counts" ? countsIn(pages) : listIn(pages, question),
     checkKeys(question.keys.kind, pages, requests.signal),
   ]);
-  const answer = { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons, ...found, ...checks };
+  const answer = { asked, pages, complete: weakest.status === "complete", completeAsOf: weakest.complete_as_of, reasons: weakest.reasons, ...found, ...checks };
   if (question.view !== "map") return answer;
   const [places] = await Promise.all([readPlaces(question, answer, before?.places), loadMap()]);
   return { ...answer, places };
