@@ -1,22 +1,25 @@
 // "Checking a proof file" in docs/formats.md, with one function for each step.
-import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, tag, varint } from './codec.mjs';
+import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, varint } from './codec.mjs';
+import { judgeDecisions } from './decisions.mjs';
 import { signedAs } from './ed25519.mjs';
 import { QUERY_TYPES } from './merge/answer.mjs';
 import { hasEveryPage } from './pages.mjs';
-import { MAX_NOTICES, proofFile } from './parse.mjs';
+import { proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
-import { isShort, judgeShort } from './short.mjs';
-import { entryOrder, leaf, logRoot, rootFromPath, stateRoot } from './trees.mjs';
+import { MAX_SHORT_BYTES, isShort, judgeShort, shortProof } from './short.mjs';
+import { entryOrder, logRoot, stateRoot } from './trees.mjs';
+import { checkAnchor, counts, follows } from './witnesses.mjs';
 
 /**
  * Judges the bytes of a proof file, given the cluster id, and perhaps the challenge sent to the hub
  * and a pinned entry of the roster. `recompute` is given the frontier, its roster and the reads, and adds to the verdict.
+ * Of a short proof it is given the proof itself, and no roster.
  * Returns `{valid: false, reason}`, or `{valid: true}` with what the proof shows.
  */
 export function check(data, cluster, challenge = null, pin = null, recompute = null) {
   try {
-    if (isShort(data)) return shortVerdict(judgeShort(data, cluster, pin), pin, recompute);
-    return judge(parse(data, proofFile), cluster, challenge, pin, recompute);
+    if (isShort(data)) return shortVerdict(data, cluster, challenge, pin, recompute);
+    return withDecisions(judge(parse(data, proofFile), cluster, challenge, pin, recompute), cluster, recompute);
   } catch (error) {
     if (error instanceof Invalid) return { valid: false, reason: error.message };
     throw error;
@@ -26,18 +29,27 @@ export function check(data, cluster, challenge = null, pin = null, recompute = n
 /** The second byte of a query is its type, and that of an answer starts its number of rows, or of keys in doubt. */
 const showsDoubt = ({ query, answer }) => (/doubts$/.test(QUERY_TYPES[query[1]]) || answer[0] === 2) && answer[1] > 0;
 
-const shortVerdict = ({ reads, ...shown }, pin, recompute) => ({
-  valid: true,
-  kind: 'short',
-  status: 'complete',
-  ...shown,
-  answer_whole: hasEveryPage(reads),
-  in_doubt: reads.some(showsDoubt),
-  roster_pinned: pin !== null,
-  current: true,
-  after_challenge: false,
-  ...(recompute && { could_not_check: 'the answers, since a short proof does not list its frontier' }),
-});
+function shortVerdict(data, cluster, challenge, pin, recompute) {
+  demand(data.length <= MAX_SHORT_BYTES, 'a short proof is over 64 MiB');
+  const proof = parse(data, shortProof);
+  return {
+    valid: true,
+    kind: 'short',
+    status: 'complete',
+    ...judgeShort(proof, cluster, challenge, pin),
+    answer_whole: hasEveryPage(proof.reads),
+    in_doubt: proof.reads.some(showsDoubt),
+    roster_pinned: pin !== null,
+    current: true,
+    ...recompute?.(proof, null, proof.reads),
+  };
+}
+
+function withDecisions({ verdict, ...file }, cluster, recompute) {
+  const decisions = judgeDecisions(file, cluster, (enclosed) => judge(enclosed, cluster, null, null, recompute), recompute);
+  const unchecked = decisions.find((one) => one.could_not_check);
+  return { ...(unchecked && { could_not_check: `the decision ${unchecked.ref}: ${unchecked.could_not_check}` }), ...verdict, decisions };
+}
 
 function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompute) {
   demand(proof.cluster.equals(cluster), 'the proof is of another cluster');
@@ -56,7 +68,7 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompu
   if (pin) checkPin(context, pin, status, retired);
   const called = new Set(calls.map(({ unit }) => unit));
   const lacked = [...context.roster.units].filter(([id, { cutOff }]) => cutOff && called.has(id));
-  return {
+  const verdict = {
     valid: true,
     kind: 'full',
     status,
@@ -77,6 +89,7 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompu
     release: context.roster.release,
     ...recompute?.(proof.entries, context.roster, reads),
   };
+  return { verdict, reads, roster: context.roster, branches: proof.branches };
 }
 
 /** Maps each unit to the indexes of its entries. */
@@ -126,17 +139,6 @@ function checkHeads({ cluster, entries, logs, roster }) {
   }
 }
 
-function checkAnchor({ cluster, hubs, anchor: { parts, chain } }) {
-  demand(chain[0].nonce.equals(sha256(tag('nonce'), list(parts))), 'the nonce is not of its parts');
-  const hub = hubs[chain[0].hub];
-  demand(hub, "the chain's hub is not enrolled");
-  chain.forEach((link, i) => {
-    const isOwn = link.hub === chain[0].hub && signedAs('inventory', cluster, hub.key, link);
-    demand(isOwn, 'the chain is not signed by one hub');
-    demand(i === 0 || link.previous.equals(chain[i - 1].hash), 'the chain is broken');
-  });
-}
-
 function checkWitnesses({ cluster, entries, roster, witnesses }) {
   const enrolled = witnesses.filter(({ inventory }) => inventory.hub < roster.hubs.length);
   for (const { inventory, sizes, beyond } of enrolled) {
@@ -152,18 +154,6 @@ function checkWitnesses({ cluster, entries, roster, witnesses }) {
   return enrolled;
 }
 
-function counts({ inventory: { hub }, standing }, roster) {
-  const { number, since, inService } = roster.epoch;
-  return (
-    !standing.lost &&
-    standing.settledEpoch === number &&
-    standing.roster.size >= since &&
-    roster.hasPrefix(standing.roster) &&
-    standing.notices.filter((notice) => notice.hub === hub).length < MAX_NOTICES &&
-    inService.includes(hub)
-  );
-}
-
 /** The witnesses that vouch for each log, leaving out the logs whose cut-off is shown. */
 function rollCall({ entries, logs, roster }, witnesses) {
   const counting = witnesses.filter((witness) => counts(witness, roster)).map((witness) => ({
@@ -177,15 +167,6 @@ function rollCall({ entries, logs, roster }, witnesses) {
       !excepted.has(unit) && (indexes.some((i) => sizes[i] >= 0n) || standing.roster.size < since);
     return [{ unit, vouching: counting.filter(vouches) }];
   });
-}
-
-function follows({ inventory, echo }, chain) {
-  const echoes = ({ hub, counter, hash }) =>
-    counter === echo.counter &&
-    rootFromPath(leaf(hash), BigInt(hub), inventory.echoCount, echo.path)?.equals(inventory.echoRoot);
-  return chain.some(
-    (link) => link.hash.equals(inventory.hash) || link.hash.equals(inventory.previous) || echoes(link),
-  );
 }
 
 function currency({ anchor, forked, roster, witnesses }, calls, challenge) {

@@ -57,6 +57,7 @@ export class Reader {
   hash = () => this.raw(32);
   signature = () => this.raw(64);
   bytes = (max = Infinity) => this.raw(this.upTo(max));
+  rest = () => this.raw(this.#data.length - this.#at);
   optional = (read) => (this.bool() ? read(this) : null);
   end = () => demand(this.#at === this.#data.length, 'bytes are left over');
 

@@ -1,4 +1,4 @@
-// Whether a file has every page of its answers. It reads past the results in "Bytes" of docs/queries.md, to each page's `next`.
+// Reads answers, by "Bytes" of docs/queries.md: whether a file has every page, and which records it lists.
 import { isDeepStrictEqual } from 'node:util';
 import { demand, parse } from './codec.mjs';
 import { parseQuery, placeOf, seriesOf } from './merge/answer.mjs';
@@ -13,34 +13,45 @@ const group = (r) => [each(r, () => r.optional(text)), r.varint(), text(r), r.va
 const summary = (r) => [each(r, text), each(r, () => r.varint()), each(r, group)];
 
 function content(r) {
-  r.bytes();
+  const value = r.bytes();
   const blobLength = Number(r.varint());
   if (blobLength > 0) r.hash();
   const flags = r.u8();
-  if (flags & 1) r.raw(blobLength);
+  const blob = flags & 1 || blobLength === 0 ? r.raw(blobLength) : null;
   if (flags & 2) attachments(r);
   if (flags & 8) protection(r);
+  return { value, blob, isProtected: Boolean(flags & 8) };
 }
 
 function report(r) {
-  const [status] = [mention(r), text(r), each(r, recordId), content(r), r.u8(), r.bool()].slice(-2);
+  const [[id, time], , , body, status] = [mention(r), text(r), each(r, recordId), content(r), r.u8(), r.bool()];
   if (status >= 128) fieldsOf(r);
+  return { id, time, ...body };
 }
 
+/** Returns the records that it lists whole. */
 function result(r) {
   const type = r.u8();
-  const item = { set: candidate, add: part, log: report }[seriesOf(r).op];
-  if (type === 1) return report(r);
+  const series = seriesOf(r);
+  const item = { set: candidate, add: part, log: report }[series.op];
+  if (type === 1) return [{ series, ...report(r) }];
   demand(type <= 2 && item, 'unknown type of result');
-  each(r, item);
+  const items = each(r, item);
   if (type === 2) each(r, mention);
+  return item === report ? items.map((one) => ({ series, ...one })) : [];
 }
 
-function nextOf(r) {
+function page(r) {
   if (r.version(2) === 2) summary(r);
-  each(r, result);
-  return r.optional(placeOf);
+  return { records: each(r, result).flat(), next: r.optional(placeOf) };
 }
+
+/** The records that the answers list whole, other than as doubts or as they would be with pending ones. */
+export const recordsListed = (reads) =>
+  reads.filter(({ query }) => query.length > 0).flatMap(({ query, answer }) => {
+    const { type, pending } = parseQuery(query);
+    return pending || type.endsWith('doubts') ? [] : parse(answer, page).records;
+  });
 
 /** Each page is signed alone, so a valid file may still lack some. Of doubts, the first page is enough. */
 export function hasEveryPage(reads) {
@@ -49,7 +60,7 @@ export function hasEveryPage(reads) {
     const { limit, blobs, abridged, after, ...question } = parseQuery(query);
     if (question.type.endsWith('doubts')) continue;
     whole &&= isDeepStrictEqual(after, expected) && (expected === null || isDeepStrictEqual(question, asked));
-    [expected, asked] = [parse(answer, nextOf), question];
+    [expected, asked] = [parse(answer, page).next, question];
   }
   return whole && expected === null;
 }

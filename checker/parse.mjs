@@ -4,7 +4,7 @@ import { entry, record } from './record.mjs';
 import { EMPTY_ROOT, foldTiles } from './trees.mjs';
 
 const MIB = 2 ** 20;
-const MAX_ENTRIES = 2 ** 18;
+export const MAX_ENTRIES = 2 ** 18;
 export const MAX_FILE_BYTES = 1024 * MIB;
 export const MAX_HUBS = 1024;
 export const MAX_NOTICES = 32;
@@ -65,7 +65,7 @@ function outlines(r) {
   });
 }
 
-function anchor(r) {
+export function anchor(r) {
   const parts = r.list(4096, hash);
   const chain = r.list(4096, inventory);
   demand(chain.length > 0, 'the chain is empty');

@@ -5,6 +5,8 @@ import { withFile } from './input.mjs';
 import { answerBytes, parseQuery } from './merge/answer.mjs';
 import { Records } from './merge/records.mjs';
 import { entry, keyedRecord } from './record.mjs';
+import { Roster } from './roster.mjs';
+import { entriesOfSizes } from './sizes.mjs';
 import { EMPTY_ROOT, rootOfPeaks, tileWidths, withTile } from './trees.mjs';
 
 const MAX_FRAME_BYTES = 16 * 2 ** 20;
@@ -73,11 +75,21 @@ function logOf({ unit, size, root }, found) {
   return log;
 }
 
-/** Throws Invalid if an answer is wrong. A fault of the export says nothing against the proof. */
-export function recompute(path, entries, roster, reads) {
-  let logs;
+/** A file's decisions are all worked out from one export. */
+const loaded = new Map();
+
+/**
+ * Throws Invalid if an answer is wrong. A fault of the export says nothing against the proof.
+ * `frontier` is a list of entries, or else a short proof, whose roster may be left to the export.
+ */
+export function recompute(path, frontier, known, reads) {
+  let [logs, roster] = [null, known];
   try {
-    const found = withFile(path, recordsIn);
+    if (!loaded.has(path)) loaded.set(path, withFile(path, recordsIn));
+    const found = loaded.get(path);
+    demand(Array.isArray(frontier) || frontier.sized, 'the short proof does not have its sizes');
+    roster ??= new Roster(logOf(frontier.claim.facts.roster, found));
+    const entries = Array.isArray(frontier) ? frontier : entriesOfSizes(frontier, roster, [...found.values()].map(({ id }) => id));
     logs = entries.filter(({ unit }) => unit !== 0n).map((each) => logOf(each, found));
   } catch (error) {
     if (error instanceof Invalid) return { answer_recomputed: false, could_not_check: `the answers with that export: ${error.message}` };

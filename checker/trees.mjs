@@ -33,6 +33,13 @@ export function rootFromPath(leafHash, index, size, path) {
   return below && node(path.at(-1), below);
 }
 
+/** How many hashes the audit path of a leaf has. */
+export function pathLength(index, size) {
+  if (size === 1n) return 0;
+  const left = leftSize(size);
+  return 1 + (index < left ? pathLength(index, left) : pathLength(index - left, size - left));
+}
+
 /** The peaks after one more tile, of that many leaves. */
 export function withTile(before, width, tile) {
   const peaks = [...before];

@@ -6,9 +6,15 @@ import { availableParallelism, tmpdir } from 'node:os';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { check } from '../check.mjs';
-import { bytes, hex, i64, join } from '../codec.mjs';
+import { Reader, bytes, hex, i64, join, parse, sha256 } from '../codec.mjs';
+import { judgeDecisions } from '../decisions.mjs';
+import { proofFile } from '../parse.mjs';
 import { recompute } from '../recompute.mjs';
 import { seriesBytes } from '../record.mjs';
+import { Roster } from '../roster.mjs';
+import { shortProof } from '../short.mjs';
+import { entriesOfSizes } from '../sizes.mjs';
+import { stateRoot } from '../trees.mjs';
 import { CASES, CHALLENGE, goodProof } from './cases.mjs';
 import { GENESIS, forge } from './forge.mjs';
 import { HANG_GUARD } from './hang.mjs';
@@ -101,6 +107,16 @@ test('a file that lacks a page says so', IN_PARALLEL, async (t) => {
   })));
 });
 
+test('sizes give the branches that were meant, of a hundred logs that have forked since', () => {
+  const units = Array.from({ length: 100 }, (_, i) => BigInt(i + 1) << 32n);
+  const ids = units.flatMap((unit) => [0, 1, 2].map((branch) => ({ unit, position: 6n, root: sha256(i64(unit), [branch]) })));
+  const roster = { unit: 0n, size: 2n, root: sha256() };
+  const meant = [roster, ...units.map((unit, i) => ({ unit, size: 7n, root: ids[3 * i + (i * i) % 7 % 3].root }))];
+  const mixed = meant.reduce((bits, { root }) => bits.map((byte, i) => byte ^ root[i]), Buffer.alloc(32));
+  const proof = { claim: { root: stateRoot(meant), facts: { roster } }, sized: { sizes: meant.map(({ size }) => size), spelled: [], mixed } };
+  assert.deepEqual(entriesOfSizes(proof, { units: new Map(units.map((unit) => [unit, {}])) }, ids), meant);
+});
+
 test('an answer that the records do not give is invalid', () => {
   const proof = goodProof();
   proof.logs = proof.logs.map((each) => (each.records ? each : { name: each.name, log: [] }));
@@ -134,12 +150,21 @@ async function proofsOfRealHubs(cluster) {
   await muster('append', `${cluster}/units/u0`, save(Array.from({ length: 13 }, line).join('\n')), '--wait', '2m');
   await muster('query', hub, '--kind', 'supply', '--fresh', '60s', '-o', complete);
   await muster('query', hub, '--kind', 'supply', '--fresh', '60s', '--short', '-o', `${folder}/short`);
+  await muster('decide', `${cluster}/units/u1`, '--hub', hub, '--ref', 'T1', '--take', 'supply:water=5', '--fresh', '60s', '--wait', '2m');
+  await muster('decide', `${cluster}/units/u1`, '--hub', hub, '--ref', 'T2', '--require', 'supply:water:>=1', '--one-hub', '--fresh', '60s', '--wait', '2m');
+  await muster('query', hub, '--kind', 'decision', '--fresh', '60s', '-o', `${folder}/decisions`);
   await muster('export', hub, '-o', `${folder}/export`);
   await muster('prove', hub, '--at', complete, '-o', historical);
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
   const reply = await fetch(`${url}/v1/prove?format=file&fresh_ms=60000&nonce=${hex(CHALLENGE)}`, {
     headers: { authorization: `Bearer ${token}` },
   });
+  const fetched = async (path, body) => Buffer.from(await (await fetch(url + path, { method: body ? 'POST' : 'GET', body, headers: { authorization: `Bearer ${token}` } })).arrayBuffer());
+  writeFileSync(`${folder}/first-short`, await fetched('/v1/query?kind=supply&format=short&fresh_ms=60000'));
+  const query = join([3, 0], bytes('supply'), bytes('water'), [1, 1, 0, 0]);
+  const answered = new Reader(await fetched(`/v1/answers?fresh_ms=60000&nonce=${hex(CHALLENGE)}`, join([1], bytes(query), [0, 0, 0, 0])));
+  assert.deepEqual([JSON.parse(answered.bytes()).status, answered.bool()], ['complete', true]);
+  writeFileSync(`${folder}/challenged-short`, answered.keeping(shortProof).encoded);
   return [readFileSync(complete), readFileSync(historical), Buffer.from(await reply.arrayBuffer())];
 }
 
@@ -168,12 +193,28 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const withRecords = (records) => run(process.execPath, VERIFY, save(complete), '--trust', trust, '--records', records, '--json');
   assert.equal(JSON.parse((await withRecords(`${folder}/export`)).out).answer_recomputed, true);
   const exported = readFileSync(`${folder}/export`);
-  assert.equal((await withRecords(save(flipped(exported, exported.lastIndexOf('water'))))).code, 3);
+  assert.equal((await withRecords(save(flipped(exported, exported.indexOf('water'))))).code, 3);
   complete.forEach((_, i) => assert.equal(check(flipped(complete, i), id).valid, false, `byte ${i}`));
 
   const short = readFileSync(`${folder}/short`);
-  assert.equal(check(short, id).signed_by.length, 2);
-  short.forEach((_, i) => assert.equal(check(flipped(short, i), id).valid, false, `byte ${i} of the short proof`));
+  const [firstShort, challengedShort] = [readFileSync(`${folder}/first-short`), readFileSync(`${folder}/challenged-short`)];
+  for (const each of [short, firstShort, challengedShort]) {
+    assert.equal(check(each, id).signed_by.length, 2);
+    assert.equal(check(each, id, CHALLENGE).after_challenge, each === challengedShort);
+    each.forEach((_, i) => assert.equal(check(flipped(each, i), id).valid, false, `byte ${i} of a short proof`));
+  }
+  const fromExport = (...shown) => recompute(`${folder}/export`, ...shown);
+  assert.equal(check(short, id, null, null, fromExport).answer_recomputed, true);
+  const decisions = readFileSync(`${folder}/decisions`);
+  assert.deepEqual(check(decisions, id, null, null, fromExport).decisions, [
+    { ref: 'T1', verdict: 'go', proof: 'short', values_recomputed: true },
+    { ref: 'T2', verdict: 'go', proof: 'full', values_recomputed: true },
+  ]);
+  const { proof, reads } = parse(decisions, proofFile);
+  const judged = (answer) => judgeDecisions({ reads: [{ ...reads[0], answer }], roster: new Roster(proof.branches[0]), branches: proof.branches }, id, assert.fail);
+  for (const text of ['MUSTERSP', 'confirmed_by']) {
+    assert.throws(() => judged(flipped(reads[0].answer, reads[0].answer.indexOf(text) + 3)), /T1 does not hold/);
+  }
   const piped = await run('sh', '-c', 'cat "$0" | "$@" /dev/stdin', save(short), MUSTER, 'verify', '--trust', trust);
   assert.equal(piped.code, 0, piped.out + piped.errors);
   const pinned = save(readFileSync(trust));
@@ -185,6 +226,9 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
 
   await Promise.all([
     ['short', 'complete', short],
+    ['short, of version 1', 'complete', firstShort],
+    ['short, with an anchor', 'complete', challengedShort],
+    ['decisions', 'complete', decisions],
     ['an altered short proof', /not of this claim/, flipped(short, short.length - 135)],
     ['complete', 'complete', complete],
     ['historical', 'historical', historical],

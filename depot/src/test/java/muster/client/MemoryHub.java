@@ -399,6 +399,7 @@ public final class MemoryHub implements HubReads {
     var evidence =
         new Evidence(
             at.proof.hash().hex(),
+            at.proof.size(),
             attestation.toByteArray(),
             asked,
             answer == null ? null : answer.encode(),

@@ -55,6 +55,7 @@ public final class HubClient implements HubReads {
 
   private final ReadConnection connection;
   private final @Nullable ClusterToken token;
+  private final boolean remote;
   private final ReadRequests reads = new ReadRequests();
 
   private volatile RecordOpener opener = opener(null);
@@ -69,6 +70,7 @@ public final class HubClient implements HubReads {
       throws IOException {
     ClusterHubs hubs = access.cluster();
     this.token = ClusterToken.parse(access.token());
+    this.remote = hubs != null || access.url().startsWith("https:");
     this.connection =
         hubs == null
             ? new HubConnection(access, timeout)
@@ -121,6 +123,11 @@ public final class HubClient implements HubReads {
                 this::keysByItsWord,
                 () -> Erasures.onAny(roster().stream().map(SignedRoster::roster).toList())),
         reader == null ? _ -> Keyring.EMPTY : new ReaderKeys(reader, this));
+  }
+
+  /** Whether it reads over a network, and not from a hub on this machine. */
+  public boolean isRemote() {
+    return remote;
   }
 
   /** Whether one request may be answered by another hub than the last. */
@@ -323,6 +330,22 @@ public final class HubClient implements HubReads {
       }
       throw e;
     }
+  }
+
+  /**
+   * The whole frontier of a short proof that has its sizes.
+   *
+   * @throws MalformedException if the hub sends another
+   */
+  public Frontier frontierOf(ShortProof proof) throws IOException {
+    byte[] body = proof.withoutAnswers().toBytes();
+    Frontier frontier =
+        Decoder.whole(
+            whole(connection.open("/v1/frontier", Map.of(), body, Duration.ZERO)), Frontier::read);
+    MalformedException.require(
+        !frontier.entries().isEmpty() && frontier.root().equals(proof.stateRoot()),
+        "the hub gave another frontier than the proof's");
+    return frontier;
   }
 
   /**

@@ -54,6 +54,10 @@ import org.jspecify.annotations.Nullable;
 /** HTTP requests to one hub, at whichever of its addresses answers first. */
 final class HubConnection implements ReadConnection {
   private static final int MAX_ERROR_BYTES = 16 << 10;
+
+  /** A handshake that took longer has lost a packet, and no hub may buy more patience than this. */
+  private static final Duration MAX_ROUND_TRIP = Duration.ofSeconds(1);
+
   private static final MediaType BINARY = MediaType.get("application/octet-stream");
   private static final AddressBook ADDRESSES = AddressBook.on(null);
 
@@ -66,6 +70,7 @@ final class HubConnection implements ReadConnection {
   private final ClockLag clockLag = new ClockLag();
   private @Nullable OkHttpClient http;
   private volatile long heardNanos = System.nanoTime();
+  private volatile long roundTripNanos;
   private volatile @Nullable String hubsDigest;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
@@ -107,6 +112,11 @@ final class HubConnection implements ReadConnection {
   /** Since the hub last sent anything. */
   long silentNanos() {
     return System.nanoTime() - heardNanos;
+  }
+
+  /** What the link alone adds to a request on a new connection: TCP, TLS and the request. */
+  long openingNanos() {
+    return 3 * roundTripNanos;
   }
 
   ClockLag clockLag() {
@@ -173,7 +183,7 @@ final class HubConnection implements ReadConnection {
         .connectionPool(POOL)
         .proxy(Proxy.NO_PROXY)
         .dns(new Book(addresses))
-        .eventListener(new Reached(addresses))
+        .eventListenerFactory(_ -> new Reached(addresses))
         .addNetworkInterceptor(HubConnection::tuneSocket)
         .protocols(List.of(Protocol.HTTP_1_1))
         // A plain URL then loads no TLS code.
@@ -315,12 +325,23 @@ final class HubConnection implements ReadConnection {
     }
   }
 
-  /** Tells the address book where a hub has answered. */
-  private static final class Reached extends EventListener {
+  /** Tells the address book where a hub has answered, and times the TCP handshake. */
+  private final class Reached extends EventListener {
+    private volatile long startedNanos;
     private final AddressBook addresses;
 
     Reached(AddressBook addresses) {
       this.addresses = addresses;
+    }
+
+    @Override
+    public void connectStart(okhttp3.Call call, InetSocketAddress at, Proxy proxy) {
+      startedNanos = System.nanoTime();
+    }
+
+    @Override
+    public void secureConnectStart(okhttp3.Call call) {
+      roundTripNanos = Math.min(System.nanoTime() - startedNanos, MAX_ROUND_TRIP.toNanos());
     }
 
     @Override

@@ -155,9 +155,10 @@ final class HubRace<T> {
       long quietNanos = RunningClock.PROCESS.nanos() - attempt.quietSinceNanos;
       // On a thin link, a probe waits behind the very answer that is coming.
       long leftNanos =
-          attempt.probing
-              ? patienceNanos - Math.min(quietNanos, attempt.hub.silentNanos())
-              : rules.quiet.toNanos() - quietNanos;
+          attempt.hub.openingNanos()
+              + (attempt.probing
+                  ? patienceNanos - Math.min(quietNanos, attempt.hub.silentNanos())
+                  : rules.quiet.toNanos() - quietNanos);
       if (leftNanos <= 0) {
         events.add(attempt.probing ? () -> noteSilence(attempt) : () -> probe(attempt));
         return 0;

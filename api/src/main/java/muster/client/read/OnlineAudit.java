@@ -16,7 +16,7 @@ import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
-import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -65,7 +65,7 @@ public final class OnlineAudit {
 
   public Verdict.Valid full(
       Verdict.Valid checked,
-      ProofFile file,
+      ProvedAnswers file,
       Frontier skipped,
       List<Audit.Enclosed> enclosed,
       Verdict.@Nullable Valid reply)

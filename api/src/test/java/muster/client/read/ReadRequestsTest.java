@@ -106,7 +106,7 @@ class ReadRequestsTest {
               "reasons",
               List.of(),
               "evidence",
-              new Evidence("", signed.toByteArray(), null, null, null, null)));
+              new Evidence("", 0, signed.toByteArray(), null, null, null, null)));
     }
 
     @Override

@@ -3,8 +3,10 @@ package muster.cli.read;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import muster.cli.shell.CommandFailure;
-import muster.cli.source.ProofFiles;
+import muster.cli.shell.Output;
+import muster.cli.source.ShortProofFiles;
 import muster.client.read.ReadOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -29,7 +31,7 @@ final class CurrencyOptions {
       description = "Wait up to D (60s at most) for a proof as of the moment of asking.")
   private @Nullable Duration fresh;
 
-  ReadOptions toReadOptions() throws IOException {
+  ReadOptions toReadOptions(List<Path> sources, Output output) throws IOException {
     if (at == null) {
       return new ReadOptions(maxAge, checkedWait(fresh), null, null, null, null, false);
     }
@@ -37,7 +39,7 @@ final class CurrencyOptions {
       throw CommandFailure.badInput(
           "--at reads a fixed frontier, which has no age.", "Leave out --max-age and --fresh.");
     }
-    return ReadOptions.RECENT.at(ProofFiles.frontierOf(at));
+    return ReadOptions.RECENT.at(ShortProofFiles.frontierOf(at, sources, output));
   }
 
   static @Nullable Duration checkedWait(@Nullable Duration fresh) {

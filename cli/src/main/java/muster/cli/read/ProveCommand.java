@@ -41,7 +41,7 @@ public final class ProveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ReadOptions options = currency.toReadOptions();
+    ReadOptions options = currency.toReadOptions(List.of(hub), output);
     Reading reading = Hubs.use(hub, client -> ProofFiles.startingFrom(file, client).prove(options));
     ProofFiles.writeIfAny(
         file, reading.evidence() == null ? List.of() : List.of(reading.evidence()), output);

@@ -16,14 +16,26 @@ import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
+import muster.client.read.ShortRequest;
 import muster.proof.check.Checker;
+import muster.proof.check.ShortVerdict;
+import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ShortProof;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the signed pages of an answer, and writes them as the file of {@code query -o}. */
 final class ProvedPages {
   /** A proof file is put together in memory. */
   private static final long MAX_PROVED_ANSWER_BYTES = 64 << 20;
+
+  /** Four seconds at 128 kbit/s. Up to this, a full proof is worth its bytes on any link. */
+  private static final int SMALL_PROOF_BYTES = 64 << 10;
 
   private static final Duration CONFIRM_WAIT = Duration.ofSeconds(5);
 
@@ -62,8 +74,64 @@ final class ProvedPages {
       output.progress("Only a complete answer has a short proof, so " + path + " was not written.");
       return Exit.NOT_YET;
     }
-    ProofFiles.write(path, client.shorten(evidence, confirmWait(options)).toBytes(), output);
+    ShortProof proof = shortened(client, options);
+    // Below level 0.5, hubs sign only the first version. It also says why there is none.
+    ProofFiles.write(
+        path,
+        (proof != null ? proof : client.shorten(evidence, confirmWait(options))).toBytes(),
+        output);
     return Exit.DONE;
+  }
+
+  /** False if it would not spare the link much, or the hub has none. */
+  boolean writeShortIfLess(HubClient client, Path path, ReadOptions options, Output output)
+      throws IOException {
+    // The answers come again with it.
+    ShortProof proof =
+        canBeConfirmed()
+                && !hasProof()
+                && evidence.getFirst().proofBytes() > SMALL_PROOF_BYTES + evidenceBytes
+            ? shortened(client, options)
+            : null;
+    if (proof != null) {
+      ProofFiles.write(path, proof.toBytes(), output);
+      output.progress("It is a short proof. --full writes the one with every unit's head.");
+    }
+    return proof != null;
+  }
+
+  /** Gets the full proof, unless a page came with it. */
+  void fetchProof(HubClient client) throws IOException {
+    if (!evidence.isEmpty() && !hasProof()) {
+      evidence.set(0, evidence.getFirst().withProof(client.proof(proofHash())));
+    }
+  }
+
+  private boolean hasProof() {
+    return evidence.stream().anyMatch(page -> page.proof() != null);
+  }
+
+  private Hash proofHash() {
+    return Hash.fromHex(evidence.getFirst().proofHash());
+  }
+
+  /** Null if the hub has none of version 2. */
+  private @Nullable ShortProof shortened(HubClient client, ReadOptions options) throws IOException {
+    Answers shown = Answers.of(evidence.stream().map(Evidence::attested).toList());
+    ShortReply reply =
+        client.proveShort(
+            new ShortRequest(shown.queries(), null, List.of(), true, false),
+            ReadOptions.RECENT.citing(proofHash()),
+            confirmWait(options));
+    if (reply == null || !(reply.outcome() instanceof ShortReply.Proved(ShortProof proof, _, _))) {
+      return null;
+    }
+    MalformedException.require(
+        Answers.hashing(proof.queries(), proof.answers()).equals(shown),
+        "its short proof is of other answers");
+    // The file's reader may check it too late to ask again.
+    var _ = ShortVerdict.of(proof, new Trust(proof.cluster(), null));
+    return proof;
   }
 
   /** False if a confirmation was due and did not come. The hubs of a past frontier may be gone. */

@@ -78,8 +78,12 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Option(
       names = "--short",
-      description = "With -o: write a short proof, for a thin link. It cannot be audited.")
+      description =
+          "With -o: write a short proof. Over a network, that is the default for a large cluster.")
   private boolean shortProof;
+
+  @Option(names = "--full", description = "With -o: write the full proof, with every unit's head.")
+  private boolean fullProof;
 
   @Mixin private CurrencyOptions currency;
   @Mixin private FollowOptions following;
@@ -95,10 +99,10 @@ public final class QueryCommand implements Callable<Integer> {
     if (!following.wanted() && !subject.contestedOfEveryKind()) {
       subject.subject(file != null);
     }
-    ReadOptions options = currency.toReadOptions();
-    if (shortProof && (file == null || oneHub || options.at() != null)) {
+    ReadOptions options = currency.toReadOptions(sources, output);
+    if (shortProof && (file == null || oneHub || fullProof || options.at() != null)) {
       throw CommandFailure.badInput(
-          "--short needs -o, and goes with neither --one-hub nor --at.",
+          "--short needs -o, and goes with none of --one-hub, --full and --at.",
           "Several hubs sign that a short proof is current.");
     }
     FormatOptions.Start printing = format.printer(output);
@@ -122,7 +126,7 @@ public final class QueryCommand implements Callable<Integer> {
                       client,
                       read(
                           ProofFiles.startingFrom(file, client),
-                          file == null ? options : forFile(options),
+                          file == null ? options : forFile(options, client),
                           printing),
                       options));
     } catch (MalformedException e) {
@@ -169,8 +173,15 @@ public final class QueryCommand implements Callable<Integer> {
         });
   }
 
-  private ReadOptions forFile(ReadOptions options) {
-    return (shortProof ? options : options.withProof()).withConfirmable(!oneHub);
+  private ReadOptions forFile(ReadOptions options, HubClient client) {
+    return (shortProof || mayBeShort(options, client) ? options : options.withProof())
+        .withConfirmable(!oneHub);
+  }
+
+  /** Decisions are checked against the whole roster, which only a full proof has. */
+  private boolean mayBeShort(ReadOptions options, HubClient client) {
+    return client.isRemote()
+        && !(fullProof || oneHub || options.at() != null || Decision.KIND.equals(subject.kind()));
   }
 
   /** With no place to go on from, it prints the answer, and goes on from that answer's frontier. */
@@ -222,7 +233,7 @@ public final class QueryCommand implements Callable<Integer> {
       }
       return first;
     }
-    Reading first = client.prove(currency.toReadOptions().withConfirmable(options.confirmable()));
+    Reading first = client.prove(options);
     AnswerLabel label = new AnswerLabel(first);
     AnswerPrinter printer = printing.with(label);
     if (first.evidence() != null) {
@@ -377,6 +388,12 @@ public final class QueryCommand implements Callable<Integer> {
   private int exitCode(HubClient client, Reading first, ReadOptions options) throws IOException {
     if (file != null && shortProof) {
       return proved.writeShort(client, file, options, output);
+    }
+    if (file != null) {
+      if (mayBeShort(options, client) && proved.writeShortIfLess(client, file, options, output)) {
+        return ReadingText.exitCode(first);
+      }
+      proved.fetchProof(client);
     }
     if (file != null && !oneHub && proved.canBeConfirmed()) {
       return proved.writeConfirmed(client, file, options, output)

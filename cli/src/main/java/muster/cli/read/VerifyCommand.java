@@ -23,6 +23,7 @@ import muster.cli.shell.Output;
 import muster.cli.source.Exports;
 import muster.cli.source.Hubs;
 import muster.cli.source.ProofFiles;
+import muster.cli.source.ShortProofFiles;
 import muster.cli.transfer.ExportVerification;
 import muster.client.decision.FileAnswers;
 import muster.client.decision.FileDecisions;
@@ -43,6 +44,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
@@ -197,32 +199,22 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private int verify(Trust trust, VerifyReport report, Instant now) throws IOException {
     Path path = paths.getFirst();
-    ProofFile file;
+    ProvedAnswers file;
     try (var in = ProofFiles.open(path)) {
-      if (ProofFiles.isShort(in)) {
-        return verifyShort(
-            ShortProof.fromBytes(in.readNBytes(ShortProof.MAX_BYTES + 1)), trust, report);
-      }
-      file = ProofFiles.read(path, in);
+      file = ProofFiles.readEither(path, in);
     } catch (NoSuchFileException e) {
       throw e;
     } catch (IOException e) {
       throw CommandFailure.badInput("Cannot read " + path + ": " + e + ".", "Nothing was checked.");
     }
-    return verifyFull(file, trust, report, now);
-  }
-
-  private int verifyFull(ProofFile file, Trust trust, VerifyReport report, Instant now)
-      throws IOException {
     Checker checker = new Checker(trust.cluster(), Stream::parallel);
-    Verdict.Valid offline = trust.require(checker.check(file));
-    report.claims(offline);
-    if (offline.label() == Label.PROVISIONAL) {
-      report.lastComplete(file.lastCompleteMillis());
-    }
-    report.roster(offline, trust);
-    if (maxAge != null) {
-      requireRecent(offline.currency().asOfMillis(), maxAge);
+    Verdict.Valid offline =
+        switch (file) {
+          case ProofFile whole -> checkFull(whole, checker, trust, report);
+          case ShortProof proof -> checkShort(proof, trust, report);
+        };
+    if (offline == null) {
+      return report.checkedAll() ? Exit.DONE : Exit.NOT_YET;
     }
     FileAnswers answers = new FileAnswers(file, new Names(offline.roster()));
     FileDecisions decisions = new FileDecisions(answers, offline.rosters(), checker, opener);
@@ -275,17 +267,46 @@ public final class VerifyCommand implements Callable<Integer> {
     return valid.label() == Label.PROVISIONAL || !report.checkedAll() ? Exit.NOT_YET : Exit.DONE;
   }
 
-  private int verifyShort(ShortProof proof, Trust trust, VerifyReport report) {
-    if (pin || !audits.isEmpty()) {
-      throw CommandFailure.badInput(
-          paths.getFirst() + " is a short proof, and --pin and --audit need a full one.",
-          "Query again without --short.");
+  private Verdict.Valid checkFull(
+      ProofFile file, Checker checker, Trust trust, VerifyReport report) {
+    Verdict.Valid offline = trust.require(checker.check(file));
+    report.claims(offline);
+    if (offline.label() == Label.PROVISIONAL) {
+      report.lastComplete(file.lastCompleteMillis());
     }
-    report.claims(ShortVerdict.of(proof, trust), trust);
+    report.roster(offline, trust);
+    if (maxAge != null) {
+      requireRecent(offline.currency().asOfMillis(), maxAge);
+    }
+    return offline;
+  }
+
+  /** Null unless it is to be audited, and its frontier has been found. The report is then whole. */
+  private Verdict.@Nullable Valid checkShort(ShortProof proof, Trust trust, VerifyReport report) {
+    if (pin) {
+      throw CommandFailure.badInput(
+          paths.getFirst() + " is a short proof, and --pin needs a full one.",
+          "Get one with `muster prove HUB --fresh 5s -o FILE`.");
+    }
+    if (!audits.isEmpty()) {
+      ShortProofFiles.requireSizes(proof, paths.getFirst());
+    }
+    ShortVerdict verdict = ShortVerdict.of(proof, trust);
+    report.claims(verdict, trust);
     if (maxAge != null) {
       requireRecent(proof.claim().asOfMillis(), maxAge);
     }
-    return report.checkedAll() ? Exit.DONE : Exit.NOT_YET;
+    try {
+      if (archive != null) {
+        return ShortProofFiles.resolveIn(archive, proof, trust.cluster());
+      } else if (hub != null) {
+        return Hubs.use(hub, client -> ShortProofFiles.resolveAt(client, proof));
+      }
+    } catch (IOException e) {
+      report.auditFailed(String.valueOf(e.getMessage()));
+    }
+    report.unaudited(verdict);
+    return null;
   }
 
   /**

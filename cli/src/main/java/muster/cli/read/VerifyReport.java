@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import muster.api.ApiJson;
 import muster.api.Words;
@@ -173,12 +174,11 @@ final class VerifyReport {
     fact("", "%s", Words.lastComplete(asOf, now) + (asOf == null ? "" : " That is its word."));
   }
 
-  /** All that there is to say of a short proof. */
   void claims(ShortVerdict verdict, Trust trust) {
     ShortProof proof = verdict.proof();
     ShortClaim claim = proof.claim();
     Roster hubs = verdict.roster();
-    Names names = new Names(hubs, id -> claim.names().getOrDefault(id, Long.toHexString(id)));
+    Names names = namesIn(verdict);
     List<String> signers = verdict.signers().stream().map(HubInfo::name).toList();
     json.put("kind", "short")
         .put("status", Label.COMPLETE.text())
@@ -186,6 +186,11 @@ final class VerifyReport {
     json.put("roster_pinned", trust.roster() != null)
         .put("lacked_cut_off_count", claim.lackedCutOffs());
     signers.forEach(json.putArray("signed_by")::add);
+    if (claim.facts() != null) {
+      String asked = names.hub(claim.facts().hub());
+      ArrayNode others = json.put("hub", asked).putArray("confirmed_by");
+      signers.stream().filter(name -> !name.equals(asked)).forEach(others::add);
+    }
     lines.add("Valid short proof, complete, signed by " + String.join(", ", signers) + ".");
     fact("Complete", "at root %s", claim.stateRoot().hex());
     currency(verdict.currency(), names);
@@ -199,12 +204,25 @@ final class VerifyReport {
         hubs.quorum().liars());
     fact(
         "Roster", "its hubs alone, %s", trust.roster() == null ? NOT_PINNED : "as pinned or later");
-    FileAnswers answers = new FileAnswers(proof.queries(), proof.answers(), names);
+  }
+
+  /** The answers of a short proof, by its signers' word. */
+  void unaudited(ShortVerdict verdict) {
+    Names names = namesIn(verdict);
+    FileAnswers answers = new FileAnswers(verdict.proof(), names);
     json.put("answer_recomputed", false);
-    answers(answers, names, "signed by " + Words.count(signers.size(), "hub") + ", not recomputed");
+    answers(
+        answers,
+        names,
+        "signed by " + Words.count(verdict.signers().size(), "hub") + ", not recomputed");
     if (answers.asksForDecisions()) {
-      couldNotCheck("the decisions in it, which takes a full proof");
+      couldNotCheck("the decisions in it, which takes a full proof or --audit");
     }
+  }
+
+  private static Names namesIn(ShortVerdict verdict) {
+    Map<Long, String> units = verdict.proof().claim().names();
+    return new Names(verdict.roster(), id -> units.getOrDefault(id, Long.toHexString(id)));
   }
 
   /** A proof does not show how many records the branches of a log share. */

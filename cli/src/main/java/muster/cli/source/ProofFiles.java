@@ -16,6 +16,7 @@ import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
@@ -50,22 +51,28 @@ public final class ProofFiles {
     return ProofFile.read(in);
   }
 
-  /** It leaves the stream where it was. */
-  public static boolean isShort(BufferedInputStream in) throws IOException {
+  /** Reads a proof of either kind. */
+  public static ProvedAnswers readEither(Path file, BufferedInputStream in) throws IOException {
     in.mark(ShortProof.MAGIC_BYTES);
     byte[] start = in.readNBytes(ShortProof.MAGIC_BYTES);
     in.reset();
-    return ShortProof.startsWith(start);
+    return ShortProof.startsWith(start)
+        ? ShortProof.fromBytes(in.readNBytes(ShortProof.MAX_BYTES + 1))
+        : read(file, in);
   }
 
   public static Frontier frontierOf(Path file) throws IOException {
     try {
       return read(file).proof().frontier();
     } catch (MalformedException e) {
-      throw CommandFailure.badInput(
-          "Cannot read " + file + ": " + e.getMessage() + ".",
-          "Name a file that `muster prove` or `muster query -o` wrote.");
+      throw unreadable(file, e);
     }
+  }
+
+  static CommandFailure unreadable(Path file, MalformedException cause) {
+    return CommandFailure.badInput(
+        "Cannot read " + file + ": " + cause.getMessage() + ".",
+        "Name a file that `muster prove` or `muster query --full -o` wrote.");
   }
 
   /** If the file that is about to be replaced has a proof, the hub need send only the changes. */

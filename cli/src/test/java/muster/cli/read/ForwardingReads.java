@@ -15,6 +15,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ class ForwardingReads implements Reads {
   @Override
   public byte @Nullable [] patch(Hash base, Hash wanted) {
     return honest.patch(base, wanted);
+  }
+
+  @Override
+  public Frontier frontierOf(ShortProof proof) throws ApiException {
+    return honest.frontierOf(proof);
   }
 
   @Override

@@ -87,10 +87,8 @@ class ReadCommandsTest {
     assertThat(muster("verify", file, "--trust", trust).exitedWith(0).out())
         .startsWith("Valid short proof, complete, signed by h0.")
         .contains("R12 closed, from u0");
-    assertThat(muster("verify", file, "--trust", trust, "--audit", hub).exitedWith(2).err())
-        .contains("need a full one");
-    assertThat(muster("query", hub, "--kind", "road", "--at", file).exitedWith(2).err())
-        .contains("short proof");
+    assertThat(muster("verify", file, "--trust", trust, "--pin").exitedWith(2).err())
+        .contains("needs a full one");
     muster("query", hub, "--kind", "road", "--short").exitedWith(2);
     muster("query", hub, "--kind", "road", "-o", file).exitedWith(0);
     assertThat(muster("verify", file, "--trust", trust, "--json").json().path("kind").asText())

@@ -266,8 +266,7 @@ public final class DecisionRecord {
 
   private static @Nullable CheckedProof checkShort(ShortProof proof, List<Roster> rosters) {
     MalformedException.require(proof.frontier() != null, "it could not be audited");
-    Roster branch = ShortVerdict.branchFor(proof, rosters);
-    return branch == null ? null : ShortVerdict.under(branch, proof, null);
+    return ShortVerdict.under(rosters, proof, null);
   }
 
   /** The version is signed, so that no hub can have a decision judged by earlier rules. */

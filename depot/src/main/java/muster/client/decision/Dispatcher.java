@@ -73,12 +73,19 @@ public final class Dispatcher {
     if (terms.takes().isEmpty()) {
       return decideAndRecord(terms, hub, fresh);
     }
-    HubOpener answering = ifAnswering(hub);
-    TAKING.lock();
+    // Only a take that has to wait for another spends a round trip on asking who is there.
+    boolean waited = TAKING.hasQueuedThreads() || !TAKING.tryLock();
+    HubOpener answering = waited ? ifAnswering(hub) : hub;
+    if (waited) {
+      TAKING.lock();
+    }
     try (FileChannel file =
-            FileChannel.open(
-                path.resolve(TAKING_LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = file.lock()) {
+        FileChannel.open(
+            path.resolve(TAKING_LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (file.tryLock() == null) {
+        answering = waited ? answering : ifAnswering(hub);
+        var _ = file.lock();
+      }
       return decideAndRecord(terms, answering, fresh);
     } catch (IdInUseException _) {
       throw alreadyTaken(terms);

@@ -13,9 +13,7 @@ import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.RowTotals;
 import muster.proof.codec.Bytes;
-import muster.proof.file.Answers;
-import muster.proof.file.Attested;
-import muster.proof.file.ProofFile;
+import muster.proof.file.ProvedAnswers;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -33,17 +31,9 @@ public final class FileAnswers {
   private final List<RowTotals> summaries = new ArrayList<>();
   private boolean whole = true;
 
-  public FileAnswers(ProofFile file, Names names) {
-    this(
-        Answers.of(file.reads()).queries(),
-        file.reads().stream()
-            .filter(read -> read.attestation().hasQuery())
-            .map(Attested::answer)
-            .toList(),
-        names);
-  }
-
-  public FileAnswers(List<Bytes> queries, List<Bytes> answers, Names names) {
+  public FileAnswers(ProvedAnswers file, Names names) {
+    List<Bytes> queries = file.queries();
+    List<Bytes> answers = file.answers();
     @Nullable Place expected = null;
     Set<Keys> doubted = new LinkedHashSet<>();
     Set<Keys> examined = new HashSet<>();

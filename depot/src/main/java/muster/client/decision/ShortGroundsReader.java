@@ -125,12 +125,12 @@ final class ShortGroundsReader {
       if (!reply.label().complete()) {
         throw new OwnKnowledge.QueuedRecordsMissing(String.join(" ", reply.label().reasons()));
       }
-      Roster branch = ShortVerdict.branchFor(proved.proof(), List.of(proved.rosterAfter(own)));
-      if (branch == null) {
+      CheckedProof verdict =
+          ShortVerdict.under(List.of(proved.rosterAfter(own)), proved.proof(), nonce);
+      if (verdict == null) {
         // Only a full proof shows the branch that the unit is on.
         return new Lacking(true, false);
       }
-      CheckedProof verdict = ShortVerdict.under(branch, proved.proof(), nonce);
       MalformedException.require(proved.proof().frontier() != null, "it could not be audited");
       Confirmed confirmed = confirmed(reply.label(), proved, verdict);
       if (confirmed != null) {

@@ -22,9 +22,11 @@ import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,8 @@ final class ReadRoutes {
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/answers", Role.READ, ReadParameters.ANSWERS, inTurn(this::proveShort))
             .disclosing(Disclosure.GRANTED_KINDS),
+        Route.post("/v1/frontier", Role.READ, Set.of(), inTurn(this::frontierOf))
+            .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/status", Role.READ, Set.of("units", "omit_silent"), this::status)
@@ -161,6 +165,16 @@ final class ReadRoutes {
                 ReadParameters.options(request, null),
                 confirmWait(request))
             .toBytes());
+  }
+
+  private Reply frontierOf(Request request) throws ApiException {
+    ShortProof proof = request.body("a short proof", ShortProof::read);
+    if (proof.frontier() == null) {
+      throw ApiException.badRequest("That short proof does not have its frontier's sizes.");
+    }
+    Encoder out = new Encoder();
+    reads.frontierOf(proof).write(out);
+    return Reply.binary(out.toByteArray());
   }
 
   private static ReadOptions forFormat(ReadOptions options, Format format) {

@@ -55,6 +55,7 @@ final class Attester {
             ? null
             : new Evidence(
                 proof.hash().hex(),
+                proof.size(),
                 sign(proof, page, label, view, now),
                 page == null ? null : page.query(),
                 page == null ? null : page.answer(),

@@ -30,6 +30,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.protocol.Moment;
@@ -198,6 +199,17 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException, InterruptedException {
     return shortProver.proveFirstVersion(
         picker.named(proof, state()), answers, wait, state().view());
+  }
+
+  @Override
+  public Frontier frontierOf(ShortProof proof) throws ApiException {
+    Frontier found = state().view().holdings().frontierOf(proof);
+    if (found == null) {
+      throw new ApiException(
+          503,
+          "This hub does not hold that proof's frontier. Try again later, or ask another hub.");
+    }
+    return found;
   }
 
   @Override

@@ -13,6 +13,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public interface Reads {
   /** Answers that this hub gave from that proof, under a short proof of version 1. */
   ShortProof shorten(Hash proof, Answers answers, Duration wait)
       throws ApiException, InterruptedException;
+
+  /** The frontier of a short proof that has its sizes. */
+  Frontier frontierOf(ShortProof proof) throws ApiException;
 
   /** A proof that a recent reading cited. */
   byte[] proof(Hash hash) throws ApiException;

@@ -17,6 +17,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,11 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   public ShortProof shorten(Hash proof, Answers answers, Duration wait)
       throws ApiException, InterruptedException {
     return reads.shorten(proof, answers, wait);
+  }
+
+  @Override
+  public Frontier frontierOf(ShortProof proof) throws ApiException {
+    return reads.frontierOf(proof);
   }
 
   @Override

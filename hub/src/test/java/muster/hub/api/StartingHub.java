@@ -14,6 +14,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ class StartingHub implements Reads {
   @Override
   public byte @Nullable [] patch(Hash base, Hash wanted) {
     return null;
+  }
+
+  @Override
+  public Frontier frontierOf(ShortProof proof) throws ApiException {
+    throw starting();
   }
 
   @Override

@@ -23,6 +23,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.proof.merge.Query;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,11 @@ public final class LyingReads implements Reads {
   }
 
   @Override
+  public Frontier frontierOf(ShortProof proof) throws ApiException {
+    return real.frontierOf(proof);
+  }
+
+  @Override
   public byte[] proof(Hash hash) throws ApiException {
     return real.proof(hash);
   }
@@ -131,6 +137,7 @@ public final class LyingReads implements Reads {
     Evidence told =
         new Evidence(
             evidence.proofHash(),
+            evidence.proofBytes(),
             signedAgain(evidence, answer, overclaims),
             evidence.query(),
             lies.has(LieMode.CORRUPT) ? flipped(answer) : answer,

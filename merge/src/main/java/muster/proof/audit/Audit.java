@@ -111,13 +111,13 @@ public final class Audit {
    */
   public static Verdict since(
       Verdict.Valid checked,
-      ProofFile file,
+      ProvedAnswers file,
       AuditSource source,
       Scratch scratch,
       Frontier audited,
       List<Enclosed> enclosed)
       throws IOException {
-    if (!file.proof().frontier().equals(checked.frontier())) {
+    if (!file.stateRoot().equals(checked.stateRoot())) {
       throw new IllegalArgumentException("the verdict is on another file");
     }
     try {
@@ -183,7 +183,7 @@ public final class Audit {
   }
 
   private Findings stream(
-      ProofFile file, Scratch scratch, Frontier audited, List<Enclosed> enclosed)
+      ProvedAnswers file, Scratch scratch, Frontier audited, List<Enclosed> enclosed)
       throws IOException {
     List<Recount> recounts = new ArrayList<>(List.of(new Recount("the file", checked, file)));
     enclosed.forEach(one -> recounts.add(new Recount(one.name, one.verdict, one.file)));

@@ -61,7 +61,7 @@ public record ShortVerdict(
 
     @Override
     public Hash stateRoot() {
-      return verdict.proof.claim().stateRoot();
+      return verdict.proof.stateRoot();
     }
 
     @Override
@@ -75,6 +75,22 @@ public record ShortVerdict(
       MalformedException.require(
           !entries.isEmpty(), "it does not show the log of " + Completeness.nameOf(unit, roster()));
       return Frontier.of(entries);
+    }
+
+    /** The same verdict with the whole frontier, as an audit takes it. */
+    public Verdict.Valid at(Frontier frontier, List<Roster> branches) {
+      MalformedException.require(frontier.root().equals(stateRoot()), "that is another frontier");
+      return new Verdict.Valid(
+          hub(),
+          confirmedBy(),
+          label(),
+          ageMillis(),
+          facts.latestMillis(),
+          roster(),
+          branches,
+          frontier,
+          currency(),
+          null);
     }
 
     /** The whole frontier, or null if the proof has no sizes, or these logs lack some of it. */
@@ -118,32 +134,22 @@ public record ShortVerdict(
   }
 
   /**
-   * Checks one of version 2 under the roster that it names.
+   * Checks one of version 2 under the whole of the roster that it names.
    *
-   * @param branch one that the authority has signed, and that starts with that roster
+   * @param branches each signed by the authority
    * @param challenge null to check offline
+   * @return null if none of the branches starts with that roster
    */
-  public static WithRoster under(Roster branch, ShortProof proof, @Nullable Hash challenge) {
-    ShortFacts facts = factsOf(proof);
-    MalformedException.require(branch.hasPrefix(facts.roster()), "it is of another roster");
-    Roster roster = branch.at(facts.roster().size());
+  public static @Nullable WithRoster under(
+      List<Roster> branches, ShortProof proof, @Nullable Hash challenge) {
+    Roster roster = proof.rosterAmong(branches);
+    if (roster == null) {
+      return null;
+    }
     BiPredicate<Integer, Standing> counts =
         (hub, said) -> said.countsFor(hub, roster, roster.quorum().epoch());
+    ShortFacts facts = proof.facts();
     return new WithRoster(judge(proof, roster, facts.hubs(), challenge, counts), facts);
-  }
-
-  /** The first of these branches that starts with the roster of a proof of version 2, or null. */
-  public static @Nullable Roster branchFor(ShortProof proof, List<Roster> branches) {
-    Entry named = factsOf(proof).roster();
-    return branches.stream().filter(branch -> branch.hasPrefix(named)).findFirst().orElse(null);
-  }
-
-  private static ShortFacts factsOf(ShortProof proof) {
-    ShortFacts facts = proof.claim().facts();
-    if (facts == null) {
-      throw new MalformedException("a short proof of version 1 does not name its roster");
-    }
-    return facts;
   }
 
   private static ShortVerdict judge(

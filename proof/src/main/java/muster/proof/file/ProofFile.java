@@ -10,6 +10,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> co
     List<Confirmation> confirmations = in.list(Roster.MAX_HUBS, Confirmation::read);
     MalformedException.require(!confirmations.isEmpty(), "the file's confirmations are missing");
     return file.confirmedBy(confirmations);
+  }
+
+  @Override
+  public Hash stateRoot() {
+    return proof.frontier().root();
   }
 
   @Override

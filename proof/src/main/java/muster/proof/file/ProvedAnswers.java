@@ -5,6 +5,7 @@ import java.util.List;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 
 /** Answers under a proof of either kind. Unchecked. */
 public sealed interface ProvedAnswers permits ProofFile, ShortProof {
@@ -16,6 +17,8 @@ public sealed interface ProvedAnswers permits ProofFile, ShortProof {
         ? ShortProof.read(in)
         : ProofFile.read(in);
   }
+
+  Hash stateRoot();
 
   List<Bytes> queries();
 

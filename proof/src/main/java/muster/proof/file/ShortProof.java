@@ -10,6 +10,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ public record ShortProof(
   }
 
   @Override
+  public Hash stateRoot() {
+    return claim.stateRoot();
+  }
+
+  @Override
   public List<Bytes> queries() {
     return reads.queries();
   }
@@ -104,6 +110,39 @@ public record ShortProof(
     return claim.facts() == null
         ? claim.digest(hubsRoot, Answers.hashing(queries(), answers()))
         : claim.digest(reads.count(), reads.root());
+  }
+
+  /** Throws {@link MalformedException} for version 1. */
+  public ShortFacts facts() {
+    ShortFacts facts = claim.facts();
+    if (facts == null) {
+      throw new MalformedException("a short proof of version 1 does not name its roster");
+    }
+    return facts;
+  }
+
+  /** The roster that it names, if one of these branches starts with that. */
+  public @Nullable Roster rosterAmong(List<Roster> branches) {
+    Entry named = facts().roster();
+    return branches.stream()
+        .filter(branch -> branch.hasPrefix(named))
+        .findFirst()
+        .map(branch -> branch.at(named.size()))
+        .orElse(null);
+  }
+
+  /** The cluster that it says it is of. */
+  public Hash cluster() {
+    if (hubs == null || hubs.records().isEmpty()) {
+      throw new MalformedException("it does not name its cluster");
+    }
+    return hubs.records().getFirst().record().leafHash();
+  }
+
+  /** All but its answers, and so no longer valid. */
+  public ShortProof withoutAnswers() {
+    return new ShortProof(
+        hubs, witnesses, claim, frontier, ShortReads.of(List.of(), List.of()), signatures);
   }
 
   /** A proof of only some answers, under the same signatures. It must have version 2. */

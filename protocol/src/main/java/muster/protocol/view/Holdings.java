@@ -15,6 +15,9 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
+import muster.proof.file.ShortProof;
+import muster.proof.file.SizedFrontier;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
@@ -341,5 +344,23 @@ public final class Holdings {
       frontier = known;
     }
     return known;
+  }
+
+  /** The roots that a log's branches have at that size. */
+  public List<Hash> rootsAt(long unit, long size) {
+    return branches(unit).stream()
+        .filter(branch -> branch.size() >= size)
+        .map(branch -> branch.rootAt(size))
+        .distinct()
+        .toList();
+  }
+
+  /** Null unless the proof has its frontier's sizes, and all of that frontier is held. */
+  public @Nullable Frontier frontierOf(ShortProof proof) {
+    SizedFrontier sized = proof.frontier();
+    Roster named = sized == null ? null : proof.rosterAmong(rosterBranches);
+    return sized == null || named == null || !sized.spelled().stream().allMatch(this::holds)
+        ? null
+        : sized.resolve(named, proof.stateRoot(), this::rootsAt);
   }
 }
