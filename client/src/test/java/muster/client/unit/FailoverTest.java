@@ -31,13 +31,13 @@ class FailoverTest {
   @Test
   void noQuotesAreAskedWhileAllHubsAreStrained() {
     rig.saveOne();
-    rig.deliver(new Credit(Credit.MIN_BYTES, 600, 0, 400));
+    rig.deliver(new Credit(Credit.FIRST_BYTES, 600, 0, 400));
     for (int record = 0; record < 10; record++) {
       rig.saveOne();
     }
     assertThat(rig.dials).containsExactly(0);
 
-    rig.deliver(new Credit(Credit.MIN_BYTES, 600, 0, 2_000));
+    rig.deliver(new Credit(Credit.FIRST_BYTES, 600, 0, 2_000));
     rig.saveOne();
     assertThat(rig.dials).hasSizeGreaterThan(1);
   }
@@ -106,7 +106,7 @@ class FailoverTest {
 
   @Test
   void theSlowerAHubGetsTheSoonerItIsLeft() {
-    rig.deliver(new HubMessage.Credit(0, 0, 0, 1_500));
+    rig.deliver(new HubMessage.Credit(Credit.FIRST_BYTES, 0, 0, 1_500));
     writeFor(400);
     assertThat(rig.node.hub().id()).isNotZero();
   }

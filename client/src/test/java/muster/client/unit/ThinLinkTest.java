@@ -228,7 +228,7 @@ class ThinLinkTest {
     rig.uplinkBytesPerMilli = 1;
     rig.append(Records.of("note", 120, 500));
 
-    rig.deliver(new Credit(Credit.MIN_BYTES, 0, 0, 3_000));
+    rig.deliver(new Credit(Credit.FIRST_BYTES, 0, 0, 3_000));
     rig.runFor(200);
     rig.handle(new UnitEvent.Tick());
 

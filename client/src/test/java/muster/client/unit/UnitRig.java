@@ -35,7 +35,7 @@ import muster.testkit.MemoryDisk;
 /** One real unit and its outbox, on a simulated clock and link, with hubs that follow a script. */
 final class UnitRig {
   /** A hub with more than its share of the work quotes a long time for a save. */
-  static final Credit CROWDED = new Credit(Credit.MIN_BYTES, 0, 0, 400);
+  static final Credit CROWDED = new Credit(Credit.FIRST_BYTES, 0, 0, 400);
 
   private static final int PACKET_BYTES = 1_200;
 
@@ -343,7 +343,10 @@ final class UnitRig {
               id, script.roster.stream().filter(run -> run.end() > hello.roster().size()).toList());
       long patienceMillis = script.candid ? script.patienceMillis : 0;
       reply(id, freeAtMillis, script.parts);
-      reply(id, freeAtMillis, script.crowded ? CROWDED : new Credit(0, 0, patienceMillis, 60));
+      reply(
+          id,
+          freeAtMillis,
+          script.crowded ? CROWDED : new Credit(Credit.FIRST_BYTES, 0, patienceMillis, 60));
       reply(
           id,
           freeAtMillis,
@@ -363,7 +366,7 @@ final class UnitRig {
       }
     } else if (message instanceof Append(Run run, boolean wantsReceipts, long _)) {
       if (script.patienceMillis > 0) {
-        reply(id, nowMillis, new Credit(0, 0, script.patienceMillis, 60));
+        reply(id, nowMillis, new Credit(Credit.FIRST_BYTES, 0, script.patienceMillis, 60));
       }
       if (script.discards) {
         return;

@@ -45,6 +45,7 @@ public final class Intake {
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
   private final LogBytes logBytes;
   private long addedBytes;
+  private long acceptedBytes;
   private long repeatedBytes;
   private long addedRecords;
   private long mendedRecords;
@@ -96,6 +97,11 @@ public final class Intake {
 
   public long addedBytes() {
     return addedBytes;
+  }
+
+  /** The part of that which came straight from units. */
+  public long acceptedBytes() {
+    return acceptedBytes;
   }
 
   /** Of records that came although the replica had them. */
@@ -184,7 +190,9 @@ public final class Intake {
     }
     settle(run.unit());
     long sizeBefore = onDisk.writtenSize(run.unit());
+    long bytesBefore = addedBytes;
     Outcome outcome = addOrKeep(run);
+    acceptedBytes += addedBytes - bytesBefore;
     if (outcome == Outcome.ADDED || outcome == Outcome.GAP) {
       listing.fromUnit(run, sizeBefore);
     }

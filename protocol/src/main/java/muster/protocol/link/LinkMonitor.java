@@ -25,6 +25,9 @@ public final class LinkMonitor {
   /** In that time. So a stall, however deep, lengthens batches only if it lasts. */
   private static final double MAX_LAG_RISE_MILLIS = 15;
 
+  /** The same for a queue on the links, which counts for no more than this. */
+  private static final int MAX_QUEUE_MILLIS = 100;
+
   /** The least round trip is forgotten at 1% a second, since paths change. */
   private static final double LENGTHENING_PER_MILLI = 1e-5;
 
@@ -60,6 +63,7 @@ public final class LinkMonitor {
 
   private double lateMillis;
   private double usualLagMillis;
+  private double usualQueueMillis;
   private long tickedAtMillis;
 
   public LinkMonitor(Peers peers, Turn turn) {
@@ -117,6 +121,13 @@ public final class LinkMonitor {
                 (double) roundTripMillis);
     usualLagMillis +=
         Math.min(MAX_LAG_RISE_MILLIS, links.median(HubLoad::lagMillis) - usualLagMillis)
+            * elapsedMillis
+            / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
+    int queueMillis =
+        Math.max(links.median(HubLoad::linkMillis), links.uplinkQueueMillis())
+            + links.median(HubLoad::sendWaitMillis);
+    usualQueueMillis +=
+        (Math.min(MAX_QUEUE_MILLIS, queueMillis) - usualQueueMillis)
             * elapsedMillis
             / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
     int needed = Math.max(quorum.receipts(), quorum.witnesses());
@@ -241,6 +252,7 @@ public final class LinkMonitor {
         (long) distanceMillis,
         (long) usualLagMillis,
         records.perSecond(turn.millis()),
-        links.uplinkBytesPerSecond());
+        links.uplinkBytesPerSecond(),
+        (long) usualQueueMillis);
   }
 }

@@ -5,6 +5,7 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
+import muster.protocol.save.BacklogRation.Shortage;
 import muster.protocol.view.WaitReason;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.HubMessage.Refused.Cause;
@@ -23,8 +24,14 @@ public final class Admission {
   /** Units gather for the sake of the uplink only once their receipts take this much of it. */
   private static final double FREE_RECEIPT_SHARE = 0.2;
 
+  /** Under the queues that shrink the peers' windows, so that backlogs give way first. */
+  private static final int FULL_DOWNLINK_MILLIS = 15;
+
+  private static final int FULL_CORES_MILLIS = 40;
+  private static final long FULL_MEMORY_MILLIS = 2_000;
+
   /** With such a queue for its cores or its downlink, a wide credit would only lengthen that. */
-  private static final int FULL_MILLIS = 100;
+  private static final int LONG_QUEUE_MILLIS = 100;
 
   private static final long HOLDING_MEMORY_MILLIS = 1_000;
   private static final long NEWCOMER_WAIT_MILLIS = 5_000;
@@ -41,6 +48,7 @@ public final class Admission {
   private final BacklogRation ration;
   private final Placement placement;
   private int busyUnits;
+  private long downlinkFullAtMillis = Long.MIN_VALUE / 2;
   private long heldAtMillis = Long.MIN_VALUE / 2;
 
   public Admission(
@@ -77,10 +85,11 @@ public final class Admission {
       return false;
     }
     int bytes = append.run().byteSize();
-    if (isDiskBehind() || (isRationed(session) && !ration.takes(bytes, turn.millis()))) {
+    if (isDiskBehind() || (isRationed(session) && !ration.hasRoom(turn.millis()))) {
       heldAtMillis = turn.millis();
       return false;
     }
+    ration.took(bytes, turn.millis());
     session.share.took(bytes, turn.millis());
     if (append.behind() == 0) {
       placement.took(bytes, turn.millis());
@@ -98,22 +107,49 @@ public final class Admission {
   }
 
   private boolean isRationed(UnitSession session) {
-    return ration.applies() && logs.hasBacklog(session);
+    // Where cores are short, larger runs are cheaper. On a full link they only wait longer.
+    return ration.applies()
+        && logs.isHeavy(session)
+        && logs.hasBacklog(session, isDownlinkFull() ? 0.75 : 2);
+  }
+
+  private boolean isDownlinkFull() {
+    return turn.millis() - downlinkFullAtMillis < FULL_MEMORY_MILLIS;
+  }
+
+  private void reviewRation() {
+    HubLoad own = monitor.links().own();
+    // Packets from hubs may have waited in their senders' uplinks, but those of units have not.
+    boolean downlinkFull =
+        Math.min(own.linkMillis(), monitor.links().unitQueueMillis()) > FULL_DOWNLINK_MILLIS;
+    downlinkFullAtMillis = downlinkFull ? turn.millis() : downlinkFullAtMillis;
+    Shortage shortage =
+        own.lagMillis() > FULL_CORES_MILLIS
+            ? Shortage.CORES
+            : downlinkFull ? Shortage.DOWNLINK : Shortage.NONE;
+    // In a partition accepting comes first, even on a side that can save.
+    ration.review(
+        shortage,
+        logs.isSaving() && logs.listings.canSaveAndProve(),
+        intake.addedBytes(),
+        logs.ownLoad.usualPart(),
+        onDisk.roster().quorum().hubs().size(),
+        turn.millis());
   }
 
   void tick(Collection<UnitSession> sessions) {
     busyUnits = (int) sessions.stream().filter(UnitSession::isBusy).count();
-    HubLoad own = monitor.links().own();
-    long queueMillis =
-        Math.max(own.downlinkMillis(), own.lagMillis() - 2 * intake.room().lagMillis());
-    ration.review(queueMillis, intake.addedBytes(), logs.isSaving(), turn.millis());
+    logs.ownLoad.review(
+        sessions, intake.addedBytes(), intake.acceptedBytes(), !logs.isFull(), turn.millis());
+    reviewRation();
     placement.tick(monitor.clusterBytesPerSecond(), turn.millis());
     Credit shared = sharedCredit(0, 0);
     long excessMillis = placement.excessMillis(monitor.links(), 0, turn.millis());
+    int lagMillis = monitor.links().own().lagMillis();
     for (UnitSession session : sessions) {
-      if (session.isBusy() || session.share.gathersTooLong(shared)) {
-        boolean waits = session.isKeptWaiting() || logs.hasBacklog(session);
-        session.share.renew(shared, excessMillis, waits, turn.millis(), session::send);
+      if (session.isBusy() || session.share.isHeldTooTightly(shared)) {
+        boolean waits = session.isKeptWaiting() || logs.hasBacklog(session, 2);
+        session.share.renew(shared, excessMillis, lagMillis, waits, turn.millis(), session::send);
       }
     }
   }
@@ -130,8 +166,23 @@ public final class Admission {
             Math.max(
                 wouldWait ? NEWCOMER_WAIT_MILLIS : 0, logs.listings.canSave() ? waitMillis : 0));
     long excessMillis = placement.excessMillis(monitor.links(), bytesPerSecond, turn.millis());
-    session.share.renew(shared, excessMillis, false, turn.millis(), session::send);
+    session.share.renew(
+        shared,
+        excessMillis,
+        monitor.links().own().lagMillis(),
+        false,
+        turn.millis(),
+        session::send);
     placement.quotedNewcomer(bytesPerSecond, turn.millis());
+  }
+
+  private long creditBytes() {
+    if (isDownlinkFull()) {
+      return Credit.MIN_BYTES;
+    }
+    return monitor.links().own().intakeMillis() > LONG_QUEUE_MILLIS
+        ? Credit.FIRST_BYTES
+        : Math.max(Credit.FIRST_BYTES, UnitMemory.MAX_RESERVED_BYTES / (1 + busyUnits));
   }
 
   private Credit sharedCredit(double addedBytesPerSecond, long waitMillis) {
@@ -144,9 +195,7 @@ public final class Admission {
             / monitor.links().uplinkBytesPerSecond();
     double pressure = Math.clamp(share / FREE_RECEIPT_SHARE - 1, 0, 1);
     return new Credit(
-        monitor.links().own().intakeMillis() > FULL_MILLIS
-            ? 0
-            : UnitMemory.MAX_RESERVED_BYTES / (1 + busyUnits),
+        creditBytes(),
         monitor.batching().unitMillis((long) (pressure * receiptBytes)),
         waitMillis + 4 * monitor.queueMillis(),
         placement.saveMillis(

@@ -52,6 +52,9 @@ final class LogCursor {
   /** Whether its unit came with old records, and has yet to catch up. */
   boolean returning;
 
+  /** Whether it wants well over the {@link EvenShare}. */
+  boolean heavy;
+
   /** When more of it was last found to have arrived, or it began to wait for that. */
   long movedAtMillis;
 

@@ -89,6 +89,7 @@ public final class LogRecovery {
     }
     heardPeers = listings.heardPeers();
     couldSave = listings.canSave();
+    sender.reviewShare();
     sender.window.review(gauge.measures(), turn.millis());
     if (turn.millis() >= adoptAtMillis) {
       adoptAtMillis = turn.millis() + ADOPT_EVERY_MILLIS;

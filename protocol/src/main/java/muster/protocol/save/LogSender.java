@@ -22,6 +22,7 @@ import muster.protocol.view.WaitReason;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
+import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.Want;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,8 @@ public final class LogSender {
   final LogCursors cursors;
   final PeerListings listings;
   final SaveWindow window;
+  final EvenShare share;
+  final OwnLoad ownLoad;
 
   private final LogsOnDisk onDisk;
   private final Intake intake;
@@ -77,6 +80,8 @@ public final class LogSender {
     this.turn = turn;
     this.cursors = new LogCursors(onDisk);
     this.listings = new PeerListings(onDisk, peers, witnesses, monitor, turn);
+    this.share = new EvenShare(turn.millis());
+    this.ownLoad = new OwnLoad(turn.millis());
     this.window = new SaveWindow(turn.millis());
   }
 
@@ -129,8 +134,9 @@ public final class LogSender {
     return !isOpen() && !turns.isEmpty() && isSaving();
   }
 
-  int waitingLogs() {
-    return turns.size();
+  void reviewShare() {
+    long carriedBytes = intake.addedBytes() - intake.acceptedBytes() + window.arrivedBytes();
+    share.review(onDisk.stored(), carriedBytes, turns.heavyLogs(), turn.millis());
   }
 
   /** Why the oldest unsaved record of a session's log waits, if it has any here. */
@@ -155,21 +161,27 @@ public final class LogSender {
     return turns.hasReturning() && (turns.firstThatStayed() == null || isOpen() || isReady());
   }
 
-  /** Whether a session's log has more waiting here than it sends in a turn. */
-  boolean hasBacklog(UnitSession session) {
+  /** Whether a session's log wants well over its share, or is of a unit that returns. */
+  boolean isHeavy(UnitSession session) {
+    LogCursor log = cursors.of(session);
+    return log != null && (log.heavy || log.returning);
+  }
+
+  /** Whether a session's log has more waiting here than it sends in so many turns. */
+  boolean hasBacklog(UnitSession session, double turnCount) {
     LogCursor log = cursors.of(session);
     return log != null
         && log.hasUnsent()
-        && (log.unsent.bytes() == 0 || log.unsent.bytes() > 2L * turnBytes());
+        && (log.unsent.bytes() == 0 || log.unsent.bytes() > turnCount * turnBytes());
   }
 
   /**
    * A session wants its log saved up to the end of a run that it has sent, which may be empty. Says
    * whether nothing can be sent, so that it only remains to ask for receipts.
-   *
-   * @param returning whether the run is of a backlog that the unit has brought
    */
-  boolean want(UnitSession session, Run run, boolean returning) {
+  boolean want(UnitSession session, Append append) {
+    Run run = append.run();
+    boolean returning = session.share.isReturning(append);
     Entry tip = run.head().entry();
     boolean written = onDisk.hasWritten(tip);
     LogCursor log = cursorFor(session, run, written);
@@ -177,14 +189,26 @@ public final class LogSender {
     if (!run.records().isEmpty() && run.end() > log.next && (written || intake.mayPushKept(run))) {
       log.unsent.addLast(run.withBefore(null), run.start() == log.next && isOpen());
     }
+    boolean heavy = run.records().isEmpty() ? log.heavy : isHeavy(session, log, append);
     if (log.state == State.QUEUED && (log.returning || !returning)) {
-      turns.resize(log, nextTurnBytes(log));
-    } else if (log.state != State.PAUSED && log.state != State.READING) {
+      turns.resize(log, nextTurnBytes(log), heavy);
+    } else if (log.state == State.PAUSED || log.state == State.READING) {
+      log.heavy = heavy;
+    } else {
       leaveLine(log);
+      log.heavy = heavy;
       turns.setReturning(log, returning);
       resume(log);
     }
     return (tip.size() <= log.next && log.state != State.PAUSED) || !hasTakers();
+  }
+
+  private boolean isHeavy(UnitSession session, LogCursor log, Append append) {
+    double recordBytes = (double) append.run().byteSize() / append.run().records().size();
+    return share.isHeavy(
+        session.share.writtenBytesPerSecond(turn.millis()),
+        (log.tip.size() - log.next + append.behind()) * recordBytes,
+        turn.millis());
   }
 
   /** The hub had a run already, and lists it. So it came from a peer, or others can pull it. */
@@ -375,7 +399,7 @@ public final class LogSender {
     return window.flyingBytes() < window.bytes();
   }
 
-  /** A log with little to send need not wait for the busy ones to leave room. */
+  /** A light log with little to send need not wait for the busy ones to leave room. */
   private @Nullable LogCursor nextInTurn() {
     if (!mayTakeTurns()) {
       return null;
@@ -384,9 +408,12 @@ public final class LogSender {
       return turns.first();
     }
     // Backlogs keep the window small and full, which is not to cost the units that stayed.
-    long limitBytes = window.bytes() * (turns.hasReturning() ? 6 : 3) / 2 + MIN_TURN_BYTES;
+    long limitBytes = window.bytes() * (turns.hasReturning() ? 3 : 2) + MIN_TURN_BYTES;
     LogCursor log = turns.firstThatStayed();
-    if (log == null || log.queuedBytes >= turnBytes() || window.flyingBytes() >= limitBytes) {
+    if (log == null
+        || (log.heavy && !turns.hasReturning())
+        || log.queuedBytes >= turnBytes()
+        || window.flyingBytes() >= limitBytes) {
       return null;
     }
     return turns.first();
@@ -402,6 +429,8 @@ public final class LogSender {
 
   private int turnBytes() {
     long cheapBytes = Math.min(CHEAP_TURN_BYTES, window.bytes() / 2);
+    // So each log has a turn about once a second.
+    cheapBytes = Math.min(cheapBytes, (long) window.bytesPerSecond() / Math.max(1, turns.size()));
     return Math.clamp(
         Math.max(cheapBytes, window.bytes() / TURNS_IN_A_WINDOW), MIN_TURN_BYTES, MAX_TURN_BYTES);
   }
@@ -507,6 +536,7 @@ public final class LogSender {
         run.end() > log.sentTo && run.byteSize() <= window.bytes() + 4L * MIN_TURN_BYTES;
     log.flights.add(new Flight(run.start(), run.end(), run.byteSize(), turn.millis(), timed));
     window.sent(run.byteSize(), turn.millis());
+    share.sentOfHeavyLog(log.heavy ? run.byteSize() : 0, turn.millis());
     turns.served(log, run.byteSize());
     log.next = run.end();
     log.sentTo = Math.max(log.sentTo, run.end());

@@ -17,6 +17,11 @@ final class LogTurns {
   /** While both lines wait, the units that stayed send so many bytes for each of the others'. */
   private static final int STAYED_FOR_EACH_RETURNING = 3;
 
+  /**
+   * So a log within its share keeps up, though hubs do not give their heavy logs quite the same.
+   */
+  private static final int HEAVY_COST = 2;
+
   private static final class Line {
     final NavigableSet<LogCursor> logs =
         new TreeSet<>(
@@ -35,6 +40,7 @@ final class LogTurns {
 
   private long serial;
   private long queuedBytes;
+  private int heavyLogs;
 
   boolean isEmpty() {
     return stayed.logs.isEmpty() && returning.logs.isEmpty();
@@ -46,6 +52,10 @@ final class LogTurns {
 
   int size() {
     return stayed.logs.size() + returning.logs.size();
+  }
+
+  int heavyLogs() {
+    return heavyLogs;
   }
 
   /** About how much the logs would send in one turn each. */
@@ -61,9 +71,10 @@ final class LogTurns {
   }
 
   /** A log that is in line has more to send. It keeps the start of its turn. */
-  void resize(LogCursor log, long turnBytes) {
-    if (turnBytes != log.queuedBytes) {
+  void resize(LogCursor log, long turnBytes, boolean heavy) {
+    if (turnBytes != log.queuedBytes || heavy != log.heavy) {
       remove(log);
+      log.heavy = heavy;
       insert(log, turnBytes);
     }
   }
@@ -71,6 +82,7 @@ final class LogTurns {
   void remove(LogCursor log) {
     lineOf(log).logs.remove(log);
     queuedBytes -= log.queuedBytes;
+    heavyLogs -= log.heavy ? 1 : 0;
   }
 
   /** The log whose turn it is. */
@@ -89,7 +101,7 @@ final class LogTurns {
   void served(LogCursor log, long bytes) {
     Line line = lineOf(log);
     line.clock = Math.max(line.clock, log.startTag);
-    log.startTag += bytes;
+    log.startTag += costOf(log, bytes);
     if (log.returning) {
       leadBytes = Math.max(leadBytes, 0) - STAYED_FOR_EACH_RETURNING * bytes;
     } else {
@@ -107,9 +119,14 @@ final class LogTurns {
 
   private void insert(LogCursor log, long turnBytes) {
     log.queuedBytes = turnBytes;
-    log.finishTag = log.startTag + turnBytes;
+    log.finishTag = log.startTag + costOf(log, turnBytes);
+    heavyLogs += log.heavy ? 1 : 0;
     lineOf(log).logs.add(log);
     queuedBytes += turnBytes;
+  }
+
+  private static long costOf(LogCursor log, long bytes) {
+    return log.heavy ? HEAVY_COST * bytes : bytes;
   }
 
   private Line lineOf(LogCursor log) {

@@ -61,6 +61,10 @@ final class PeerListings {
     return heard.size() + 1 >= onDisk.roster().quorum().receipts();
   }
 
+  boolean canSaveAndProve() {
+    return canSave() && heard.size() + 1 >= onDisk.roster().quorum().witnesses();
+  }
+
   /**
    * How much is held by as many peers as a save needs. With fewer in reach, by half of those.
    *

@@ -25,22 +25,35 @@ final class SaveWindow {
 
   private static final int MIN_ROUND_MILLIS = 50;
 
-  /** After so many rounds with next to no queue, the window doubles with each. */
+  /** The lag to keep. Packets are not dropped for it, and it makes bundles larger and cheaper. */
+  private static final int TARGET_LAG_MILLIS = 240;
+
+  /** A save meets the lag about so many times, however little is sent. */
+  private static final int LAGS_IN_A_SAVE = 3;
+
+  private static final int MAX_LAGS_MILLIS = 1_500;
+
+  /**
+   * The window doubles with each round, once there has been next to no queue for so many, and none
+   * over the target for that long.
+   */
   private static final int CALM_ROUNDS = 3;
 
-  /** The most in a round otherwise. */
+  private static final long CALM_MILLIS = 1_500;
+
+  /** The most that is added in a round otherwise, and the most that is taken away. */
   private static final double WARY_GROWTH = 0.2;
 
-  /** Added in each round for each log that waits, which evens out the logs of different hubs. */
-  private static final int STEP_BYTES = 256;
+  private static final double DEEPEST_CUT = 0.5;
+
+  /** Added in each round, so that a small window grows too. */
+  private static final int STEP_BYTES = 64;
 
   /** A cut starts from no more than this multiple of what was under way. */
   private static final double USE = 1.25;
 
-  /** The part of a queue's excess that one round takes away. Its news is a round old. */
-  private static final double CUT = 0.5;
-
-  private static final int MAX_STEPS = 32;
+  /** The part of a queue's distance from its target that one round makes up. */
+  private static final double GAIN = 0.8;
 
   /** What is left of the best rate of saves after the time that a save may take. */
   private static final double RATE_MEMORY = 0.7;
@@ -53,8 +66,8 @@ final class SaveWindow {
    * @param firstBytes what may be under way while nothing is known
    * @param floorBytes lag alone shrinks the window no further than this
    * @param wayMillis a round trip and the disks' syncs, which a save takes however little is sent
-   * @param waitingLogs how many logs have more to send
-   * @param backlogsOnly whether all of those are of units that return or have gone
+   * @param need scales the target, so that hubs whose logs get less than others' take from those
+   * @param backlogsOnly whether all logs that wait are of units that return or have gone
    */
   record Measures(
       long linkMillis,
@@ -62,32 +75,33 @@ final class SaveWindow {
       long firstBytes,
       long floorBytes,
       long wayMillis,
-      int waitingLogs,
+      double need,
       boolean backlogsOnly) {}
 
   private double bytes = MIN_BYTES;
   private double boundBytes = MIN_BYTES;
-  private boolean used;
   private long flyingBytes;
   private double pacedUntilMillis = -Double.MAX_VALUE;
 
-  /** How much of each byte that arrives is added. */
+  /** How much of each byte that arrives is added. Below 0, it is taken away down to the floor. */
   private double growth = 1;
 
-  private int calmRounds = CALM_ROUNDS;
+  private double floorBytes = MIN_BYTES;
+  private long queuedAtMillis = Long.MIN_VALUE / 2;
+  private long overTargetAtMillis = Long.MIN_VALUE / 2;
+  private long arrivedBytes;
   private double bytesPerMilli;
   private double usualMillis = 200;
   private double allowedMillis = SLACK_MILLIS;
   private double leastMillis = Double.MAX_VALUE;
   private Round round;
+  private Round lastRound;
 
   private static final class Round {
     final long startMillis;
     long mostFlyingBytes;
     long arrivedBytes;
     long leastLagMillis = Long.MAX_VALUE;
-    long sumLinkMillis;
-    int reviews;
     long leastMillis = Long.MAX_VALUE;
     long sumMillis;
     int samples;
@@ -96,14 +110,11 @@ final class SaveWindow {
       this.startMillis = startMillis;
       this.mostFlyingBytes = flyingBytes;
     }
-
-    long linkMillis() {
-      return sumLinkMillis / reviews;
-    }
   }
 
   SaveWindow(long nowMillis) {
     round = new Round(nowMillis, 0);
+    lastRound = round;
   }
 
   long bytes() {
@@ -112,6 +123,16 @@ final class SaveWindow {
 
   long flyingBytes() {
     return flyingBytes;
+  }
+
+  /** All that has arrived since the hub started. */
+  long arrivedBytes() {
+    return arrivedBytes;
+  }
+
+  /** About the most that has lately arrived in a second. */
+  double bytesPerSecond() {
+    return 1000 * bytesPerMilli;
   }
 
   /** How long saves have lately taken, from when their records were sent. */
@@ -137,11 +158,15 @@ final class SaveWindow {
   }
 
   /** Enough peers hold so much more. */
-  void arrived(int arrivedBytes) {
-    flyingBytes -= arrivedBytes;
-    round.arrivedBytes += arrivedBytes;
-    used = true;
-    bytes = Math.max(bytes, Math.min(bytes + growth * arrivedBytes, USE * boundBytes));
+  void arrived(int moreBytes) {
+    if (growth < 0) {
+      shrinkTo(bytes + growth * moreBytes * Math.min(1, bytes / flyingBytes));
+    } else {
+      bytes = Math.max(bytes, Math.min(bytes + growth * moreBytes, USE * boundBytes));
+    }
+    flyingBytes -= moreBytes;
+    round.arrivedBytes += moreBytes;
+    arrivedBytes += moreBytes;
   }
 
   /** Records that were sent only once took so long to arrive. */
@@ -160,26 +185,15 @@ final class SaveWindow {
 
   /** Call it many times a second while anything is under way. */
   void review(Measures now, long nowMillis) {
-    if (!used) {
+    if (arrivedBytes == 0) {
       bytes = (double) now.firstBytes;
       boundBytes = bytes;
     }
     usualMillis = Math.max(usualMillis, (double) now.wayMillis);
     double baseMillis = Math.max((double) now.wayMillis, Math.min(leastMillis, usualMillis));
-    allowedMillis = baseMillis + SLACK_MILLIS;
-    long targetMillis =
-        now.backlogsOnly && bytes > now.firstBytes / 2.0
-            ? Math.max(BACKLOG_TARGET_MILLIS, now.wayMillis / 20)
-            : Math.max(TARGET_MILLIS, now.wayMillis / 8);
-    long lagMillis = bytes > now.floorBytes ? now.lagMillis * targetMillis / TARGET_MILLIS : 0;
-    long queueMillis = Math.max(now.linkMillis, lagMillis);
-    round.leastLagMillis = Math.min(round.leastLagMillis, lagMillis);
-    round.sumLinkMillis += now.linkMillis;
-    round.reviews++;
-    if (3 * queueMillis > targetMillis) {
-      // News of a queue is a round old, so doubling stops at the first sign of one.
-      growth = Math.min(growth, queueMillis > targetMillis ? 0 : WARY_GROWTH);
-    }
+    allowedMillis =
+        baseMillis + SLACK_MILLIS + Math.min(MAX_LAGS_MILLIS, LAGS_IN_A_SAVE * now.lagMillis);
+    followQueue(now, nowMillis);
     long roundMillis = nowMillis - round.startMillis;
     if (roundMillis < Math.max(MIN_ROUND_MILLIS, usualMillis)) {
       return;
@@ -189,14 +203,13 @@ final class SaveWindow {
         Math.max(
             bytesPerMilli * StrictMath.pow(RATE_MEMORY, roundMillis / allowedMillis),
             (double) round.arrivedBytes / roundMillis);
-    double floorBytes = Math.max(MIN_BYTES, round.linkMillis() > targetMillis ? 0 : now.floorBytes);
     boundBytes =
         Math.clamp(
             2 * bytesPerMilli * allowedMillis,
             Math.max((double) now.firstBytes, floorBytes),
             MAX_BYTES);
-    followQueue(targetMillis, floorBytes, now);
-    bytes = Math.min(bytes, boundBytes);
+    bytes = Math.min(bytes + Math.min(round.arrivedBytes, STEP_BYTES), boundBytes);
+    lastRound = round;
     round = new Round(nowMillis, flyingBytes);
   }
 
@@ -219,21 +232,40 @@ final class SaveWindow {
   }
 
   /**
-   * Only the least lag of a round counts, since pauses pass. A link that is full in bursts drops.
+   * Sets what arrivals do to the window. So it moves a little with each, and not once in a round,
+   * whose news would be a round old. Only the least lag of a round counts, since pauses pass.
    */
-  private void followQueue(long targetMillis, double floorBytes, Measures now) {
-    long queueMillis = Math.max(round.linkMillis(), round.leastLagMillis);
-    double excess = (queueMillis - targetMillis) / Math.max(100, usualMillis);
-    calmRounds = 3 * queueMillis < targetMillis ? calmRounds + 1 : 0;
-    if (excess > 0) {
-      double cutBytes =
-          Math.min(bytes, USE * round.mostFlyingBytes)
-              * Math.max(0.5, 1 - excess * (targetMillis < TARGET_MILLIS ? 3 * CUT : CUT));
-      bytes = Math.max(cutBytes, Math.min(bytes, floorBytes));
+  private void followQueue(Measures now, long nowMillis) {
+    boolean givesWay = now.backlogsOnly && bytes > now.firstBytes / 2.0;
+    double targetMillis =
+        givesWay
+            ? Math.max(BACKLOG_TARGET_MILLIS, now.wayMillis / 20)
+            : Math.max(TARGET_MILLIS, now.wayMillis / 8) * now.need;
+    round.leastLagMillis = Math.min(round.leastLagMillis, now.lagMillis);
+    double lagMillis =
+        bytes > now.floorBytes ? Math.min(round.leastLagMillis, lastRound.leastLagMillis) : 0;
+    double lagShare = lagMillis / (TARGET_LAG_MILLIS * Math.max(1, now.need));
+    double linkShare = now.linkMillis / targetMillis;
+    queuedAtMillis = 3 * linkShare > 1 || 2 * lagShare > 1 ? nowMillis : queuedAtMillis;
+    double excessMillis = (Math.max(linkShare, lagShare) - 1) * targetMillis;
+    floorBytes = Math.max(MIN_BYTES, linkShare > 1 ? 0 : now.floorBytes);
+    if (excessMillis > 0) {
+      overTargetAtMillis = nowMillis;
+      excessMillis *= givesWay ? 2 : 1;
+      long usedBytes = Math.max(round.mostFlyingBytes, lastRound.mostFlyingBytes);
+      shrinkTo(Math.max(now.firstBytes / 2.0, USE * (double) usedBytes));
     }
-    long stepBytes =
-        now.backlogsOnly ? STEP_BYTES / 4 : STEP_BYTES * Math.clamp(now.waitingLogs, 1, MAX_STEPS);
-    bytes += Math.min(round.arrivedBytes, stepBytes);
-    growth = calmRounds >= CALM_ROUNDS ? 1 : Math.clamp(-excess / 2, 0, WARY_GROWTH);
+    boolean calm =
+        nowMillis - queuedAtMillis > CALM_ROUNDS * Math.max(MIN_ROUND_MILLIS, usualMillis)
+            && nowMillis - overTargetAtMillis > CALM_MILLIS;
+    growth =
+        calm
+            ? 1
+            : Math.clamp(
+                -GAIN * excessMillis / Math.max(100, usualMillis), -DEEPEST_CUT, WARY_GROWTH);
+  }
+
+  private void shrinkTo(double fewerBytes) {
+    bytes = Math.min(bytes, Math.max(floorBytes, fewerBytes));
   }
 }

@@ -445,7 +445,7 @@ public final class UnitService {
       intake.listing().listUpTo(entry.unit(), entry.size());
     }
     session.waiting = entry;
-    if (logs.want(session, append.run(), session.share.isReturning(append))) {
+    if (logs.want(session, append)) {
       bundler.ask(session, entry);
     }
   }

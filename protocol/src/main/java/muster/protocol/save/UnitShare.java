@@ -15,6 +15,9 @@ final class UnitShare {
   /** A unit may have this long's worth of its own rate unanswered, which covers a round trip. */
   private static final long CREDIT_MILLIS = 800;
 
+  /** And what it writes while the hub's cores or disk keep a batch waiting, so many times over. */
+  private static final int LAGS_TO_ACCEPT = 3;
+
   private static final long MADE_MEMORY_MILLIS = 2_000;
 
   /** What a unit makes between two batches counts up to this. */
@@ -102,13 +105,24 @@ final class UnitShare {
     return taken.perSecond(nowMillis);
   }
 
-  boolean gathersTooLong(Credit shared) {
-    return given != null && given.batchMillis() > shared.batchMillis();
+  double writtenBytesPerSecond(long nowMillis) {
+    return made.perSecond(nowMillis);
+  }
+
+  boolean isHeldTooTightly(Credit shared) {
+    return given != null
+        && (given.batchMillis() > shared.batchMillis()
+            || given.bytes() < Math.min(shared.bytes(), Credit.FIRST_BYTES));
   }
 
   /** Sends the unit its credit, if what it was last told is well off. */
   void renew(
-      Credit shared, long excessMillis, boolean held, long nowMillis, Consumer<Credit> send) {
+      Credit shared,
+      long excessMillis,
+      long lagMillis,
+      boolean held,
+      long nowMillis,
+      Consumer<Credit> send) {
     // Thousands of units may await their saves, and credit is of no use to one that sends nothing.
     if (!held && given != null && givenAtMillis > tookAtMillis + HELD_PATIENCE_MILLIS) {
       return;
@@ -117,7 +131,11 @@ final class UnitShare {
     boolean busy = made.perSecond(nowMillis) >= Hello.BUSY_BYTES_PER_SECOND;
     heldAtMillis = held ? nowMillis : heldAtMillis;
     boolean rationed = !pacesItself || nowMillis - heldAtMillis < HELD_PATIENCE_MILLIS;
-    long byRate = (long) (bytesPerSecond(nowMillis) * CREDIT_MILLIS / 1000) + Credit.MIN_BYTES;
+    double takenPerMilli = bytesPerSecond(nowMillis) / 1000;
+    double wantedPerMilli = Math.max(takenPerMilli, made.perSecond(nowMillis) / 1000);
+    long byRate =
+        (long) (takenPerMilli * CREDIT_MILLIS + wantedPerMilli * LAGS_TO_ACCEPT * lagMillis)
+            + Math.min(shared.bytes(), Credit.FIRST_BYTES);
     Credit next =
         new Credit(
             rationed ? byRate : Math.max(byRate, shared.bytes()),
@@ -128,6 +146,7 @@ final class UnitShare {
     boolean due =
         last == null
             || next.bytes() > 1.5 * last.bytes()
+            || (shared.bytes() < Credit.FIRST_BYTES && last.bytes() > 4 * next.bytes())
             || (nowMillis - givenAtMillis >= renewMillis(last)
                 && (next.patienceMillis() > 0
                     || last.bytes() > 2 * next.bytes()

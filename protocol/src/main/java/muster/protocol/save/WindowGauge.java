@@ -11,9 +11,6 @@ import muster.transport.flow.LinkState;
  * Turns what hubs say of their load, and this hub's own, into what its {@link SaveWindow} goes by.
  */
 final class WindowGauge {
-  /** A longer wait for the processor counts as a queue of a part of its length. */
-  private static final int LAG_FOR_EACH_QUEUE_MILLI = 2;
-
   /** What all hubs together start with, and the bounds on the part of each. */
   private static final long FIRST_BYTES = 128 << 10;
 
@@ -23,8 +20,14 @@ final class WindowGauge {
   /** A longer way starts with as much for each such time. */
   private static final long FIRST_MILLIS = 400;
 
-  /** What all hubs together may have on its way to one whose cores are full. */
-  private static final long STRAINED_BYTES = 2 << 20;
+  /**
+   * All hubs together may have so long's worth of records on the way to one whose cores are full,
+   * and at least that much. Each has the part of it that its units usually write.
+   */
+  private static final double STRAINED_SECONDS = 0.7;
+
+  private static final long LEAST_STRAINED_BYTES = 2 << 20;
+  private static final double FIRST_STRAINED_SECONDS = 4;
 
   private static final int STRAINED_LAG_MILLIS = 40;
   private static final long STRAINED_MEMORY_MILLIS = 5_000;
@@ -53,25 +56,35 @@ final class WindowGauge {
     long lagMillis =
         Math.max(links.worst(rank, HubLoad::lagMillis), links.own().lagMillis() / 2)
             - 2 * syncWait.lagMillis();
+    // A queue in memory drops nothing, and receipts pass it.
     long linkMillis =
-        Math.max(
-            links.worst(rank, HubLoad::linkMillis),
-            Math.max(links.median(HubLoad::sendWaitMillis), links.own().sendWaitMillis() / 2));
-    boolean backlogsOnly = sender.waitsWithBacklogsOnly();
-    // This hub's units wait in its uplink. A longer route looks the same, so only backlogs heed it.
-    linkMillis =
-        Math.max(linkMillis, backlogsOnly && sender.isSaving() ? links.uplinkQueueMillis() / 2 : 0);
+        Math.max(links.worst(rank, HubLoad::linkMillis), links.uplinkQueueMillis())
+            + links.meanSendWaitMillis(rank) / 2L;
+    // A backlog that is hardly gaining on its unit's new records is in no position to give way.
+    boolean backlogsOnly =
+        sender.waitsWithBacklogsOnly()
+            && sender.window.bytesPerSecond() > 2 * sender.ownLoad.writtenBytesPerSecond();
     strainedAtMillis = lagMillis > STRAINED_LAG_MILLIS ? turn.millis() : strainedAtMillis;
     // Where cores are short, a smaller window would only make smaller and dearer bundles.
     boolean strained = turn.millis() - strainedAtMillis < STRAINED_MEMORY_MILLIS;
+    double strainedBytes =
+        Math.max(LEAST_STRAINED_BYTES, STRAINED_SECONDS * monitor.clusterBytesPerSecond());
+    long floorBytes =
+        strained ? (long) (strainedBytes * Math.max(1.0 / hubs, sender.ownLoad.usualPart())) : 0;
+    long firstBytes =
+        Math.clamp(FIRST_BYTES / hubs, LEAST_FIRST_BYTES, MOST_FIRST_BYTES)
+            * Math.max(1, wayMillis() / FIRST_MILLIS);
+    // A cold hub's first saves are slow, and a window that began small would be seconds late.
+    long writtenBytes = (long) (FIRST_STRAINED_SECONDS * sender.ownLoad.writtenBytesPerSecond());
     return new SaveWindow.Measures(
         linkMillis,
-        lagMillis / LAG_FOR_EACH_QUEUE_MILLI,
-        Math.clamp(FIRST_BYTES / hubs, LEAST_FIRST_BYTES, MOST_FIRST_BYTES)
-            * Math.max(1, wayMillis() / FIRST_MILLIS),
-        strained ? STRAINED_BYTES / hubs : 0,
+        Math.max(0, lagMillis),
+        sender.window.arrivedBytes() > 0
+            ? firstBytes
+            : Math.max(firstBytes, Math.min(floorBytes, writtenBytes)),
+        floorBytes,
         wayMillis(),
-        sender.waitingLogs(),
+        sender.share.need(turn.millis()),
         backlogsOnly);
   }
 

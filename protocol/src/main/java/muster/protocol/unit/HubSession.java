@@ -427,12 +427,13 @@ final class HubSession {
 
   /** A record that is larger than a batch goes alone, and in parts. */
   private @Nullable Batch read(Kind kind, long from, long to, long nowMillis) {
-    int batchBytes = window.batchBytes(nowMillis);
-    Stretch stretch = log.read(from, to, batchBytes);
+    Stretch stretch = log.read(from, to, window.batchBytes(nowMillis));
     if (stretch == null) {
       return null;
     }
-    boolean inParts = takesParts() && stretch.records().getLast().encodedSize() > batchBytes;
+    boolean inParts =
+        takesParts()
+            && stretch.records().getLast().encodedSize() > window.wholeRecordBytes(nowMillis);
     return inParts && stretch.records().size() > 1
         ? read(kind, from, stretch.after().size() - 1, nowMillis)
         : new Batch(stretch, kind, inParts);
@@ -497,7 +498,8 @@ final class HubSession {
   }
 
   private int sendParts(Append append, long nowMillis) {
-    List<UnitMessage> parts = RecordParts.of(append, partsHeld, window.batchBytes(nowMillis) / 2);
+    List<UnitMessage> parts =
+        RecordParts.of(append, partsHeld, window.wholeRecordBytes(nowMillis) / 2);
     effects.accept(new UnitEffect.SendParts(link, append, parts));
     partsHeld = PartsHeld.NONE;
     partsEnd = append.run().end();

@@ -135,11 +135,16 @@ final class SendWindow {
 
   int batchBytes(long nowMillis) {
     long bytes = Math.min(credit.bytes(), queueBytes(QUEUE_MILLIS, nowMillis));
-    return (int) Math.min(bytes / 4, MAX_BATCH_BYTES);
+    return Math.clamp(bytes / 4, Credit.MIN_BYTES, MAX_BATCH_BYTES);
+  }
+
+  /** A record that is larger than this goes in parts. */
+  int wholeRecordBytes(long nowMillis) {
+    return Math.max(batchBytes(nowMillis), Credit.FIRST_BYTES / 4);
   }
 
   private long queueBytes(long forMillis, long nowMillis) {
-    return Credit.MIN_BYTES + (long) (deliveries.perSecond(nowMillis) * forMillis / 1000);
+    return Credit.FIRST_BYTES + (long) (deliveries.perSecond(nowMillis) * forMillis / 1000);
   }
 
   boolean isUnused() {
@@ -159,7 +164,9 @@ final class SendWindow {
   }
 
   boolean needsReservation(int bytes) {
-    return bytes > Math.max(reservedBytes, Math.min(credit.bytes(), MAX_UNRESERVED_BYTES));
+    return bytes
+        > Math.max(
+            reservedBytes, Math.clamp(credit.bytes(), Credit.FIRST_BYTES, MAX_UNRESERVED_BYTES));
   }
 
   void askedToReserve(long nowMillis) {

@@ -127,14 +127,17 @@ public sealed interface HubMessage extends Message {
    */
   record Credit(long bytes, long batchMillis, long patienceMillis, long saveMillis)
       implements HubMessage {
-    public static final int MIN_BYTES = 32 << 10;
+    /** For a hub whose downlink is full. Units of 0.4.1 take no less than the first credit. */
+    public static final int MIN_BYTES = 3 << 10;
+
+    public static final int FIRST_BYTES = 32 << 10;
     public static final int MAX_BYTES = 2 << 20;
 
     private static final long MAX_BATCH_MILLIS = 1_000;
     private static final long MAX_MILLIS = 60_000;
 
     /** What a link starts with. */
-    public static final Credit FIRST = new Credit(0, 0, 0, 0);
+    public static final Credit FIRST = new Credit(FIRST_BYTES, 0, 0, 0);
 
     public Credit {
       bytes = Math.clamp(bytes, MIN_BYTES, MAX_BYTES);

@@ -46,7 +46,7 @@ class SaveWindowTest {
               FIRST_BYTES,
               random.nextInt(1 << 24),
               0,
-              9,
+              random.nextDouble(0.5, 3),
               false),
           25L * step);
       assertThat(window.bytes())

@@ -31,7 +31,7 @@ class SendWindowTest {
       send(window.batchBytes(0), 0);
     }
 
-    assertThat(records * window.batchBytes(0)).isEqualTo(Credit.MIN_BYTES);
+    assertThat(records * window.batchBytes(0)).isEqualTo(Credit.FIRST_BYTES);
   }
 
   @Test

@@ -85,6 +85,7 @@ public final class Circuit {
    * @param pulling whether it takes no pushes, and so keeps any queue there on purpose
    */
   public void followDownlink(int queueMillis, boolean pulling, long nowMicros) {
+    sender.toldDownlink.sample(queueMillis, nowMicros);
     if (pulling && queueMillis > DownlinkQueue.QUEUE_MILLIS) {
       sender.pulledFullAtMicros = nowMicros;
     }

@@ -23,7 +23,7 @@ final class DownlinkQueue {
   private static final int ENOUGH_PATHS = 3;
 
   /** A link that was already full when its paths were first timed shows no queue. */
-  private static final int OVERFLOW_MILLIS = 400;
+  static final int OVERFLOW_MILLIS = 400;
 
   /** The weight of earlier rounds in the rate of a full link. */
   private static final double FULL_MEMORY = 0.75;
@@ -32,6 +32,8 @@ final class DownlinkQueue {
 
   private final Runnable lengthened;
   private final SharedQueue queue = new SharedQueue();
+  private final RecentPeak senders = new RecentPeak(MEMORY_MICROS);
+  private double unitMillis;
   private int millis;
   private long measuredAtMicros;
 
@@ -64,6 +66,23 @@ final class DownlinkQueue {
     return Math.max(measured, shared && overflow.isLasting(nowMicros) ? OVERFLOW_MILLIS : 0);
   }
 
+  int unitMillis() {
+    return (int) unitMillis;
+  }
+
+  /**
+   * The part of the queue that the packets of units do not meet. So it lies in the uplinks of the
+   * other hubs, unless the units have a link of their own.
+   */
+  int sendersMillis(long nowMicros) {
+    return senders.millis(nowMicros);
+  }
+
+  /** Takes the queue that a unit's packet has met. */
+  void sampleUnit(int pathQueueMillis) {
+    unitMillis += (pathQueueMillis - unitMillis) / 8;
+  }
+
   void received(int bytes) {
     spellBytes += bytes;
     roundBytes += bytes;
@@ -90,6 +109,7 @@ final class DownlinkQueue {
       fullBytes = kept * fullBytes + roundBytes;
       fullMicros = kept * fullMicros + roundMicros;
     }
+    senders.sample(Math.max(0, millis - unitMillis()), nowMicros);
     if (millis <= QUEUE_MILLIS || 8 * Math.abs(millis - levelMillis) > levelMillis) {
       levelMillis = millis;
       levelBytesPerMicro = 0;

@@ -202,6 +202,11 @@ public final class Endpoint {
     return downlink.fullBytesPerSecond();
   }
 
+  /** The same for the packets of units, which may come by another link than those of hubs. */
+  public int unitQueueMillis() {
+    return downlink.unitMillis();
+  }
+
   /** All that has been sent but for bulk, which takes only what is left. */
   public long urgentBytes() {
     return urgentBytes;

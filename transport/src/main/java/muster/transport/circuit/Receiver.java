@@ -95,6 +95,8 @@ final class Receiver {
     if (sender.setup.betweenHubs()) {
       endpoint.downlink.overflow.received(afterGap, nowMicros);
       endpoint.downlink.sample(slot, queueMillis, endpoint.hubPaths(), nowMicros);
+    } else {
+      endpoint.downlink.sampleUnit(queueMillis);
     }
     if ((flags & Packet.STATUS) != 0) {
       long told = in.getLong();

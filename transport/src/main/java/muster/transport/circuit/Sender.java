@@ -26,6 +26,11 @@ final class Sender {
   private static final long MAX_HOLD_MICROS = 40_000;
 
   private static final long PULLED_FULL_MICROS = 3_000_000;
+  private static final long TOLD_MEMORY_MICROS = 300_000;
+
+  /** What a hub tells of a rising queue is up to this far behind. */
+  private static final int TOLD_LATE_MILLIS = 100;
+
   private static final long STATUS_EVERY_MICROS = 20_000;
 
   /** A busy hub often leaves packets unread for this long. */
@@ -61,6 +66,9 @@ final class Sender {
 
   /** When the other hub was last known to be filling its own downlink. */
   long pulledFullAtMicros = Long.MIN_VALUE / 2;
+
+  /** The queue that the other hub says it has on its downlink. */
+  final RecentPeak toldDownlink = new RecentPeak(TOLD_MEMORY_MICROS);
 
   private final RateMeter heardBytes;
 
@@ -302,7 +310,7 @@ final class Sender {
       int jitterMillis =
           endpoint.isUnit
               ? HUB_PAUSE_MILLIS + 3 * outward.jitterMillis() / 2
-              : outward.jitterMillis() / 2;
+              : outward.jitterMillis() / 2 + downlinkMillis(nowMicros);
       endpoint.uplink.sample(
           uplinkPath, Math.max(0, queueMillis - jitterMillis), sentAtMicros, nowMicros);
     } else if (endpoint.hubPaths() == 0) {
@@ -310,6 +318,22 @@ final class Sender {
       endpoint.uplink.sample(uplinkPath, 0, sentAtMicros, nowMicros);
     }
     return roundTrip;
+  }
+
+  /**
+   * How much of the path's queue is in the other hub's downlink, which the origins' windows drain.
+   * What that hub tells includes any queue that all its senders have in their uplinks.
+   */
+  private int downlinkMillis(long nowMicros) {
+    int millis = toldDownlink.millis(nowMicros);
+    boolean there =
+        millis
+            > Math.max(
+                3 * SharedQueue.NOISE_MILLIS, 2 * endpoint.downlink.sendersMillis(nowMicros));
+    // An overflow is told by its losses, which may as well be those of this uplink.
+    return there && millis < DownlinkQueue.OVERFLOW_MILLIS
+        ? millis + Math.min(millis, TOLD_LATE_MILLIS)
+        : 0;
   }
 
   private void joinGroup(ByteBuffer out, int from, boolean guarded, long nowMicros) {

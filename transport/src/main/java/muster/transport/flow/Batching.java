@@ -10,13 +10,15 @@ import muster.transport.circuit.Packet;
  * @param roundTripMillis to the median peer
  * @param lagMillis how far the median hub's processor has lately been behind
  * @param recordsPerSecond of the whole cluster
+ * @param queueMillis how long records have lately waited for the links of most hubs
  */
 public record Batching(
     int peers,
     long roundTripMillis,
     long lagMillis,
     double recordsPerSecond,
-    double uplinkBytesPerSecond) {
+    double uplinkBytesPerSecond,
+    long queueMillis) {
   /** What a unit leaves between batches unless it is told more. */
   public static final long UNIT_MILLIS = 20;
 
@@ -24,6 +26,9 @@ public record Batching(
 
   /** Timers fire this late on a healthy machine. */
   private static final long USUAL_LAG_MILLIS = 4;
+
+  /** Bursts and jitter explain this much on links that have room. */
+  private static final long USUAL_QUEUE_MILLIS = 20;
 
   /**
    * Beyond twice that, units wait this much more for each millisecond. A record meets the lag about
@@ -137,8 +142,10 @@ public record Batching(
     return 2 * recordsPerSecond > BUSY_RECORDS_PER_SECOND;
   }
 
+  /** Waiting for more costs little beside the queues that it shortens. */
   private long strainMillis() {
-    return Math.clamp(2 * (lagMillis - USUAL_LAG_MILLIS), 0, MAX_STRAIN_MILLIS);
+    long millis = Math.max(lagMillis - USUAL_LAG_MILLIS, queueMillis - USUAL_QUEUE_MILLIS);
+    return Math.clamp(2 * millis, 0, MAX_STRAIN_MILLIS);
   }
 
   private long toFit(long bytes) {

@@ -16,6 +16,7 @@ import java.util.function.ToIntFunction;
  * @param fullDownlinkBytesPerSecond what that brought when it last had a queue
  * @param uplinkQueueMillis the delay that its packets meet on every path, after they have left
  * @param largeArrivalMillis for how long a large broadcast has been arriving; 0 if none is
+ * @param unitQueueMillis the queue that the packets of its units meet on their way in
  */
 public record LinkState(
     double uplinkBytesPerSecond,
@@ -26,7 +27,8 @@ public record LinkState(
     double arrivingBytesPerSecond,
     double fullDownlinkBytesPerSecond,
     int uplinkQueueMillis,
-    int largeArrivalMillis) {
+    int largeArrivalMillis,
+    int unitQueueMillis) {
   /** How long {@link #arrivingBytesPerSecond} remembers. */
   public static final long ARRIVING_MEMORY_MILLIS = 300;
 
@@ -36,7 +38,7 @@ public record LinkState(
 
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
-    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0, 0);
+    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0, 0, own.downlinkMillis());
   }
 
   /**
@@ -58,6 +60,19 @@ public record LinkState(
 
   public int median(ToIntFunction<HubLoad> measure) {
     return worst((keepingUp() + 1) / 2, measure);
+  }
+
+  /**
+   * How long live records wait for the uplink of the average hub. No peer counts for more than the
+   * hub at that rank from the worst.
+   */
+  public int meanSendWaitMillis(int rank) {
+    int mostMillis = worst(rank, HubLoad::sendWaitMillis);
+    int sum = own.sendWaitMillis();
+    for (HubLoad peer : peers.values()) {
+      sum += Math.min(mostMillis, peer.sendWaitMillis());
+    }
+    return sum / (1 + peers.size());
   }
 
   /**

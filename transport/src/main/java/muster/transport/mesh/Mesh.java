@@ -309,7 +309,8 @@ public final class Mesh {
             stream,
             endpoint.fullDownlinkBytesPerSecond(),
             sharedQueueMillis,
-            largeMillis);
+            largeMillis,
+            endpoint.unitQueueMillis());
     broadcaster.tick(state, stream, lag, answering, nowMicros);
   }
 

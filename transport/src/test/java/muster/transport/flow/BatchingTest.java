@@ -9,12 +9,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchingTest {
   private static long bundleMillis(long lagMillis, double recordsPerSecond) {
-    return new Batching(59, 80, lagMillis, recordsPerSecond, 30e6).bundleMillis(24_000);
+    return new Batching(59, 80, lagMillis, recordsPerSecond, 30e6, 0).bundleMillis(24_000);
   }
 
   @Test
   void atPeakEveryBundleLeavesWithinHalfARoundTripAndTheLargestSoonest() {
-    Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
+    Batching busy = new Batching(59, 80, 0, 20_000, 30e6, 0);
 
     assertThat(busy.bundleMillis(700)).isBetween(30L, 40L);
     assertThat(LongStream.range(5_400, 6_820).map(busy::bundleMillis).average().orElseThrow())
@@ -25,8 +25,8 @@ class BatchingTest {
 
   @Test
   void inABusyClusterABundleWaitsToFillItsLastPacket() {
-    Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
-    Batching calm = new Batching(59, 80, 0, 100, 30e6);
+    Batching busy = new Batching(59, 80, 0, 20_000, 30e6, 0);
+    Batching calm = new Batching(59, 80, 0, 100, 30e6, 0);
 
     assertThat(busy.bundleMillis(4_300)).isGreaterThan(3 * busy.bundleMillis(4_100) / 2);
     assertThat(calm.bundleMillis(4_300)).isEqualTo(calm.bundleMillis(4_100));
@@ -34,7 +34,7 @@ class BatchingTest {
 
   @Test
   void bundlesAreSmallOnlyOnLinksThatLosePackets() {
-    Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
+    Batching busy = new Batching(59, 80, 0, 20_000, 30e6, 0);
 
     assertThat(busy.bundleBytes(0)).isGreaterThan(10 * busy.bundleBytes(0.01));
     assertThat(busy.bundleBytes(0.5)).isEqualTo(busy.bundleBytes(0.01));
@@ -42,8 +42,8 @@ class BatchingTest {
 
   @Test
   void aLightHubWaitsLongerOnlyInABusyCluster() {
-    Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
-    Batching calm = new Batching(59, 80, 0, 0, 30e6);
+    Batching busy = new Batching(59, 80, 0, 20_000, 30e6, 0);
+    Batching calm = new Batching(59, 80, 0, 0, 30e6, 0);
 
     assertThat(busy.bundleMillis(2_000)).isGreaterThan(busy.bundleMillis(100_000));
     assertThat(calm.bundleMillis(2_000)).isEqualTo(calm.bundleMillis(100_000));
@@ -52,7 +52,8 @@ class BatchingTest {
   @ParameterizedTest
   @CsvSource({"0, 20", "8, 20", "19, 130", "40, 340", "1000, 600"})
   void unitsGatherInProportionToTheLag(long lagMillis, long unitMillis) {
-    assertThat(new Batching(59, 80, lagMillis, 20_000, 30e6).unitMillis(0)).isEqualTo(unitMillis);
+    assertThat(new Batching(59, 80, lagMillis, 20_000, 30e6, 0).unitMillis(0))
+        .isEqualTo(unitMillis);
   }
 
   @Test
