@@ -38,6 +38,7 @@ public final class Commands {
     commands.add("kinds", muster.cli.read.KindsCommand.class);
     commands.add("prove", muster.cli.read.ProveCommand.class);
     commands.add("verify", muster.cli.read.VerifyCommand.class);
+    commands.add("audit", muster.cli.read.AuditCommand.class);
     commands.add("sample", muster.cli.read.SampleCommand.class);
     commands.add("decide", muster.cli.read.DecideCommand.class);
     commands.add("count", muster.cli.read.CountCommand.class);

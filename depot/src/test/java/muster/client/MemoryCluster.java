@@ -78,9 +78,13 @@ public final class MemoryCluster {
 
   /** A new unit, which takes the name from any revoked one that has it. */
   public MemoryUnit enrol(String name) throws IOException {
+    return enrol(name, 0);
+  }
+
+  MemoryUnit enrol(String name, long timeMillis) throws IOException {
     SigningKey key = key("unit " + roster.units().size());
     var unit = new RosterChange.NewUnit(name, "", key.verifyingKey(), List.of(0));
-    change(new RosterChange.EnrolUnits(List.of(unit)));
+    change(new RosterChange.EnrolUnits(List.of(unit)), timeMillis);
     UnitInfo info = roster.units().getLast();
     return new MemoryUnit(this, WholeLog.empty(info.id(), key));
   }
@@ -96,7 +100,11 @@ public final class MemoryCluster {
   }
 
   public void change(RosterChange change) {
-    rosterLog.add(change.toRecord(0));
+    change(change, 0);
+  }
+
+  void change(RosterChange change, long timeMillis) {
+    rosterLog.add(change.toRecord(timeMillis));
     roster = roster.apply(rosterLog.getLast());
   }
 

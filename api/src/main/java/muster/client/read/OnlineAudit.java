@@ -40,8 +40,19 @@ public final class OnlineAudit {
 
   /** The verdict on a new proof that follows a nonce; null if the hub signs nothing just now. */
   public Verdict.@Nullable Valid challenge(Checker checker, Trust trust) throws IOException {
+    return challenge(checker, trust, false);
+  }
+
+  /** The same. See {@link ReadOptions#confirmable}. */
+  public Verdict.@Nullable Valid challenge(Checker checker, Trust trust, boolean confirmable)
+      throws IOException {
     Hash nonce = Hash.random(random);
-    Reading reading = hub.prove(ReadOptions.RECENT.withFresh(CHALLENGE_WAIT).withChallenge(nonce));
+    Reading reading =
+        hub.prove(
+            ReadOptions.RECENT
+                .withFresh(CHALLENGE_WAIT)
+                .withChallenge(nonce)
+                .withConfirmable(confirmable));
     if (reading.evidence() == null) {
       return null;
     }

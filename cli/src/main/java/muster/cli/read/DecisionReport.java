@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.Locale;
-import java.util.stream.IntStream;
 import muster.api.Words;
 import muster.client.decision.FileDecisions;
 import muster.client.decision.Grounds;
@@ -13,7 +12,6 @@ import muster.client.read.Names;
 import muster.proof.check.CheckedProof;
 import muster.proof.check.Verdict;
 import muster.proof.merge.Report;
-import muster.proof.roster.Roster;
 
 /** Adds a file's decisions to what {@code verify} reports. */
 final class DecisionReport {
@@ -134,7 +132,7 @@ final class DecisionReport {
     if (proof.hasRetired(own.hub())) {
       report.fact("", "Its proof is signed by %s, which is now RETIRED.", own.hub().name());
     }
-    boolean stale = missedAChangeOfHubs(own.roster(), ruling.timeMillis());
+    boolean stale = ruling.missedAChangeOfHubs(proof.roster());
     item.put("missed_change_of_hubs", stale);
     if (stale) {
       report.warn("A decision in it rests on an OLD ROSTER.");
@@ -160,12 +158,5 @@ final class DecisionReport {
               ? "the hub's word"
               : "the word of " + (own.confirmedBy().size() + 1) + " hubs");
     }
-  }
-
-  private boolean missedAChangeOfHubs(Roster own, long decidedMillis) {
-    Roster later = proof.roster();
-    return IntStream.range((int) own.size(), (int) later.size())
-        .filter(position -> later.epochAt(position + 1L) > later.epochAt(position))
-        .anyMatch(position -> later.records().get(position).timeMillis() < decidedMillis);
   }
 }

@@ -60,7 +60,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Check a proof and any decisions in it, or an export. Offline unless --audit names a hub.")
 public final class VerifyCommand implements Callable<Integer> {
-  private static final String OUT_OF_MEMORY =
+  static final String OUT_OF_MEMORY =
       "Java ran out of memory, so give it more with MUSTER_JAVA_OPTIONS=-Xmx4g";
 
   /** The verdicts on the file and on any reply to a challenge. */

@@ -77,7 +77,7 @@ public final class Hubs {
     if (!ExportListing.of(hub).exports().isEmpty()) {
       throw CommandFailure.badInput(
           hub + " holds an export, and this needs a running hub.",
-          "An export will do for query, kinds, fetch and verify.");
+          "An export will do for query, kinds, fetch, verify and audit.");
     }
     try {
       return HubClient.openBriefly(hub);

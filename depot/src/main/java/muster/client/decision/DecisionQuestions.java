@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,8 @@ import muster.client.unit.UnitFolder;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +31,13 @@ final class DecisionQuestions {
   /** The ids of this unit and of those whose name it took, by the names that a hub knows. */
   private final Map<String, Long> holders = new LinkedHashMap<>();
 
-  DecisionQuestions(Terms terms, UnitFolder folder) {
+  /** For an auditor, who asks nothing about refs. */
+  DecisionQuestions(Terms terms) {
     this.terms = terms;
+  }
+
+  DecisionQuestions(Terms terms, UnitFolder folder) {
+    this(terms);
     UnitInfo self = folder.self();
     Names names = new Names(folder.roster());
     holders.put(self.name(), self.id());
@@ -39,6 +47,12 @@ final class DecisionQuestions {
   /** The id of a unit that one of these questions names. */
   long idOf(String holder) {
     return Objects.requireNonNull(holders.get(holder));
+  }
+
+  /** The canonical query for the first page of one of these questions. */
+  Query queryOf(Question question, QueryVersion version) throws IOException {
+    Page page = question.limit() == 0 ? Page.FIRST : Page.first(question.limit());
+    return AskedQueries.queryOf(question.subject(), page.abridging().in(version), this::idOf);
   }
 
   /** Those on its keys that wait for no answer. */

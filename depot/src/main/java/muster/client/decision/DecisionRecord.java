@@ -49,7 +49,11 @@ public final class DecisionRecord {
    *
    * @param signer the unit whose log has it or, if it was carried there, a revoked one
    */
-  public record Checked(Ruling ruling, UnitInfo signer) {}
+  public record Checked(Ruling ruling, UnitInfo signer, Terms terms) {
+    public OverriddenTerms overridden() {
+      return new OverriddenTerms(terms, ruling);
+    }
+  }
 
   private DecisionRecord() {}
 
@@ -156,8 +160,8 @@ public final class DecisionRecord {
     if (recorded == null) {
       throw new MalformedException("its value is not a decision");
     }
-    Ruling again =
-        decideAgain(termsOf(recorded, occasion), occasion, file, rosters, checker, opener);
+    Terms terms = termsOf(recorded, occasion);
+    Ruling again = decideAgain(terms, occasion, file, rosters, checker, opener);
     Decision expected =
         recorded.lacksRoom() && again.decision().unmet().isEmpty()
             ? again.decision().withoutRoom("", recorded.override())
@@ -171,7 +175,7 @@ public final class DecisionRecord {
         record.series().key().equals(recorded.ref())
             && expected.withoutWords().equals(recorded.withoutWords()),
         "it does not follow from its own proof");
-    return new Checked(again.with(recorded), signer);
+    return new Checked(again.with(recorded), signer, terms);
   }
 
   private static Content contentOf(Report record, RecordOpener opener) throws IOException {

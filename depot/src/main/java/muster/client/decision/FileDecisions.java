@@ -6,6 +6,7 @@ import muster.api.secret.RecordOpener;
 import muster.proof.audit.Audit;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Op;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything of the kind {@code decision} in a proof file, each checked or refused. */
 public final class FileDecisions {
+  private static final String NO_LOG = "it is not a log, so `muster decide` did not make it";
+
   /** One decision. */
   public sealed interface Finding {
     String ref();
@@ -40,12 +43,7 @@ public final class FileDecisions {
         switch (result) {
           case Result.Log log -> records.addAll(log.reports());
           case Report report -> records.add(report);
-          default ->
-              findings.add(
-                  new Fails(
-                      result.series().key(),
-                      null,
-                      "it is not a log, so `muster decide` did not make it"));
+          default -> findings.add(new Fails(result.series().key(), null, NO_LOG));
         }
       }
     }
@@ -63,9 +61,13 @@ public final class FileDecisions {
     }
   }
 
-  private static Finding check(
+  /** One record of that kind, which is no part of a proof. */
+  public static Finding check(
       Report record, ProofParts parts, List<Roster> rosters, Checker checker, RecordOpener opener) {
     String ref = record.series().key();
+    if (record.op() != Op.LOG) {
+      return new Fails(ref, record, NO_LOG);
+    }
     try {
       return new Holds(ref, record, DecisionRecord.check(record, parts, rosters, checker, opener));
     } catch (ProofParts.MissingPartException e) {

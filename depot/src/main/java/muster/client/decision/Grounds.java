@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import muster.api.secret.RecordOpener;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.proof.check.CheckedProof;
+import muster.proof.check.Currency;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
@@ -29,13 +31,27 @@ import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
-/** Answers whose proof has passed the checker, and on which a decision rests. */
+/**
+ * Answers on which a decision rests. Their proof has passed the checker, unless {@link #unsigned}.
+ */
 public final class Grounds {
-  private final ProvedAnswers file;
-  private final CheckedProof verdict;
+  /**
+   * What no answer can change.
+   *
+   * @param lackedCutOffs see {@link Currency#lackedCutOffs}
+   */
+  private record Source(
+      List<Bytes> queries,
+      Roster roster,
+      List<Long> lackedCutOffs,
+      @Nullable ProvedAnswers file,
+      @Nullable CheckedProof verdict) {}
+
+  private final Source source;
 
   /** The first page of each answer, by its question with {@link Page#FIRST}. */
   private final Map<Query, Bytes> firstPages;
@@ -46,23 +62,22 @@ public final class Grounds {
   private final boolean countsPending;
 
   Grounds(ProvedAnswers file, CheckedProof verdict) {
-    this(file, verdict, file.answers(), LaterRecords.NONE, new OpenedReports(RecordOpener.NONE));
+    this(
+        new Source(
+            file.queries(), verdict.roster(), verdict.currency().lackedCutOffs(), file, verdict),
+        file.answers(),
+        LaterRecords.NONE,
+        new OpenedReports(RecordOpener.NONE));
   }
 
-  private Grounds(
-      ProvedAnswers file,
-      CheckedProof verdict,
-      List<Bytes> answers,
-      LaterRecords later,
-      OpenedReports opened) {
+  private Grounds(Source source, List<Bytes> answers, LaterRecords later, OpenedReports opened) {
     this.opened = opened;
-    this.file = file;
-    this.verdict = verdict;
+    this.source = source;
     this.later = later;
     firstPages = new LinkedHashMap<>();
     versions = EnumSet.noneOf(QueryVersion.class);
     countsPending = false;
-    List<Bytes> queries = file.queries();
+    List<Bytes> queries = source.queries;
     MalformedException.require(queries.size() == answers.size(), "a query has no answer");
     for (int i = 0; i < queries.size(); i++) {
       Query query = Query.decode(queries.get(i).toArray());
@@ -75,27 +90,37 @@ public final class Grounds {
 
   private Grounds(Grounds same, boolean countsPending) {
     opened = same.opened;
-    file = same.file;
-    verdict = same.verdict;
+    source = same.source;
     later = same.later;
     firstPages = same.firstPages;
     versions = same.versions;
     this.countsPending = countsPending;
   }
 
+  /** Answers that an auditor has worked out. They have no file or verdict, and give no decision. */
+  static Grounds unsigned(
+      List<Bytes> queries,
+      List<Bytes> answers,
+      Roster roster,
+      List<Long> lackedCutOffs,
+      OpenedReports opened) {
+    return new Grounds(
+        new Source(queries, roster, lackedCutOffs, null, null), answers, LaterRecords.NONE, opened);
+  }
+
   /** The signed answers, with the dispatcher's own records worked into them. */
   Grounds with(LaterRecords own) {
-    return new Grounds(file, verdict, file.answers(), own, opened);
+    return new Grounds(source, file().answers(), own, opened);
   }
 
   /** The same queries with other answers. No decision may be recorded on these. */
   Grounds supposing(List<Bytes> answers) {
-    return new Grounds(file, verdict, answers, LaterRecords.NONE, opened);
+    return new Grounds(source, answers, LaterRecords.NONE, opened);
   }
 
   /** The signed answers, whose protected reports open in this way. */
   Grounds opening(OpenedReports reports) {
-    return new Grounds(file, verdict, file.answers(), later, reports);
+    return new Grounds(source, file().answers(), later, reports);
   }
 
   OpenedReports opened() {
@@ -128,16 +153,16 @@ public final class Grounds {
 
   /** If they are provisional, when the hub signs that their copy was last complete. */
   @Nullable String completeAsOf() {
-    Long millis = file instanceof ProofFile full ? full.lastCompleteMillis() : null;
+    Long millis = source.file instanceof ProofFile full ? full.lastCompleteMillis() : null;
     return millis == null ? null : Words.second(millis);
   }
 
   public ProvedAnswers file() {
-    return file;
+    return Objects.requireNonNull(source.file);
   }
 
   public CheckedProof verdict() {
-    return verdict;
+    return Objects.requireNonNull(source.verdict);
   }
 
   Answer values(Item item) {
@@ -279,7 +304,7 @@ public final class Grounds {
             row instanceof Result.Sum sum
                 ? sum.parts().stream().filter(part -> part.sum().signum() != 0).map(Part::unit)
                 : row.ids().map(RecordId::unit))
-        .filter(id -> Stream.ofNullable(verdict.roster().unit(id)).noneMatch(UnitInfo::revoked));
+        .filter(id -> Stream.ofNullable(source.roster.unit(id)).noneMatch(UnitInfo::revoked));
   }
 
   private static Stream<Long> authorsIn(Answer answer) {
@@ -299,12 +324,12 @@ public final class Grounds {
   /** Why no go may rest on this key, whatever its value; null if one may. */
   @Nullable String doubt(Item item, Occasion occasion) {
     Answer answer = doubts(item, occasion);
-    List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(verdict.roster()));
+    List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(source.roster));
     if (!doubts.isEmpty()) {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
       return doubts.getFirst().text() + more + " To go ahead all the same, give --override REASON";
     }
-    if (versions.stream().anyMatch(one -> !one.isAtLeast(occasion.leastRules(verdict.roster())))) {
+    if (versions.stream().anyMatch(one -> !one.isAtLeast(occasion.leastRules(source.roster)))) {
       return "this hub answers by the rules of an earlier release, which miss some doubts; ask another hub";
     }
     // A thief may also have brought a look-alike sum to zero.
@@ -317,7 +342,7 @@ public final class Grounds {
   /** A stored decision may have the rules of 0.3, if its roster had yet to turn on release 0.4. */
   private Query doubtsOn(Item item, Occasion occasion) {
     Query newest = new Query.Doubts(item.keys(), Page.FIRST, DoubtRules.THIRD);
-    boolean required = firstPages.containsKey(newest) || verdict.roster().allows(ReleaseLevel.V0_4);
+    boolean required = firstPages.containsKey(newest) || source.roster.allows(ReleaseLevel.V0_4);
     return required && !occasion.isBeforeFourthVersion()
         ? newest
         : new Query.Doubts(item.keys(), Page.FIRST, occasion.doubtRules());
@@ -325,8 +350,8 @@ public final class Grounds {
 
   private @Nullable String theft(Stream<Long> authors) {
     return authors
-        .filter(verdict.currency().lackedCutOffs()::contains)
-        .map(new Names(verdict.roster())::unit)
+        .filter(source.lackedCutOffs::contains)
+        .map(new Names(source.roster)::unit)
         .findFirst()
         .map(unit ->
             "it may rest on %s, which is revoked at a record that the hubs lack, so a thief may have written it; the authority must revoke it again"

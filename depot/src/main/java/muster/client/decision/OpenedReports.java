@@ -42,13 +42,17 @@ final class OpenedReports {
   /** Null while the decision is being made. */
   private final @Nullable Set<RecordId> recorded;
 
+  /** Whether a report that does not open leaves its reader with no verdict. */
+  private final boolean mustOpen;
+
   private final Map<LockedRecord, Opening> tried = new HashMap<>();
 
   OpenedReports(RecordOpener opener) {
-    this(opener, null);
+    this(opener, null, false);
   }
 
-  private OpenedReports(RecordOpener opener, @Nullable Set<RecordId> recorded) {
+  private OpenedReports(RecordOpener opener, @Nullable Set<RecordId> recorded, boolean mustOpen) {
+    this.mustOpen = mustOpen;
     this.opener = opener;
     this.recorded = recorded;
   }
@@ -56,7 +60,13 @@ final class OpenedReports {
   static OpenedReports read(Decoder in, RecordOpener opener) {
     return new OpenedReports(
         opener,
-        in.remaining() == 0 ? Set.of() : Set.copyOf(in.list(in.remaining(), RecordId::read)));
+        in.remaining() == 0 ? Set.of() : Set.copyOf(in.list(in.remaining(), RecordId::read)),
+        true);
+  }
+
+  /** For an auditor who judges other reports than the dispatcher saw. */
+  static OpenedReports requiringAll(RecordOpener opener) {
+    return new OpenedReports(opener, null, true);
   }
 
   /** Nothing if it opened none. */
@@ -86,7 +96,7 @@ final class OpenedReports {
       Iterator<Opening> openings = opener.open(untried).iterator();
       for (LockedRecord locked : untried) {
         Opening opening = openings.next();
-        if (recorded != null
+        if (mustOpen
             && opening instanceof Opening.Unopened cause
             && cause != Opening.Unopened.DAMAGED) {
           throw new OutOfReach(cause);

@@ -51,6 +51,14 @@ public final class ProofParts {
     return VALUE.matcher(record.content().valueText()).matches();
   }
 
+  /** Whether {@code next} may be a part of the same decision as the record before it in a list. */
+  public static boolean mayFollow(Report last, Report next) {
+    return isOne(next)
+        && next.series().equals(last.series())
+        && next.id().unit() == last.id().unit()
+        && next.timeMillis() == last.timeMillis();
+  }
+
   static List<FieldRecord> split(byte[] file, String ref, long timeMillis) {
     Hash hash = Hash.of(file);
     List<FieldRecord> parts = new ArrayList<>();

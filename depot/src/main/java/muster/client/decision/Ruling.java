@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import muster.api.print.ResultJson;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,14 @@ public record Ruling(
   /** Whether the authority has declared that saved records may have been lost. */
   public boolean followsDeclaredLoss() {
     return grounds != null && grounds.verdict().currency().forced();
+  }
+
+  /** Whether a later roster has a change of hubs that is dated before it, and its proof lacks. */
+  public boolean missedAChangeOfHubs(Roster later) {
+    return grounds != null
+        && IntStream.range((int) grounds.verdict().roster().size(), (int) later.size())
+            .filter(position -> later.epochAt(position + 1L) > later.epochAt(position))
+            .anyMatch(position -> later.records().get(position).timeMillis() < timeMillis);
   }
 
   Ruling with(Decision other) {

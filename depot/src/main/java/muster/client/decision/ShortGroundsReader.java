@@ -31,8 +31,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ShortProof;
 import muster.proof.merge.Answer;
-import muster.proof.merge.Page;
-import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -231,9 +230,7 @@ final class ShortGroundsReader {
   private boolean add(Collection<Question> more) throws IOException {
     int before = asked.size();
     for (Question question : more) {
-      Page page = question.limit() == 0 ? Page.FIRST : Page.first(question.limit());
-      Query query = AskedQueries.queryOf(question.subject(), page.abridging(), questions::idOf);
-      asked.put(question, Bytes.of(query.encode()));
+      asked.put(question, Bytes.of(questions.queryOf(question, QueryVersion.LATEST).encode()));
     }
     return asked.size() > before;
   }

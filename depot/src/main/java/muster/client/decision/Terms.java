@@ -194,24 +194,8 @@ public record Terms(
     boolean complete = proof != null && proof.label() == Label.COMPLETE;
     List<Decision.Unmet> unmet = new ArrayList<>();
     note(unmet, Decision.COMPLETE_READ, complete ? null : advice);
-    if (requirements.isEmpty() && takes.isEmpty() && !occasion.isFirstVersion()) {
-      note(unmet, Decision.A_REQUIREMENT, "none was given, so nothing was checked");
-    }
-    Occasion now = new Occasion(occasion.version(), latestKnownTime(occasion, grounds));
-    for (Requirement one : requirements) {
-      note(
-          unmet,
-          one.text(),
-          objection(
-              one.item(),
-              one.limitsAge(),
-              grounds,
-              now,
-              answer -> one.objection(answer, now, Objects.requireNonNull(grounds).opened())));
-    }
-    for (Take one : takes) {
-      note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));
-    }
+    unmet.addAll(
+        unmetIn(grounds, new Occasion(occasion.version(), latestKnownTime(occasion, grounds))));
     if (unmet.isEmpty() && proof != null && needsConfirmation(proof, occasion)) {
       note(unmet, Decision.A_CONFIRMATION, proof.lacksConfirmation() ? advice : null);
     }
@@ -240,6 +224,41 @@ public record Terms(
         : made.refutedBy(refuter(grounds, occasion).in(grounds), despite);
   }
 
+  /** The requirements and takes that these answers do not meet, whatever their proof. */
+  List<Decision.Unmet> unmetIn(@Nullable Grounds grounds, Occasion now) {
+    List<Decision.Unmet> unmet = new ArrayList<>();
+    if (requirements.isEmpty() && takes.isEmpty() && !now.isFirstVersion()) {
+      note(unmet, Decision.A_REQUIREMENT, "none was given, so nothing was checked");
+    }
+    for (Requirement one : requirements) {
+      note(
+          unmet,
+          one.text(),
+          objection(
+              one.item(),
+              one.limitsAge(),
+              grounds,
+              now,
+              answer -> one.objection(answer, now, Objects.requireNonNull(grounds).opened())));
+    }
+    for (Take one : takes) {
+      note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));
+    }
+    return unmet;
+  }
+
+  /** Terms for each requirement and each take, or just these if there is none. */
+  List<Terms> eachAlone() {
+    Stream<Terms> required = requirements.stream().map(one -> only(List.of(one), List.of()));
+    Stream<Terms> taken = takes.stream().map(one -> only(List.of(), List.of(one)));
+    return judged().isEmpty() ? List.of(this) : Stream.concat(required, taken).toList();
+  }
+
+  /** With nothing else to read, and nothing waived. */
+  Terms only(List<Requirement> required, List<Take> taken) {
+    return new Terms(ref, required, List.of(), taken, null, List.of(), oneHub);
+  }
+
   Refuter refuter(@Nullable Grounds grounds, Occasion occasion) {
     return new Refuter(this, new Occasion(occasion.version(), latestKnownTime(occasion, grounds)));
   }
@@ -256,7 +275,7 @@ public record Terms(
   }
 
   /** No slow clock, the dispatcher's or a hub's, may make an old report look young. */
-  private static long latestKnownTime(Occasion occasion, @Nullable Grounds grounds) {
+  static long latestKnownTime(Occasion occasion, @Nullable Grounds grounds) {
     Long asOfMillis = grounds == null ? null : grounds.verdict().currency().asOfMillis();
     if (grounds == null || asOfMillis == null) {
       return occasion.timeMillis();

@@ -72,6 +72,12 @@ class HistoryFixturesTest {
       assertThat(audit("before-revocation")).contains("Valid, complete", "water 1030");
       assertThat(audit("revoked")).contains("Valid, complete", "water 130");
       assertThat(audit("decisions")).contains("Valid, complete", "TRUCK-1", "escorted", "TRUCK-2");
+      String trust = "--trust=" + files.resolve("trust.json");
+      JsonNode totals = Typed.muster("audit", hub, "--decisions", trust, "--json").json();
+      assertThat(totals.path("valid").asBoolean()).as("%s", totals).isTrue();
+      assertThat(totals.path("overrides").asInt()).isEqualTo(1);
+      assertThat(totals.path("unchecked").asInt() + totals.path("overrides_unknown").asInt())
+          .isZero();
     }
   }
 

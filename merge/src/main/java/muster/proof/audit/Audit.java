@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -60,15 +61,48 @@ public final class Audit {
 
   private record Pick(Entry entry, long position) {}
 
-  private final Verdict.Valid checked;
+  private final Frontier frontier;
+  private final Roster roster;
   private final AuditSource source;
   private long served;
   private volatile Erasures orders;
 
-  private Audit(Verdict.Valid checked, AuditSource source) {
-    this.checked = checked;
+  private Audit(Frontier frontier, Roster roster, AuditSource source) {
+    this.frontier = frontier;
+    this.roster = roster;
     this.source = source;
-    this.orders = checked.roster().erasures();
+    this.orders = roster.erasures();
+  }
+
+  private Audit(Verdict.Valid checked, AuditSource source) {
+    this(checked.frontier(), checked.roster(), source);
+  }
+
+  /**
+   * Streams every unit's records at a frontier, and shows each to {@code each} once it is held.
+   *
+   * @throws MalformedException if the source lacks any, or serves others
+   */
+  public static void fill(
+      HeldRecords held,
+      Frontier frontier,
+      Roster roster,
+      AuditSource source,
+      BiConsumer<HeldLog, FieldRecord> each)
+      throws IOException {
+    Audit audit = new Audit(frontier, roster, source);
+    for (Entry entry : frontier.entries()) {
+      if (entry.unit() != UnitId.ROSTER) {
+        HeldLog log = held.begin(entry.unit());
+        audit.streamOwn(
+            entry,
+            Peaks.EMPTY,
+            record -> {
+              held.add(log, record);
+              each.accept(log, record);
+            });
+      }
+    }
   }
 
   /**
@@ -121,7 +155,8 @@ public final class Audit {
       throw new IllegalArgumentException("the verdict is on another file");
     }
     try {
-      return checked.with(new Audit(checked, source).stream(file, scratch, audited, enclosed));
+      return checked.with(
+          new Audit(checked, source).stream(checked, file, scratch, audited, enclosed));
     } catch (MalformedException e) {
       return Checker.invalid(e);
     } catch (UncheckedIOException e) {
@@ -131,7 +166,7 @@ public final class Audit {
 
   private Findings sample(int unforkedSamples, RandomGenerator random) throws IOException {
     long total = 0;
-    for (Entry entry : checked.frontier().entries()) {
+    for (Entry entry : frontier.entries()) {
       total += entry.size();
       MalformedException.require(total >= 0, "the frontier has more records than any hub can hold");
     }
@@ -144,7 +179,7 @@ public final class Audit {
     List<Pick> picks = new ArrayList<>();
     int next = 0;
     long start = 0;
-    for (Entry entry : checked.frontier().entries()) {
+    for (Entry entry : frontier.entries()) {
       for (; next < indexes.length && indexes[next] < start + entry.size(); next++) {
         picks.add(new Pick(entry, indexes[next] - start));
       }
@@ -162,10 +197,7 @@ public final class Audit {
   /** Each log's longest branch. */
   private long distinctAtLeast() {
     Map<Long, Long> longest = new HashMap<>();
-    checked
-        .frontier()
-        .entries()
-        .forEach(entry -> longest.merge(entry.unit(), entry.size(), Math::max));
+    frontier.entries().forEach(entry -> longest.merge(entry.unit(), entry.size(), Math::max));
     return longest.values().stream().mapToLong(Long::longValue).sum();
   }
 
@@ -183,14 +215,18 @@ public final class Audit {
   }
 
   private Findings stream(
-      ProvedAnswers file, Scratch scratch, Frontier audited, List<Enclosed> enclosed)
+      Verdict.Valid checked,
+      ProvedAnswers file,
+      Scratch scratch,
+      Frontier audited,
+      List<Enclosed> enclosed)
       throws IOException {
     List<Recount> recounts = new ArrayList<>(List.of(new Recount("the file", checked, file)));
     enclosed.forEach(one -> recounts.add(new Recount(one.name, one.verdict, one.file)));
     List<Query> queries = recounts.stream().flatMap(one -> one.queries().stream()).toList();
     if (queries.isEmpty()) {
       long skipped = 0;
-      for (Entry entry : checked.frontier().entries()) {
+      for (Entry entry : frontier.entries()) {
         Peaks start = resumeAt(entry, audited);
         skipped += start.size();
         streamOwn(entry, start, _ -> {});
@@ -198,7 +234,7 @@ public final class Audit {
       return new Findings.Full(served, skipped, 0, Set.of());
     }
     HeldRecords held = new HeldRecords(queries, scratch);
-    for (Entry entry : checked.frontier().entries()) {
+    for (Entry entry : frontier.entries()) {
       streamOwn(entry, Peaks.EMPTY, keeper(entry, held));
     }
     for (Entry entry : longestFirst(recounts)) {
@@ -279,7 +315,7 @@ public final class Audit {
 
   private void requireKeys(Entry entry, List<FieldRecord> records) throws IOException {
     if (orders.isAnyWithheld(records)) {
-      Roster proved = checked.roster();
+      Roster proved = roster;
       Erasures now =
           Erasures.onAny(
               Stream.concat(Stream.of(proved), source.rosters().stream())
@@ -301,7 +337,7 @@ public final class Audit {
 
   /** A proof shows only of a log's shortest entries that none is a prefix of another. */
   private Peaks extended(Entry entry, Peaks from, List<Hash> leaves) {
-    List<Entry> branches = checked.frontier().entriesOf(entry.unit());
+    List<Entry> branches = frontier.entriesOf(entry.unit());
     long end = Math.min(entry.size() - 1, from.size() + leaves.size());
     Peaks peaks = from;
     int taken = 0;
@@ -328,6 +364,6 @@ public final class Audit {
   }
 
   private String nameOf(Entry entry) {
-    return Completeness.nameOf(entry.unit(), checked.roster());
+    return Completeness.nameOf(entry.unit(), roster);
   }
 }

@@ -278,7 +278,7 @@ public final class FrontierRecords {
   }
 
   /** The standing records that list an id, with or without the right to. */
-  Stream<PlacedRecord> superseding(RecordId id) {
+  public Stream<PlacedRecord> superseding(RecordId id) {
     return listed(held.superseding(id)).filter(this::stands);
   }
 

@@ -50,6 +50,11 @@ public final class HeldLog {
         && rootAt(entry.size()).equals(entry.root());
   }
 
+  /** Its first {@code size} records. */
+  public Entry prefix(long size) {
+    return new Entry(unit, size, rootAt(size));
+  }
+
   int number() {
     return number;
   }

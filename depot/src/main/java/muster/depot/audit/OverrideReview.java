@@ -1,0 +1,291 @@
+package muster.depot.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import muster.api.print.ResultJson;
+import muster.api.secret.RecordOpener;
+import muster.client.decision.Decision;
+import muster.client.decision.FileDecisions;
+import muster.client.decision.Grounds;
+import muster.client.decision.OverriddenTerms;
+import muster.client.decision.Ruling;
+import muster.client.read.ProtectedJson;
+import muster.proof.check.ShortVerdict;
+import muster.proof.check.Verdict;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.file.SizedFrontier;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
+import muster.proof.merge.FrontierRecords;
+import muster.proof.merge.HeldRecords;
+import muster.proof.merge.PlacedRecord;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.roster.Roster;
+import muster.proof.scratch.Scratch;
+import muster.proof.scratch.ScratchSpace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the terms of overrides again, by the merge of all that was written before each. It takes
+ * no answer from a hub. It trusts the dates that units gave their records and their decisions.
+ */
+public final class OverrideReview {
+  /** So many of the records that an override missed are named, the newest first. */
+  public static final int MAX_NAMED = 20;
+
+  /** As for a report's age, a date that is further ahead is that of a wrong clock. */
+  private static final Duration MAX_AHEAD = Duration.ofMinutes(5);
+
+  /** What a complete read would have made of an override's terms. */
+  public enum Outcome {
+    HELD,
+    NO_GO,
+    UNKNOWN
+  }
+
+  /**
+   * One override.
+   *
+   * @param soFar what the records at hand give, though they may not be all
+   * @param whyUnknown null unless the outcome is unknown
+   * @param unmet the terms that those records do not meet
+   * @param missed the newest records that bear on its keys, and that its proof lacked
+   * @param missedCount how many there are in all
+   */
+  public record Finding(
+      RecordId record,
+      long timeMillis,
+      Decision decision,
+      Outcome soFar,
+      @Nullable String whyUnknown,
+      List<Decision.Unmet> unmet,
+      List<JsonNode> missed,
+      long missedCount) {
+    public Outcome outcome() {
+      return whyUnknown == null ? soFar : Outcome.UNKNOWN;
+    }
+  }
+
+  /** The frontier that an override was made from. Its sizes are in scratch memory. */
+  private record Seen(Entry roster, Hash stateRoot, long sizesAddress) {}
+
+  /**
+   * @param isOriginal whether it lies where its dispatcher wrote it
+   * @param seen null if it read no hub
+   */
+  private record Waiting(
+      RecordId record,
+      boolean isOriginal,
+      long timeMillis,
+      OverriddenTerms terms,
+      @Nullable Seen seen) {
+    @Nullable Entry ownLog() {
+      return isOriginal ? entryThrough(record) : null;
+    }
+  }
+
+  private final AuditedCopy copy;
+  private final RecordOpener opener;
+  private final Scratch scratch;
+  private final ScratchSpace sizes;
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  OverrideReview(AuditedCopy copy, RecordOpener opener, Scratch scratch) {
+    this.copy = copy;
+    this.opener = opener;
+    this.scratch = scratch;
+    this.sizes = new ScratchSpace(scratch);
+  }
+
+  /** Keeps its terms and its frontier, and lets go of its proof. */
+  void add(FileDecisions.Holds override) {
+    Ruling ruling = override.checked().ruling();
+    Grounds grounds = ruling.grounds();
+    Report record = override.record();
+    waiting.add(
+        new Waiting(
+            record.id(),
+            record.details().origin() == null,
+            record.timeMillis(),
+            override.checked().overridden(),
+            grounds == null ? null : seenIn(grounds)));
+  }
+
+  private Seen seenIn(Grounds grounds) {
+    Encoder out = new Encoder();
+    switch (grounds.verdict()) {
+      case Verdict.Valid full -> SizedFrontier.of(full.frontier()).write(out);
+      case ShortVerdict.WithRoster brief ->
+          Objects.requireNonNull(brief.verdict().proof().frontier()).write(out);
+    }
+    return new Seen(
+        grounds.verdict().roster().entry(),
+        grounds.verdict().stateRoot(),
+        sizes.add(out.toByteArray()));
+  }
+
+  /** In the order of their times. */
+  void judgeAll(LongConsumer progress, Consumer<Finding> findings) throws IOException {
+    waiting.sort(Comparator.comparingLong(Waiting::timeMillis));
+    Long asOfMillis = copy.asOfMillis();
+    var dated =
+        new DatedPrefixes(
+            waiting.stream().mapToLong(Waiting::timeMillis).toArray(),
+            asOfMillis == null ? Long.MAX_VALUE : asOfMillis + MAX_AHEAD.toMillis(),
+            scratch);
+    List<Query> queries = waiting.stream().flatMap(one -> one.terms.queries()).distinct().toList();
+    HeldRecords held = copy.read(queries, scratch, progress, dated::note);
+    var past = new PastFrontiers(held, copy.frontier(), dated);
+    var present = new FrontierRecords(held, copy.frontier(), copy.roster());
+    for (Waiting one : waiting) {
+      findings.accept(judge(one, past, present));
+    }
+  }
+
+  private Finding judge(Waiting one, PastFrontiers past, FrontierRecords present)
+      throws IOException {
+    Frontier seen = one.seen == null ? Frontier.of(List.of()) : resolve(one.seen, past.held());
+    if (seen == null) {
+      String why = "this copy lacks records that the override was made from";
+      return new Finding(
+          one.record,
+          one.timeMillis,
+          one.terms.decision(),
+          Outcome.UNKNOWN,
+          why,
+          List.of(),
+          List.of(),
+          0);
+    }
+    Roster roster =
+        PastFrontiers.rosterBefore(
+            copy.roster(), one.timeMillis, one.seen == null ? 0 : one.seen.roster.size());
+    Frontier before = past.before(one.timeMillis, roster, one.ownLog(), seen.entries());
+    var records = new FrontierRecords(past.held(), before, roster);
+    OverriddenTerms.Judgment judged = one.terms.judge(records, opener);
+
+    String whyUnknown = lack(one) != null ? lack(one) : judged.obstacle();
+    Outcome soFar = outcomeOf(judged);
+    List<Entry> backdated = backdated(one, present, records, past);
+    if (!backdated.isEmpty()) {
+      List<Entry> more = Stream.concat(seen.entries().stream(), backdated.stream()).toList();
+      Frontier wider = past.before(one.timeMillis, roster, one.ownLog(), more);
+      var widerRecords = new FrontierRecords(past.held(), wider, roster);
+      if (outcomeOf(one.terms.judge(widerRecords, opener)) != soFar) {
+        records = widerRecords;
+        soFar = Outcome.UNKNOWN;
+        whyUnknown =
+            "it turns on records that are dated before it, and that follow later ones in their log";
+      }
+    }
+    return withMissed(one, soFar, whyUnknown, judged.unmet(), records, seen, past);
+  }
+
+  private @Nullable Frontier resolve(Seen seen, HeldRecords held) {
+    SizedFrontier sized = Decoder.whole(sizes.bytesAt(seen.sizesAddress), SizedFrontier::read);
+    Frontier found =
+        copy.roster().hasPrefix(seen.roster)
+            ? sized.resolve(copy.roster().at(seen.roster.size()), seen.stateRoot, held::rootsAt)
+            : null;
+    return found != null
+            && sized.spelled().stream()
+                .allMatch(entry -> entry.unit() == UnitId.ROSTER || held.holding(entry) != null)
+        ? found
+        : null;
+  }
+
+  /** Why the copy may lack records that are dated before it; null if it has all that were saved. */
+  private @Nullable String lack(Waiting one) {
+    Long asOfMillis = copy.asOfMillis();
+    if (asOfMillis == null) {
+      return "no proof shows that this copy is complete";
+    }
+    return asOfMillis < one.timeMillis ? "it is dated after the proof of this copy" : null;
+  }
+
+  private static Outcome outcomeOf(OverriddenTerms.Judgment judged) {
+    if (!judged.unmet().isEmpty()) {
+      return Outcome.NO_GO;
+    }
+    return judged.obstacle() == null ? Outcome.HELD : Outcome.UNKNOWN;
+  }
+
+  /**
+   * The entries that would take in the records on its keys which only their dates put before it.
+   */
+  private static List<Entry> backdated(
+      Waiting one, FrontierRecords present, FrontierRecords before, PastFrontiers past) {
+    Entry own = one.ownLog();
+    List<Entry> longest = new ArrayList<>();
+    one.terms
+        .bearingRecords(present)
+        .filter(record -> record.record().timeMillis() < one.timeMillis)
+        .filter(record -> before.roster().unit(record.unit()) != null)
+        .map(record -> entryThrough(record.id()))
+        .filter(entry -> before.unit(entry.unit()).startingWith(entry).isEmpty())
+        .filter(entry -> own == null || !past.isShorter(own, entry))
+        .forEach(entry -> {
+          if (longest.stream()
+              .noneMatch(other -> entry.equals(other) || past.isShorter(entry, other))) {
+            longest.removeIf(other -> past.isShorter(other, entry));
+            longest.add(entry);
+          }
+        });
+    return longest;
+  }
+
+  private Finding withMissed(
+      Waiting one,
+      Outcome soFar,
+      @Nullable String whyUnknown,
+      List<Decision.Unmet> unmet,
+      FrontierRecords records,
+      Frontier seen,
+      PastFrontiers past)
+      throws IOException {
+    TreeSet<Report> newest = new TreeSet<>(Report.RANK.reversed());
+    long count = 0;
+    for (PlacedRecord record :
+        (Iterable<PlacedRecord>) one.terms.bearingRecords(records)::iterator) {
+      Entry through = entryThrough(record.id());
+      if (!one.terms.countedItself(record.id())
+          && seen.entriesOf(record.unit()).stream()
+              .noneMatch(entry -> entry.equals(through) || past.isShorter(through, entry))) {
+        count++;
+        newest.add(
+            Report.of(
+                record.id(),
+                record.record(),
+                false,
+                records.unit(record.unit()).statusOf(record),
+                false));
+        if (newest.size() > MAX_NAMED) {
+          newest.removeLast();
+        }
+      }
+    }
+    ResultJson json = new ResultJson(copy.roster(), false);
+    List<JsonNode> missed = newest.stream().<JsonNode>map(json::of).toList();
+    ProtectedJson.open(missed, opener);
+    return new Finding(
+        one.record, one.timeMillis, one.terms.decision(), soFar, whyUnknown, unmet, missed, count);
+  }
+
+  private static Entry entryThrough(RecordId id) {
+    return new Entry(id.unit(), id.position() + 1, id.root());
+  }
+}

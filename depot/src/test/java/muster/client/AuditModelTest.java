@@ -1,0 +1,262 @@
+package muster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import muster.client.decision.Decision;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.FileDecisions;
+import muster.client.decision.Terms;
+import muster.client.read.Evidence;
+import muster.client.read.ReadOptions;
+import muster.depot.audit.AuditTotals.Of;
+import muster.depot.audit.AuditedCopy;
+import muster.depot.audit.Caution;
+import muster.depot.audit.DecisionAudit;
+import muster.depot.audit.OverrideReview;
+import muster.depot.audit.OverrideReview.Outcome;
+import muster.proof.check.Checker;
+import muster.proof.check.Trust;
+import muster.proof.check.Verdict;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Filter;
+import muster.proof.merge.Result;
+import muster.proof.scratch.Scratch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The audit's finding for an override is what the full merge gives for the same terms, over the
+ * records that are dated before it. Where it cannot know that, it says unknown.
+ */
+class AuditModelTest {
+  private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 80);
+
+  @TempDir private Path temp;
+
+  @Test
+  void onceAllIsHeardEachOverrideIsJudgedAsAHubWithEverythingWouldHave() throws IOException {
+    Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      AuditStory story = new AuditStory(seed, temp);
+      story.heal();
+      story.endBadly();
+      boolean hasKey = seed % 3 > 0;
+      Run run = new Run(story.cluster, hasKey ? AuditStory.READER : null);
+
+      run.list(seed % 2 == 0);
+      run.audit.reviewOverrides();
+
+      boolean opensAll = !story.hasErased && (hasKey || !story.isSealed);
+      run.requireAllCounted(story, opensAll, seed);
+      for (OverrideReview.Finding found : run.reviewed) {
+        outcomes.merge(found.outcome(), 1, Integer::sum);
+        if (!story.hasBackdated) {
+          requireTrue(found, story.overrides.get(found.record()), opensAll, seed);
+        }
+      }
+    }
+    assertThat(outcomes).containsOnlyKeys(Outcome.values());
+    assertThat(outcomes.get(Outcome.HELD)).isGreaterThan(SEEDS / 4);
+  }
+
+  private static void requireTrue(
+      OverrideReview.Finding found, AuditStory.Truth truth, boolean opensAll, int seed) {
+    List<String> unmet = found.unmet().stream().map(Decision.Unmet::what).toList();
+    if (opensAll || found.outcome() != Outcome.UNKNOWN) {
+      assertThat(found.outcome())
+          .as("seed %d: %s", seed, found)
+          .isEqualTo(truth.unmet().isEmpty() ? Outcome.HELD : Outcome.NO_GO);
+    }
+    assertThat(truth.unmet()).as("seed %d", seed).containsAll(unmet);
+    assertThat(!opensAll || unmet.containsAll(truth.unmet())).as("seed %d", seed).isTrue();
+    Stream<RecordId> named =
+        found.missed().stream()
+            .filter(record -> !record.path("kind").asText().equals("note"))
+            .map(record -> RecordId.parse(record.path("record_id").asText()));
+    if (found.missedCount() <= OverrideReview.MAX_NAMED) {
+      assertThat(named).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(truth.lacked());
+    }
+  }
+
+  @Test
+  void aHubThatIsStillCutOffKnowsOfNone() throws IOException {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 4; seed++) {
+      AuditStory story = new AuditStory(seed, temp);
+      story.hearFromDesks();
+      story.cluster.hub.turnProvisional();
+      Run run = new Run(story.cluster, AuditStory.READER);
+
+      run.list(false);
+      run.audit.reviewOverrides();
+
+      assertThat(run.reviewed)
+          .as("seed %d", seed)
+          .allMatch(one -> one.outcome() == Outcome.UNKNOWN);
+    }
+  }
+
+  @Test
+  void aHubThatHidesADecisionIsCaughtAndTheDecisionIsStillChecked() throws IOException {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 4; seed++) {
+      AuditStory story = new AuditStory(seed, temp);
+      story.heal();
+      List<RecordId> made = story.verdicts.keySet().stream().sorted().toList();
+      if (!made.isEmpty()) {
+        RecordId hidden = made.get(new Random(seed).nextInt(made.size()));
+        story.cluster.hub.lie((_, truth) -> without(hidden, truth));
+        Run run = new Run(story.cluster, AuditStory.READER);
+
+        assertThatThrownBy(() -> run.list(true))
+            .as("seed %d", seed)
+            .isInstanceOf(MalformedException.class)
+            .hasMessageContaining("its own records contradict");
+
+        run.requireAllCounted(story, true, seed);
+      }
+    }
+  }
+
+  private static Answer without(RecordId hidden, Answer truth) {
+    List<Result> rows =
+        truth.results().stream().filter(row -> row.ids().noneMatch(hidden::equals)).toList();
+    return new Answer(rows, truth.next());
+  }
+
+  @Test
+  void aRecordThatIsDatedBackLeavesItUnknownOnlyIfThatMatters() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+    MemoryUnit team = cluster.enrol("team");
+    String road = "{'kind':'road','key':'%s','op':'set','value':{'state':'closed'}%s}";
+    String dayBefore = ",'time':'2027-01-14T00:00:00Z'";
+
+    team.save(road.formatted("R1", ""), road.formatted("R9", dayBefore));
+    assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.HELD);
+
+    team.save(road.formatted("R1", dayBefore));
+    assertThat(onlyFinding(cluster).whyUnknown()).contains("follow later ones");
+  }
+
+  @Test
+  void aRecordFromAClockThatIsYearsAheadHidesNoneThatFollowIt() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+    String road = "{'kind':'road','key':'%s','op':'set','value':{'state':'closed'},'time':'%s'}";
+
+    cluster
+        .enrol("team")
+        .save(
+            road.formatted("R9", "2099-01-01T00:00:00Z"),
+            road.formatted("R1", "2027-01-14T00:00:00Z"));
+
+    assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.NO_GO);
+  }
+
+  /** It is made with no hub, after the desk has reported R1 open. */
+  private MemoryCluster withOneOverride() throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    MemoryUnit desk = cluster.enrol("desk");
+    desk.save("{'kind':'road','key':'R1','op':'set','value':{'state':'open'}}");
+    Terms terms = Terms.parse("T", List.of("road:R1:state=open"), List.of(), List.of(), "no link");
+    Dispatcher.HubOpener none =
+        () -> {
+          throw new IOException("No link.");
+        };
+    new Dispatcher(temp, desk).decide(terms, none, Duration.ZERO);
+    desk.flush();
+    return cluster;
+  }
+
+  private static OverrideReview.Finding onlyFinding(MemoryCluster cluster) throws IOException {
+    Run run = new Run(cluster, null);
+    run.list(true);
+    run.audit.reviewOverrides();
+    assertThat(run.reviewed).hasSize(1);
+    return run.reviewed.getFirst();
+  }
+
+  /** One audit at a cluster's hub. */
+  private static final class Run implements DecisionAudit.Listener {
+    final List<OverrideReview.Finding> reviewed = new ArrayList<>();
+    final DecisionAudit audit;
+    private final List<FileDecisions.Finding> problems = new ArrayList<>();
+    private final Hash clusterId;
+    private final AuditedMemoryHub hub;
+
+    Run(MemoryCluster cluster, SigningKey reader) throws IOException {
+      clusterId = cluster.roster().cluster();
+      hub = new AuditedMemoryHub(cluster.hub);
+      Checker checker = new Checker(clusterId);
+      Verdict.Valid proof =
+          checker
+              .check(Evidence.toFile(List.of(hub.prove(ReadOptions.RECENT).evidence())))
+              .orThrow();
+      audit =
+          new DecisionAudit(
+              AuditedCopy.at(proof, hub),
+              Filter.NONE.between(0L, null),
+              checker,
+              hub.opener(reader),
+              Scratch.HEAP,
+              this);
+    }
+
+    void list(boolean asksTheHub) throws IOException {
+      if (asksTheHub) {
+        audit.checkAt(hub, new Trust(clusterId, null));
+      } else {
+        audit.checkFromLogs();
+      }
+    }
+
+    void requireAllCounted(AuditStory story, boolean opensAll, int seed) {
+      assertThat(problems)
+          .as("seed %d", seed)
+          .allMatch(one -> !opensAll && one instanceof FileDecisions.Unchecked);
+      List<String> verdicts =
+          story.verdicts.keySet().stream()
+              .filter(id -> problems.stream().noneMatch(one -> one.record().id().equals(id)))
+              .map(story.verdicts::get)
+              .toList();
+      assertThat(Stream.of(Of.GOES, Of.NO_GOES, Of.OVERRIDES).map(audit.totals()::get))
+          .as("seed %d", seed)
+          .containsExactlyElementsOf(
+              Stream.of(Decision.GO, Decision.NO_GO, Decision.OVERRIDE)
+                  .map(verdict -> (long) Collections.frequency(verdicts, verdict))
+                  .toList());
+    }
+
+    @Override
+    public void problem(FileDecisions.Finding finding) {
+      problems.add(finding);
+    }
+
+    @Override
+    public void reviewed(OverrideReview.Finding finding) {
+      reviewed.add(finding);
+    }
+
+    @Override
+    public void caution(FileDecisions.Holds valid, List<Caution> cautions) {}
+
+    @Override
+    public void readsAll(String why) {}
+
+    @Override
+    public void progress(long count, String noun) {}
+  }
+}
