@@ -11,7 +11,7 @@ One more message from a hub to a unit that says hello shifts every random delay 
 | `KnownLimitsTest`, a liar that spends each quota | It summed the time for which reads were complete. Each renewal gives either nothing or a whole maximum age, by whether an inventory falls between it and the liar's next branches | No read is complete later than the maximum age after those branches, and there are at most five renewals in 90 s |
 | `TimedRunTest`, a slow disk | "The slowest" was one of three sampled records, which waits one to two syncs of 300 ms. The test wanted over 500 | Between one sync and two with the way there. The quick disk's bound is halved |
 | `LogSendingTest`, longer runs | A run is a tenth of the window. With 2 MB to send, runs grew from 4 records to 14, and only a last remainder passed 16 | With 6 MB, more than eight runs must be over four times the first |
-| `CatchUpTest`, the satellite | The pull window overflowed the link: 9,300 packets were dropped | See [the window](../one-window-for-catching-up.md) |
+| `CatchUpTest`, the satellite | The pull window overflowed the link: 9,300 packets were dropped | See [the pace of pulls](../pacing-pulls.md) |
 | `CatchUpTest`, both ways | The holder's uplink was two thirds used for three seconds | See [its note](backlogs-beside-units-that-stayed.md) |
 
 **`LastCopyTest` showed no hole in safety.** Only a hub that has yet to follow a forced change gives up records on its word. Such a hub's receipts count for nothing in the new epoch, and it

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
-import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.rate.RateMeter;
@@ -17,7 +16,6 @@ final class PullSource {
   private static final long MIN_REST_MILLIS = 500;
 
   private static final long FLOW_MEMORY_MILLIS = 1_000;
-  private static final int FIRST_PULLS = 3;
   private static final long DECLINE_MILLIS = 1_000;
   private static final int DECLINES_FOR_A_FAILURE = 8;
 
@@ -40,9 +38,6 @@ final class PullSource {
   /** Its place in this round of asking. */
   double rank;
 
-  /** Whether, in this round, it is asked only for what no other donor offers. */
-  boolean reserve;
-
   /** The id of the newest pull in bulk for which it has given records. */
   long answeredId;
 
@@ -63,7 +58,6 @@ final class PullSource {
   private long declinedAtMillis = Long.MIN_VALUE / 2;
   private double expectedMillis;
   private long timedAtMillis;
-  private long servedAtMillis = Long.MIN_VALUE / 2;
   private int declines;
   private int failures;
   private long failedAtMillis = Long.MIN_VALUE / 2;
@@ -93,9 +87,8 @@ final class PullSource {
     return Math.min(askedBytes, unfinishedBytes);
   }
 
-  /** Until something has come from it, a few pulls may already be more than the link can take. */
-  int mostPulls() {
-    return answerBytes == 0 && answeredId == 0 ? FIRST_PULLS : Wire.MAX_PULLS;
+  long unfinishedBytes() {
+    return unfinishedBytes;
   }
 
   /** A pull for a peer that is not would wait in the link, and be answered when nobody needs it. */
@@ -157,12 +150,7 @@ final class PullSource {
     failedAtMillis = nowMillis;
   }
 
-  long servedAtMillis() {
-    return servedAtMillis;
-  }
-
-  void served(OpenPull asked, long nowMillis) {
-    servedAtMillis = nowMillis;
+  void served(OpenPull asked) {
     failures = wasOutrun(asked) ? failures : 0;
     declines = 0;
   }

@@ -25,8 +25,6 @@ final class PullTimeout {
 
   private static final long MAX_TURN_MILLIS = 120_000;
 
-  private static final int MAX_DOUBLINGS = 5;
-
   /** Donors that share one full link may differ by less than this. */
   private static final int MUCH_FASTER = 4;
 
@@ -50,10 +48,6 @@ final class PullTimeout {
   /** How long an answer that is arriving is waited for. It grows each time that was too short. */
   private long crawlMillis = LEAST_CRAWL_MILLIS;
 
-  /** When the last answer came, or patience last doubled. */
-  private long settledAtMillis = Long.MIN_VALUE / 2;
-
-  private int doublings;
   private double tickedBytesPerSecond;
 
   /**
@@ -72,23 +66,6 @@ final class PullTimeout {
 
   long waitedMillis(OpenPull asked) {
     return turn.millis() - asked.atMillis();
-  }
-
-  /** Some donor has answered, late or not. */
-  void answered() {
-    settledAtMillis = turn.millis();
-    doublings = 0;
-  }
-
-  /**
-   * A pull was overdue. If no donor has answered since it was sent, the fault is likelier to be
-   * this hub's own link, so patience doubles, as a timer of TCP does (RFC 6298, 5.5).
-   */
-  void gaveUp(OpenPull asked) {
-    if (asked.atMillis() >= settledAtMillis) {
-      settledAtMillis = turn.millis();
-      doublings = Math.min(MAX_DOUBLINGS, doublings + 1);
-    }
   }
 
   void answeredInBulk(long tookMillis) {
@@ -110,7 +87,7 @@ final class PullTimeout {
       return Verdict.OUTRUN;
     }
     long patienceMillis =
-        (LEAST_MILLIS << doublings) + 3 * (source.peer.roundTripMillis() + window.answerMillis());
+        LEAST_MILLIS + 3 * (source.peer.roundTripMillis() + window.answerMillis());
     if (waitedMillis <= patienceMillis) {
       return Verdict.AWAITED;
     }
@@ -157,9 +134,12 @@ final class PullTimeout {
   private boolean waitsItsTurn(OpenPull asked) {
     double othersPerSecond = tickedBytesPerSecond - asked.source().bytesPerSecond(turn.millis());
     long waitedMillis = waitedMillis(asked);
+    // A record may be far larger than was guessed.
+    long awaitedBytes =
+        window.askedBytes() + sources.stream().mapToLong(PullSource::unfinishedBytes).sum();
     return othersPerSecond > LEAST_BYTES_PER_SECOND
         && waitedMillis < MAX_TURN_MILLIS
-        && othersPerSecond * waitedMillis / 1000 < 3.0 * window.askedBytes();
+        && othersPerSecond * waitedMillis / 1000 < 3.0 * awaitedBytes;
   }
 
   /** A donor answers in turn, so this answer is on its way unless a later one has come. */

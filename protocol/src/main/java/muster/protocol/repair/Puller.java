@@ -193,7 +193,6 @@ public final class Puller {
     list.remove(pulled.id());
     long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
     receivedBytes += bytes;
-    patience.answered();
     if (!late) {
       close(asked);
     }
@@ -252,7 +251,7 @@ public final class Puller {
     pulledRecords += intake.addedRecords() - before;
     pulledBytes += intake.addedBytes() - bytesBefore;
     if (helpful) {
-      source.served(asked, turn.millis());
+      source.served(asked);
       source.peer.noteGiving(true, turn.millis());
     } else if (runs.isEmpty()
         && asked.pull().wants().stream()
@@ -362,12 +361,12 @@ public final class Puller {
     boolean resting = source.isResting(turn.millis());
     BitSet lacking = isPressed() ? new BitSet() : needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
-    if (source.reserve) {
+    if (resting) {
       lacking.andNot(offeredByRested);
     } else {
       offeredByRested.or(lacking);
     }
-    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= source.mostPulls()) {
+    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= Wire.MAX_PULLS) {
       return;
     }
     int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
@@ -424,7 +423,6 @@ public final class Puller {
         case CRAWLING -> crawledAtMillis = turn.millis();
         case OVERDUE -> {
           giveUp(asked);
-          patience.gaveUp(asked);
           if (!monitor.isDownlinkThin()) {
             asked.source().peer.noteLapse();
           }
