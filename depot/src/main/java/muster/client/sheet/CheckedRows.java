@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -65,6 +66,7 @@ final class CheckedRows implements Closeable {
   private final long nowMillis;
   private final SortedRows sorted;
   private final Totals totals = new Totals();
+  private final TotalLabel words = new TotalLabel();
   private final Map<Label, Fingerprint> prints = new EnumMap<>(Label.class);
   private final List<String> problems = new ArrayList<>();
   private final TreeSet<Long> namedTotals = new TreeSet<>();
@@ -118,9 +120,11 @@ final class CheckedRows implements Closeable {
    * @param counted told how many rows have been read
    */
   void read(LongConsumer counted) throws IOException {
-    try (Table table = file.open(request)) {
+    try (Table table = file.open(request);
+        ComingRows<Row> rows = new ComingRows<>(table::next, CheckedRows::prepare)) {
       rowNoun = table.rowNoun();
-      for (Row row; problems.size() < MAX_PROBLEMS && (row = table.next()) != null; ) {
+      while (problems.size() < MAX_PROBLEMS && rows.hasNext()) {
+        Row row = rows.next();
         InputTooLargeException.check(0, row.number());
         try {
           take(row);
@@ -131,10 +135,10 @@ final class CheckedRows implements Closeable {
       }
     } catch (MalformedException e) {
       problems.add(String.valueOf(e.getMessage()));
-    } catch (CharacterCodingException e) {
-      throw new ImportRefusedException(
-          file.path() + " is not " + request.encoding + " text.",
-          "Save a workbook as CSV, and text in UTF-8. Or give --encoding, such as windows-1252 or UTF-16.");
+    } catch (IOException e) {
+      throw unlessMiscoded(e);
+    } catch (UncheckedIOException e) {
+      throw unlessMiscoded(Objects.requireNonNull(e.getCause()));
     }
     requireNoProblem();
     judgeTotals();
@@ -378,6 +382,25 @@ final class CheckedRows implements Closeable {
     return request.hasAmounts() && request.totals != Treatment.KEEP && request.totalsAt.isEmpty();
   }
 
+  private IOException unlessMiscoded(IOException fault) {
+    if (fault instanceof CharacterCodingException) {
+      throw new ImportRefusedException(
+          file.path() + " is not " + request.encoding + " text.",
+          "Save a workbook as CSV, and text in UTF-8. Or give --encoding, such as windows-1252 or UTF-16.");
+    }
+    return fault;
+  }
+
+  /** Has the row make its JSON, which it keeps, and returns about how much memory it takes. */
+  private static long prepare(Row row) {
+    try {
+      return 8L * row.json().length();
+    } catch (MalformedException _) {
+      // It says that again when it is taken. Only a few such are.
+      return FieldRecord.MAX_BYTES / 8;
+    }
+  }
+
   private void take(Row row) {
     if (request.totalsAt.contains(row.number())) {
       namedTotals.add(row.number());
@@ -388,14 +411,15 @@ final class CheckedRows implements Closeable {
     }
     String value = mapping.value(row);
     List<String> keyParts = mapping.keyParts(row);
-    Label label = looksForTotals() ? Totals.labelOf(row, mapping.keyAndTime(row)) : Label.NONE;
+    boolean labelled = (looksForTotals() || op == Op.ADD) && words.mayLabel(row);
+    Label label = labelled && looksForTotals() ? Totals.labelOf(row, mapping.keyAndTime(row)) : Label.NONE;
     if (looksForTotals()) {
       totals.add(row, label, keyParts, new BigInteger(value));
     }
     if (label == Label.TOTAL) {
       return;
     }
-    if (op == Op.ADD && !value.equals("0") && TotalLabel.isBalance(row)) {
+    if (labelled && op == Op.ADD && !value.equals("0") && TotalLabel.isBalance(row)) {
       balances.set(Math.toIntExact(row.number()));
     }
     String key = mapping.key(row);

@@ -103,7 +103,7 @@ final class SheetWriter {
               SheetRow part = new SheetRow(plan.sheet(), added.get((int) (index / partRows)));
               return rows.record(row, Details.NONE.withName(row.name()).withRow(part));
             });
-    return Stream.concat(first, last.stream()).iterator();
+    return ComingRows.of(Stream.concat(first, last.stream()).iterator(), FieldRecord::encodedSize);
   }
 
   /** The record that takes an import back. */

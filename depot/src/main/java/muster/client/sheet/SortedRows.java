@@ -76,8 +76,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
     size++;
     held.add(row);
     heldInOrder = false;
-    heldBytes += row.place() == null ? 0 : PLACE_BYTES + row.order().precision();
-    heldBytes += ROW_BYTES + 2L * (row.key().length() + row.value().length() + row.name().length());
+    heldBytes += bytesOf(row);
     if (heldBytes >= RUN_BYTES) {
       try {
         writeRun();
@@ -101,7 +100,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
       runs.add(new RunReader(file, i == 0 ? 0 : runEnds.get(i - 1), runEnds.get(i)));
     }
     runs.add(held.iterator());
-    return merged(runs);
+    return ComingRows.of(merged(runs), SortedRows::bytesOf);
   }
 
   @Override
@@ -110,6 +109,11 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
     if (file != null) {
       file.close();
     }
+  }
+
+  private static long bytesOf(TableRow row) {
+    return (row.place() == null ? 0 : PLACE_BYTES + row.order().precision())
+        + ROW_BYTES + 2L * (row.key().length() + row.value().length() + row.name().length());
   }
 
   private void writeRun() throws IOException {

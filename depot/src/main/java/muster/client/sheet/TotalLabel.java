@@ -1,5 +1,7 @@
 package muster.client.sheet;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import muster.client.table.Table.Row;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +39,28 @@ final class TotalLabel {
 
   private static final Pattern MARKS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
 
-  private TotalLabel() {}
+  private static final int MAX_REMEMBERED = 50_000;
+  private static final int MAX_REMEMBERED_CHARS = 64;
+
+  /** Most cells with words come again and again, and the patterns are slow. */
+  private final Set<String> unlabelled = new HashSet<>();
+
+  /** Whether any cell has the label of a total or of a balance. */
+  boolean mayLabel(Row row) {
+    for (String cell : row.texts()) {
+      // Such as b/f, for brought forward.
+      boolean mayBeShort = cell.indexOf('f') > 0 || cell.indexOf('F') > 0;
+      if ((mayBeShort || mayHaveWord(cell)) && !unlabelled.contains(cell)) {
+        if (isIn(cell) || BALANCE.matcher(cell).find()) {
+          return true;
+        }
+        if (unlabelled.size() < MAX_REMEMBERED && cell.length() <= MAX_REMEMBERED_CHARS) {
+          unlabelled.add(cell);
+        }
+      }
+    }
+    return false;
+  }
 
   static boolean isIn(String text) {
     return mayHaveWord(text) && LABEL.matcher(text).find();

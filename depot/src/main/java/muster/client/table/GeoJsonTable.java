@@ -113,6 +113,8 @@ public final class GeoJsonTable implements Table {
     private final Map<String, String> textByName = new HashMap<>();
     private final Set<String> ownMembers = new HashSet<>();
 
+    private @Nullable String whole;
+
     Feature(long number) {
       this.number = number;
     }
@@ -195,7 +197,8 @@ public final class GeoJsonTable implements Table {
 
     @Override
     public String json() {
-      return CanonicalJson.object(members);
+      whole = whole == null ? CanonicalJson.object(members) : whole;
+      return whole;
     }
 
     private String cell(Map<String, String> cells, String column) {
