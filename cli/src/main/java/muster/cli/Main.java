@@ -65,6 +65,9 @@ public final class Main implements Callable<Integer> {
 
   /** Runs one command on this process's standard streams, and returns its exit code. */
   public static int run(Commands commands, String... arguments) {
+    if (arguments.length > 0) {
+      Preloading.startFor(arguments[0]);
+    }
     OutputStream out = new FileOutputStream(FileDescriptor.out);
     if (arguments.length > 0 && SERVICES.contains(arguments[0])) {
       ServiceStreams.install();

@@ -96,16 +96,14 @@ public final class HubClient implements HubReads {
     return open(hub, false);
   }
 
-  /**
-   * Has another thread get ready to parse replies, for a command with other work to do before its
-   * first read. In a new JVM that takes a tenth of a second.
-   */
-  public static void prepare() {
-    Thread.ofPlatform()
-        .daemon()
-        .name("prepare-json")
-        .start(() ->
-            Stream.of(Reading.class, ConfirmationReply.class).forEach(ApiJson.MAPPER::readerFor));
+  /** Gets ready to parse replies, which is slow in a new JVM. No program need call it. */
+  public static void prepareJson() {
+    Stream.of(Reading.class, ApiAccess.class).forEach(ApiJson.MAPPER::readerFor);
+  }
+
+  /** The same for the HTTP library. */
+  public static void prepareHttp() {
+    HubConnection.prepare();
   }
 
   /** From now on it also opens the kinds that are sealed to this key. Erasable ones need none. */

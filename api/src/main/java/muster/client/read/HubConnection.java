@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import muster.lab.history.Read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -175,6 +176,10 @@ final class HubConnection implements ReadConnection {
         && hubsTime != null
         && hubsTime.isAfter(end)
         && Instant.now().isBefore(end);
+  }
+
+  static void prepare() {
+    var _ = new OkHttpClient.Builder().proxy(Proxy.NO_PROXY).connectionSpecs(List.of(ConnectionSpec.CLEARTEXT)).build();
   }
 
   private OkHttpClient.Builder builder(AddressBook addresses) {

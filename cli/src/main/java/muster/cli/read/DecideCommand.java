@@ -115,7 +115,6 @@ public final class DecideCommand implements Callable<Integer> {
       return cancel(cancel);
     }
     Terms terms = terms();
-    HubClient.prepare();
     try (Submitter submitter = sending.submitter(unit, output)) {
       if (dryRun) {
         return tryOut(terms, submitter);

@@ -29,6 +29,13 @@ public final class FolderLock implements Closeable {
     this.file = file;
   }
 
+  /** Links the native calls, which is slow in a new JVM. */
+  public static void prepare() {
+    if (HAS_HANDLE_LOCKS) {
+      HandleLock.prepare();
+    }
+  }
+
   /** Null if the folder is already locked, by this process or another. */
   public static @Nullable FolderLock tryTake(Path folder) throws IOException {
     Path file = folder.toRealPath().resolve("lock");

@@ -50,6 +50,9 @@ final class HandleLock implements Closeable {
     this.descriptor = descriptor;
   }
 
+  /** To call it is to initialise this class. */
+  static void prepare() {}
+
   /** Locks a file that is there. Null if it is already locked. */
   static @Nullable HandleLock tryTake(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
