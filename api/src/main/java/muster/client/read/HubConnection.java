@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.lab.history.Read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;

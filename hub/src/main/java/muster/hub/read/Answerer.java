@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -30,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * proof also share the large answers, which are those of the hot keys.
  */
 final class Answerer {
-  /** A smaller answer is made again, since that costs less than keeping it. */
+  /** A smaller answer is kept only if its query comes again and again. */
   private static final int MIN_KEPT_BYTES = 1 << 10;
+
+  private static final int RECENT_QUERIES = 1 << 10;
 
   /** Of answers being turned into JSON at once, which can take thirty times their size. */
   private static final int MAX_RENDERING_BYTES = 4 << 20;
@@ -42,7 +45,11 @@ final class Answerer {
   private static final Query NOTHING = new Query.Unit(UnitId.ROSTER, 0, Page.FIRST);
 
   private final BoundedCache<Hash, Answered> kept =
-      new BoundedCache<>(12 << 20, Answered::heldBytes);
+      new BoundedCache<>(12 << 20, page -> MIN_KEPT_BYTES + page.heldBytes());
+
+  /** Their hashes, each in the place that it picks. A race only has an answer made again. */
+  private final int[] recentQueries = new int[RECENT_QUERIES];
+
   private final Semaphore rendering = new Semaphore(MAX_RENDERING_BYTES, true);
   private final StateTrees trees = new StateTrees();
   private final QueryIndex index;
@@ -83,7 +90,7 @@ final class Answerer {
       // With nothing left out, this is also the answer to the query as it was asked.
       boolean abridged = answer.results().stream().anyMatch(Result::abridged);
       Answered made = render(abridged ? abridging : query, answer, proof, rendered, unknown);
-      if (unknown == null && made.heldBytes() >= MIN_KEPT_BYTES) {
+      if (unknown == null && (made.heldBytes() >= MIN_KEPT_BYTES || wasAskedLately(asked))) {
         kept.put(name, made);
       }
       return made;
@@ -107,6 +114,14 @@ final class Answerer {
     Answered page =
         answer(Queries.of(question, cursor, point), question.rendered(), point, provisional);
     return question.subject() instanceof Question.OneCandidate one ? page.only(one.id()) : page;
+  }
+
+  private boolean wasAskedLately(byte[] query) {
+    int hash = Arrays.hashCode(query);
+    int place = Math.floorMod((hash * 0x9e3779b1) >> 16, RECENT_QUERIES);
+    boolean again = recentQueries[place] == hash;
+    recentQueries[place] = hash;
+    return again;
   }
 
   static ApiException damaged() {

@@ -1,5 +1,6 @@
 package muster.hub.index.answer;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -73,7 +74,7 @@ public final class Lookup {
         return new ContestedReader(contested, source).answer();
       }
 
-      case Query.Doubts doubts when doubts.keys().exact() -> visitSpellings(doubts);
+      case Query.Doubts doubts when doubts.keys().exact() -> visitSpellings(doubts, _ -> false);
       case Query.Doubts doubts -> scanDoubts(doubts, null, null);
       case Query.Values _,
           Query.History _,
@@ -104,7 +105,9 @@ public final class Lookup {
   private Answer firstDoubt(Query.Values values, @Nullable Place next) {
     Lookup doubts = new Lookup(values.firstDoubt(), source);
     if (values.keys().exact()) {
-      return doubts.answer();
+      boolean sawAll = after.series() == null && next == null;
+      doubts.visitSpellings(values.firstDoubt(), series -> sawAll && values.keys().contains(series) && !suspects.contains(series));
+      return doubts.page.build();
     }
     Series last = Place.seriesOf(next);
     try (StoreView view = source.store().view()) {
@@ -194,11 +197,13 @@ public final class Lookup {
     return found;
   }
 
-  private void visitSpellings(Query.Doubts asked) {
+  private void visitSpellings(Query.Doubts asked, Predicate<Series> knownPlain) {
     try (SpellingScan scan = new SpellingScan(source.store(), asked.keys(), Op.OF_VALUES);
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
-        visit(view, series);
+        if (!knownPlain.test(series)) {
+          visit(view, series);
+        }
       }
     }
   }
@@ -298,9 +303,7 @@ public final class Lookup {
       page.add(
           set.row(query instanceof Query.Overruled ? set.overruled() : set.candidates(), query));
     }
-    if (query instanceof Query.Values values
-        && !values.keys().exact()
-        && !(set == null ? PlainSeries.isPlain(open) : PlainSeries.isPlain(set))) {
+    if (query instanceof Query.Values && !(set == null ? PlainSeries.isPlain(open) : PlainSeries.isPlain(set))) {
       suspects.add(open.series());
     }
   }
