@@ -1,10 +1,10 @@
 package muster.cli;
 
-import muster.proof.crypto.VerifyingKey;
-import muster.proof.crypto.SigningKey;
-import muster.io.disk.FolderLock;
-import muster.client.read.HubClient;
 import java.util.Set;
+import muster.client.read.HubClient;
+import muster.io.disk.FolderLock;
+import muster.proof.crypto.VerifyingKey;
+
 /**
  * Sets up libraries on other threads while a short command parses its arguments. In a new JVM each
  * takes a twentieth to a tenth of a second.

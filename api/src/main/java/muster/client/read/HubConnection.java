@@ -178,7 +178,11 @@ final class HubConnection implements ReadConnection {
   }
 
   static void prepare() {
-    var _ = new OkHttpClient.Builder().proxy(Proxy.NO_PROXY).connectionSpecs(List.of(ConnectionSpec.CLEARTEXT)).build();
+    var _ =
+        new OkHttpClient.Builder()
+            .proxy(Proxy.NO_PROXY)
+            .connectionSpecs(List.of(ConnectionSpec.CLEARTEXT))
+            .build();
   }
 
   private OkHttpClient.Builder builder(AddressBook addresses) {

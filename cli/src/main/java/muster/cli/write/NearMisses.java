@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.client.input.TypedText;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.Iterator;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import muster.cli.shell.Output;
+import muster.client.input.TypedText;
 import muster.client.outbox.KeptRecords;
 import muster.client.read.KeyDoubt;
 import muster.client.unit.UnitFolder;
@@ -74,7 +74,9 @@ public final class NearMisses {
           : "%s looks like %s, and is another key. Readers will have both in doubt."
               .formatted(KeyDoubt.spelt(name), KeyDoubt.spelt(other));
     }
-    return (TypedText.isPrintableAscii(name) && key.indexOf(' ') < 0) || (Normalizer.isNormalized(name, Normalizer.Form.NFC) && !ODD_SPACE.matcher(key).find())
+    return (TypedText.isPrintableAscii(name) && key.indexOf(' ') < 0)
+            || (Normalizer.isNormalized(name, Normalizer.Form.NFC)
+                && !ODD_SPACE.matcher(key).find())
         ? null
         : KeyDoubt.spelt(name)
             + " has stray spacing or separate accents, so it is not the key that a person would type.";

@@ -1,10 +1,10 @@
 package muster.client.sheet;
 
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
@@ -412,7 +412,8 @@ final class CheckedRows implements Closeable {
     String value = mapping.value(row);
     List<String> keyParts = mapping.keyParts(row);
     boolean labelled = (looksForTotals() || op == Op.ADD) && words.mayLabel(row);
-    Label label = labelled && looksForTotals() ? Totals.labelOf(row, mapping.keyAndTime(row)) : Label.NONE;
+    Label label =
+        labelled && looksForTotals() ? Totals.labelOf(row, mapping.keyAndTime(row)) : Label.NONE;
     if (looksForTotals()) {
       totals.add(row, label, keyParts, new BigInteger(value));
     }

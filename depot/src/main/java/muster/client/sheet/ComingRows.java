@@ -1,14 +1,15 @@
 package muster.client.sheet;
 
-import java.util.ArrayList;
-import java.util.NoSuchElementException;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.function.ToLongFunction;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives the items of a source in order. If there are many, another thread makes the next batch
  * while this one is used. What the source throws shows after the items before it.

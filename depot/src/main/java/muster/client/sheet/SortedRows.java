@@ -113,7 +113,8 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   private static long bytesOf(TableRow row) {
     return (row.place() == null ? 0 : PLACE_BYTES + row.order().precision())
-        + ROW_BYTES + 2L * (row.key().length() + row.value().length() + row.name().length());
+        + ROW_BYTES
+        + 2L * (row.key().length() + row.value().length() + row.name().length());
   }
 
   private void writeRun() throws IOException {

@@ -1,6 +1,5 @@
 package muster.hub.index.answer;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.doubt.DoubtReader;
 import muster.hub.index.doubt.PlainSeries;
@@ -106,7 +106,9 @@ public final class Lookup {
     Lookup doubts = new Lookup(values.firstDoubt(), source);
     if (values.keys().exact()) {
       boolean sawAll = after.series() == null && next == null;
-      doubts.visitSpellings(values.firstDoubt(), series -> sawAll && values.keys().contains(series) && !suspects.contains(series));
+      doubts.visitSpellings(
+          values.firstDoubt(),
+          series -> sawAll && values.keys().contains(series) && !suspects.contains(series));
       return doubts.page.build();
     }
     Series last = Place.seriesOf(next);
@@ -303,7 +305,8 @@ public final class Lookup {
       page.add(
           set.row(query instanceof Query.Overruled ? set.overruled() : set.candidates(), query));
     }
-    if (query instanceof Query.Values && !(set == null ? PlainSeries.isPlain(open) : PlainSeries.isPlain(set))) {
+    if (query instanceof Query.Values
+        && !(set == null ? PlainSeries.isPlain(open) : PlainSeries.isPlain(set))) {
       suspects.add(open.series());
     }
   }
