@@ -153,12 +153,14 @@ public final class SignerChoice {
     boolean busy = monitor.batching().recordsPerSecond() >= LEAST_RECORDS_PER_SECOND;
     double wanted = busy ? enough / unhinderedShare() : ranked.size();
     signers = (int) Math.min(wanted, ranked.size());
+    // A peer that is told nothing leaves the signing to roomier hubs, which may be out of reach.
+    boolean tells = busy || peers.all().stream().anyMatch(it -> it.reachable() && !it.direct());
     for (int rank = 0; rank < ranked.size(); rank++) {
       Candidate each = ranked.get(rank);
       // One that is failing stays asked, so that it can show when it has mended.
       boolean signs = rank + 1 <= wanted || each.failing;
       if (signs != each.signs
-          || (busy && turn.millis() - each.toldAtMillis >= PeerMessage.Signing.HOLDS_MILLIS / 3)) {
+          || (tells && turn.millis() - each.toldAtMillis >= PeerMessage.Signing.HOLDS_MILLIS / 3)) {
         each.signs = signs;
         each.toldAtMillis = turn.millis();
         peers.send(each.peer, new PeerMessage.Signing(signs));

@@ -156,8 +156,11 @@ final class Failover {
     HubSession inUse = active;
     Awaited late = inUse == null ? null : lateBeside(other, inUse, behind, nowMillis);
     boolean moves;
-    if (inUse == null || (recalled && hasShownMore(other, inUse))) {
+    if (inUse == null) {
       moves = true;
+    } else if (recalled && hasShownMore(other, inUse)) {
+      moves = true;
+      late = late == null && !inUse.isInMidRecord() ? Awaited.SAVE : late;
     } else if (late == null) {
       moves = choice.prefers(inUse, other, behind, nowMillis);
     } else {
@@ -211,12 +214,16 @@ final class Failover {
     others.failed(session);
   }
 
-  /** Something has been saved, by receipts from that link if it is known. */
-  void saved(@Nullable HubSession through, long nowMillis) {
+  /**
+   * The log has been saved up to that size, by receipts from that link if it is known. Any hub can
+   * collect receipts for records that another has spread, so those of a trial count for its hub.
+   */
+  void saved(long size, @Nullable HubSession through, long nowMillis) {
     others.forgetSearch();
     HubSession inUse = active;
-    if (inUse != null && through != null && through != inUse) {
-      savedElsewhere(through.hub, inUse, nowMillis);
+    HubSession carrier = through != null && through == inUse ? others.onTrialFor(size) : through;
+    if (inUse != null && carrier != null) {
+      savedElsewhere(carrier.hub, inUse, nowMillis);
     } else if (inUse != null) {
       activeSavedAtMillis = nowMillis;
       recall = inUse.isInMidRecord() ? recall : null;
@@ -226,13 +233,14 @@ final class Failover {
   }
 
   private void savedElsewhere(HubInfo hub, HubSession inUse, long nowMillis) {
-    if (leftWaitSinceMillis != NEVER && nowMillis - activeSinceMillis < SOON_MILLIS) {
+    long stayedMillis = nowMillis - activeSinceMillis;
+    boolean late = deadlines.isLate(inUse, Awaited.SAVE, nowMillis);
+    // Otherwise the hub that was left may only have signed for what this one has spread.
+    boolean needless = late || stayedMillis < inUse.window.saveMillis();
+    if (leftWaitSinceMillis != NEVER && needless && stayedMillis < SOON_MILLIS) {
       deadlines.wasTooShort(Awaited.SAVE, nowMillis - leftWaitSinceMillis, nowMillis);
     }
-    if (recall == null
-        && !hub.equals(inUse.hub)
-        && hasSavedNothing(inUse)
-        && deadlines.isLate(inUse, Awaited.SAVE, nowMillis)) {
+    if (recall == null && !hub.equals(inUse.hub) && hasSavedNothing(inUse) && late) {
       // The hub in use may have come back too, and the longer it waited the more it holds.
       long borneMillis = nowMillis - Deadlines.sinceMillis(inUse, Awaited.SAVE);
       recall = new Recall(hub, nowMillis + Math.min(borneMillis / 4, MAX_RECALL_MILLIS));

@@ -88,6 +88,9 @@ final class HubSession {
    */
   long leftSize;
 
+  /** How much of that was on trial. */
+  long trialSize;
+
   /** What the hub has of a large record from an earlier link. */
   PartsHeld partsHeld = PartsHeld.NONE;
 
@@ -204,6 +207,7 @@ final class HubSession {
   /** The unit goes to another hub. If it comes back, it starts from a new welcome. */
   void leave(long nowMillis) {
     leftSize = Math.max(leftSize, sent());
+    trialSize = 0;
     greetedAtMillis = nowMillis;
     spareUntilMillis = nowMillis;
     window = window.afresh();
@@ -320,6 +324,7 @@ final class HubSession {
     if (had != null) {
       sendHead(had, true, now);
       leftSize = had.size();
+      trialSize = leftSize;
       return true;
     }
     Stretch oldest = accepted > saved ? log.read(saved, accepted, TRIAL_BYTES) : null;
@@ -328,6 +333,7 @@ final class HubSession {
     }
     send(new Append(signer.run(oldest, false, now), true));
     leftSize = oldest.after().size();
+    trialSize = leftSize;
     return true;
   }
 

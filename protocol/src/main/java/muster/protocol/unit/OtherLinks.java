@@ -127,6 +127,11 @@ final class OtherLinks {
     return spares().min(Comparator.comparingLong(spare -> spare.greetedAtMillis)).orElse(null);
   }
 
+  /** One whose hub has been asked, as a trial, to save the log up to that size or further. */
+  @Nullable HubSession onTrialFor(long size) {
+    return open.stream().filter(session -> session.trialSize >= size).findAny().orElse(null);
+  }
+
   private Stream<HubSession> spares() {
     return open.stream().filter(session -> !session.awaitsWelcome());
   }

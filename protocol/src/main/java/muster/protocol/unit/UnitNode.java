@@ -526,7 +526,7 @@ public final class UnitNode {
     savedRoot = saved.root();
     trouble = "";
     refusal = "";
-    failover.saved(through, now.millis());
+    failover.saved(saved.size(), through, now.millis());
     HubSession active = failover.active();
     if (active != null) {
       active.saved(saved.size(), now.millis());
