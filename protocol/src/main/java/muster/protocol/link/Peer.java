@@ -134,6 +134,11 @@ public final class Peer {
     return Math.round(roundTripMillis);
   }
 
+  /** How long an answer should take. It grows while an echo is overdue, as on a way that is cut. */
+  public long answerMillis(long nowMillis) {
+    return Math.max(roundTripMillis() + queueMillis(), (nowMillis - echoedAtMillis) / 3);
+  }
+
   /** How much longer than its least the round trip has lately been, by the way in use. */
   int queueMillis() {
     return (int) queueMillis;

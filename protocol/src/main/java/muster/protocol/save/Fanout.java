@@ -1,6 +1,7 @@
 package muster.protocol.save;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,9 @@ import muster.transport.flow.Feeding;
 public final class Fanout {
   /** Past this, no origin's window has heeded this hub's uplink, and the others must pull. */
   private static final int MAX_FORWARDING_WAIT_MILLIS = 1_000;
+
+  private static final int SPARE_SIGNERS = 2;
+  private static final double SPARE_SHARE = 0.25;
 
   private final IntSupplier receipts;
   private final Peers peers;
@@ -50,11 +54,13 @@ public final class Fanout {
 
   /**
    * A hub that has no direct link, or takes no pushes, pulls the records. It gets the manifest if
-   * receipts are overdue. One with no link also gets it if saving needs it, or for the heartbeats.
+   * receipts are overdue. One with no link also gets it if it is to sign, or for the heartbeats.
    */
   void send(Bundle bundle) {
-    boolean tooFew = isTooFew(EnumSet.of(Feeding.PUSHED));
-    boolean needsOutrun = tooFew && isTooFew(EnumSet.of(Feeding.PUSHED, Feeding.CATCHING_UP));
+    int lacking = lacking(EnumSet.of(Feeding.PUSHED));
+    boolean tooFew = lacking > 0;
+    boolean needsOutrun = tooFew && lacking(EnumSet.of(Feeding.PUSHED, Feeding.CATCHING_UP)) > 0;
+    List<Peer> routedSigners = tooFew ? quickestByRoute(lacking) : List.of();
     List<Integer> pushedTo = new ArrayList<>();
     for (Peer peer : peers.all()) {
       if (!peer.partner() || !peer.reachable()) {
@@ -73,7 +79,7 @@ public final class Fanout {
       } else if (!bundle.asks().isEmpty()
           || (!peer.direct()
               && bundle.counter() != Bundle.UNNUMBERED
-              && (tooFew || !bundle.heartbeats().isEmpty()))) {
+              && (routedSigners.contains(peer) || !bundle.heartbeats().isEmpty()))) {
         peers.send(peer, bundle.withoutRecords());
       }
     }
@@ -109,13 +115,24 @@ public final class Fanout {
     }
   }
 
-  /** Whether the linked peers that are fed in these ways cannot save a record with this hub. */
-  private boolean isTooFew(Set<Feeding> feedings) {
+  /** So many hubs with no link, and some to spare. Each costs every link of its route, both ways. */
+  private List<Peer> quickestByRoute(int hubs) {
+    return peers.all().stream()
+        .filter(peer -> peer.partner() && !peer.direct() && peer.greeted())
+        .sorted(
+            Comparator.<Peer, Boolean>comparing(peer -> peer.suspicion(turn.millis()) != null)
+                .thenComparingLong(peer -> peer.answerMillis(turn.millis())))
+        .limit(hubs + SPARE_SIGNERS + (long) (SPARE_SHARE * hubs))
+        .toList();
+  }
+
+  /** How many more hubs a save needs than this one and the linked peers that are fed so. */
+  private int lacking(Set<Feeding> feedings) {
     int hubs = 1;
     for (Peer peer : peers.all()) {
       boolean answers = peer.partner() && peer.direct() && !monitor.isSilent(peer);
       hubs += answers && feedings.contains(monitor.feedingOf(peer)) ? 1 : 0;
     }
-    return hubs < receipts.getAsInt();
+    return receipts.getAsInt() - hubs;
   }
 }
