@@ -64,6 +64,11 @@ final class CongestionWindow {
     return crowded;
   }
 
+  /** Whether even the least window is too much, so that what can wait goes a packet at a time. */
+  boolean isOverrun() {
+    return crowded && bytes == MIN_BYTES;
+  }
+
   boolean isLossHeavy() {
     return loss > HEAVY_LOSS;
   }

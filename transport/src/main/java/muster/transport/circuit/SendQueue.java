@@ -7,6 +7,14 @@ final class SendQueue {
   final TrafficClass trafficClass;
   private final ArrayDeque<Outgoing> waiting = new ArrayDeque<>(0);
   private final ArrayDeque<Piece> lost = new ArrayDeque<>(0);
+
+  /**
+   * Lost pieces of abandoned messages. They are of no use, and only close the holes in the other
+   * end's serials. So they wait, and then go one at a time beside new messages.
+   */
+  private final ArrayDeque<Piece> deferred = new ArrayDeque<>(0);
+
+  private long abandonedAtMicros = Long.MIN_VALUE;
   private int bytes;
   private int nextSerial;
 
@@ -17,12 +25,20 @@ final class SendQueue {
   void add(Outgoing message) {
     waiting.add(message);
     bytes += message.bytes.length;
+    if (lost.isEmpty() && !deferred.isEmpty()) {
+      bytes += deferred.getFirst().length;
+      lost.add(deferred.remove());
+    }
   }
 
   /** A lost piece goes again before any new one. */
   void putBack(Piece piece) {
-    lost.add(piece);
-    bytes += piece.length;
+    if (piece.message.queuedAtMicros < abandonedAtMicros) {
+      deferred.add(piece);
+    } else {
+      lost.add(piece);
+      bytes += piece.length;
+    }
   }
 
   int bytes() {
@@ -72,8 +88,12 @@ final class SendQueue {
     return piece;
   }
 
-  /** Drops the messages that have not begun to leave, and counts them. */
-  int dropUnstarted() {
+  /** Gives up all its messages. It drops those that have not begun to leave, and counts them. */
+  int abandon(long nowMicros) {
+    abandonedAtMicros = nowMicros;
+    for (; !lost.isEmpty(); deferred.add(lost.remove())) {
+      bytes -= lost.getFirst().length;
+    }
     int dropped = 0;
     for (; !waiting.isEmpty() && waiting.getLast().sentBytes == 0; dropped++) {
       bytes -= waiting.removeLast().bytes.length;

@@ -131,6 +131,7 @@ final class Sender {
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
+          && !(turn == TrafficClass.BULK && window.isOverrun() && flight.bytes() > 0)
           && !(turn == TrafficClass.LIVE && isHolding());
     }
     // Control has room beyond the window, so that records never hold it up.

@@ -317,7 +317,7 @@ public final class Mesh {
   /** A hub that saves need is never cut off, since the origins' windows then go at its pace. */
   private void reviewCutOff(Neighbour hub, long nowMicros) {
     hub.cutOff.review(hub.isAnswering(nowMicros) && !hub.circuit.isBlocked(), nowMicros);
-    if (!hub.cutOff.isOn() && hub.isOutrun(nowMicros)) {
+    if (hub.hasNewlyFallenBehind() || (!hub.cutOff.isOn() && hub.isOutrun(nowMicros))) {
       long others = neighbours.values().stream().filter(each -> each.keepsUp(nowMicros)).count();
       if (others >= advice.savers()) {
         hub.cut(nowMicros);

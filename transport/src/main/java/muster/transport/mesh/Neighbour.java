@@ -3,6 +3,7 @@ package muster.transport.mesh;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Outgoing;
 import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.rate.RateMeter;
@@ -61,6 +62,7 @@ final class Neighbour {
   private double waitMillis;
   private double usualSilenceMicros = PAUSE_MICROS;
   private long reviewedAtMicros;
+  private boolean saidOutrun;
   private long word;
   private HubLoad load = HubLoad.unpack(0);
 
@@ -127,7 +129,7 @@ final class Neighbour {
   /** Stops pushing to it, and drops what has yet to leave. */
   void cut(long nowMicros) {
     cutOff.begin(nowMicros);
-    circuit.dropUnsentLive();
+    circuit.abandonLive(nowMicros);
     lastLarge = null;
   }
 
@@ -139,6 +141,14 @@ final class Neighbour {
         && (!sendsLarge || circuit.queuedBytes(TrafficClass.LIVE) > MAX_LARGE_BYTES)
         && circuit.waitMicros(TrafficClass.LIVE, nowMicros)
             > Math.max(OUTRUN_MICROS, OUTRUN_ROUND_TRIPS * emptyRoundTripMicros);
+  }
+
+  /** Whether it has said, since this was last asked, that pushes have outrun it. */
+  boolean hasNewlyFallenBehind() {
+    boolean before = saidOutrun;
+    var _ = load();
+    saidOutrun = load.feeding() == Feeding.OUTRUN;
+    return saidOutrun && !before;
   }
 
   /** Whether it takes pushes, and they leave for it about as they come. */
