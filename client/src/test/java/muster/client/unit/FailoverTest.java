@@ -348,6 +348,17 @@ class FailoverTest {
   }
 
   @Test
+  void aHomeThatOnlyCollectsReceiptsForWhatOthersSpreadTeachesNoPatience() {
+    rig.scripts.get(0).collects = true;
+    long longestMillis = 0;
+    while (rig.nowMillis < 300_000) {
+      longestMillis = Math.max(longestMillis, rig.saveOne());
+      rig.runFor(1_000);
+    }
+    assertThat(longestMillis).isLessThan(1_000);
+  }
+
+  @Test
   void aPartitionCausesNoThrashingAndEndsInASave() {
     rig.scripts.forEach(script -> script.signers = List.of(0, 1));
     for (int second = 0; second < 300; second++) {

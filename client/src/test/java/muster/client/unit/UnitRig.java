@@ -61,6 +61,9 @@ final class UnitRig {
 
     List<Integer> signers = List.of(0, 1, 2, 3, 4);
 
+    /** Whether it spreads nothing, and is the first with receipts for what another hub has. */
+    boolean collects;
+
     /** The least time between two sets of receipts. */
     long dripMillis;
 
@@ -376,14 +379,18 @@ final class UnitRig {
       hubs.store(run, before);
       link.peaks = run.sealedAfter(before);
       reply(id, nowMillis, new HubMessage.Accepted(run.head().entry()));
-      if (wantsReceipts && !script.signers.isEmpty()) {
+      if (wantsReceipts && !script.signers.isEmpty() && !script.collects) {
         link.receiptsAtMillis =
             Math.max(
                 nowMillis + gatherMillis,
                 link.receiptsAtMillis
                     + script.dripMillis
                     + run.byteSize() / script.savedBytesPerMilli);
-        reply(id, link.receiptsAtMillis, ScriptedHubs.receipts(run.head().entry(), script.signers));
+        Message receipts = ScriptedHubs.receipts(run.head().entry(), script.signers);
+        reply(id, link.receiptsAtMillis, receipts);
+        links.keySet().stream()
+            .filter(other -> scripts.get(links.get(other).hub).collects)
+            .forEach(other -> reply(other, link.receiptsAtMillis - 10, receipts));
       }
     }
   }

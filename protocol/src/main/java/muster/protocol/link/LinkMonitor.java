@@ -192,9 +192,7 @@ public final class LinkMonitor {
     long millis =
         peer.direct()
             ? Batching.GAP_FOR_QUEUE * (waitMillis(peer) - FULL_WAIT_MILLIS)
-            : Math.max(
-                Batching.GAP_FOR_QUEUE * peer.queueMillis(),
-                Math.max(ROUTED_SPACING_MILLIS, peer.roundTripMillis() / 2));
+            : Math.max(Batching.GAP_FOR_QUEUE * peer.queueMillis(), ROUTED_SPACING_MILLIS);
     long askedMillis =
         Math.max(thinDownlink.spacingMillis(), peer.askedSpacingMillis(turn.millis()));
     return Math.clamp(Math.max(millis, askedMillis), 0, MAX_SPACING_MILLIS);

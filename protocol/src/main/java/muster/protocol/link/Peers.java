@@ -54,13 +54,15 @@ public final class Peers {
     enrolled = byId.stream().filter(peer -> peer.enrolled).toList();
   }
 
-  /** A direct link has come up or gone down. */
+  /** A direct link has come up or gone down. A route that has replaced it outlasts it. */
   public void linked(int hub, boolean up) {
     Peer peer = slot(hub);
     peer.linked = up;
     peer.answeredAtMillis = turn.millis();
-    peer.goBy(List.of(), turn.millis());
-    peer.greetedAtMillis = Long.MIN_VALUE / 2;
+    if (up || peer.route.isEmpty()) {
+      peer.goBy(List.of(), turn.millis());
+      peer.greetedAtMillis = Long.MIN_VALUE / 2;
+    }
   }
 
   /** A fresh inventory has come from this peer. */

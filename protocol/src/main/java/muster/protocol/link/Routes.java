@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Routes {
   private static final long ASK_EVERY_MILLIS = 500;
+  private static final long ASK_SOON_MILLIS = 100;
   private static final long PAUSE_MILLIS = 2_000;
   private static final int NEIGHBOURS_ASKED = 2;
   private static final long UNHEARD_MILLIS = 4_000;
 
   /** A link that is cut seems to be up for many seconds more, which no save should wait for. */
-  private static final long SILENT_MILLIS = 750;
+  private static final long SILENT_MILLIS = 400;
 
   /** A way may be too long for that, and cannot be timed until it has worked. */
   private static final int MAX_DOUBLINGS = 2;
@@ -78,7 +79,10 @@ public final class Routes {
    * @param isSilent whether a peer's link has stopped answering
    */
   public void tick(long roundTripMillis, Predicate<Peer> isSilent) {
+    boolean newlySilent = false;
     for (Peer peer : peers.all()) {
+      long silentAtMillis = peer.answeredAtMillis + SILENT_MILLIS;
+      newlySilent |= peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
       if (!isSilent.test(peer)) {
         peer.answeredAtMillis = turn.millis();
         if (peer.routedForSilence && isPassedOver(peer)) {
@@ -87,10 +91,11 @@ public final class Routes {
         peer.routedForSilence = false;
       }
     }
-    if (turn.millis() - askedAtMillis < ASK_EVERY_MILLIS) {
+    if (turn.millis() - askedAtMillis < (newlySilent ? ASK_SOON_MILLIS : ASK_EVERY_MILLIS)) {
       return;
     }
     boolean paused = turn.millis() - askedAtMillis > PAUSE_MILLIS;
+    long elapsedMillis = Math.min(ASK_EVERY_MILLIS, turn.millis() - askedAtMillis);
     askedAtMillis = turn.millis();
     uselessMillis = USELESS_MILLIS + USELESS_ROUND_TRIPS * roundTripMillis;
     boolean echoed =
@@ -101,7 +106,7 @@ public final class Routes {
     List<Integer> sought = new ArrayList<>();
     List<Peer> neighbours = new ArrayList<>();
     for (Peer peer : peers.all()) {
-      review(peer);
+      review(peer, elapsedMillis);
       if (hasUsefulLink(peer)) {
         neighbours.add(peer);
       } else if (peer.route.isEmpty() || peer.queuedForMillis >= FULL_FOR_MILLIS) {
@@ -114,7 +119,7 @@ public final class Routes {
     }
   }
 
-  private void review(Peer peer) {
+  private void review(Peer peer, long elapsedMillis) {
     boolean broken = !peer.route.isEmpty() && !works(peer);
     if (peer.heardAtMillis > peer.routedAtMillis && peer.roundTripMillis() >= 0) {
       peer.silentRoutes = 0;
@@ -124,7 +129,7 @@ public final class Routes {
     boolean queued = !peer.route.isEmpty() && peer.queueMillis() > LinkMonitor.FULL_WAIT_MILLIS;
     peer.queuedForMillis =
         Math.clamp(
-            peer.queuedForMillis + (queued ? ASK_EVERY_MILLIS : -ASK_EVERY_MILLIS),
+            peer.queuedForMillis + (queued ? elapsedMillis : -elapsedMillis),
             0,
             2 * FULL_FOR_MILLIS);
     if (broken || isLinkDue(peer)) {

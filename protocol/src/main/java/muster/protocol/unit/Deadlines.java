@@ -56,16 +56,20 @@ final class Deadlines {
   /** The first thing that is late, and has taken longer than it should at the other hub. */
   @Nullable Awaited outdoneBy(HubSession other, HubSession inUse, long nowMillis) {
     for (Awaited awaited : Awaited.ALL) {
-      long offerMillis =
-          awaited == Awaited.DELIVERY
-              ? silenceMillis(other, inUse)
-              : Math.min(other.window.offerMillis(), Awaited.MAX_MILLIS);
       if (isLate(inUse, awaited, nowMillis)
-          && nowMillis >= sinceMillis(inUse, awaited) + offerMillis) {
+          && nowMillis >= outwaitedAtMillis(other, inUse, awaited)) {
         return awaited;
       }
     }
     return null;
+  }
+
+  /** When the hub in use will have taken longer than the other should. */
+  static long outwaitedAtMillis(HubSession other, HubSession inUse, Awaited awaited) {
+    return sinceMillis(inUse, awaited)
+        + (awaited == Awaited.DELIVERY
+            ? silenceMillis(other, inUse)
+            : Math.min(other.window.offerMillis(), Awaited.MAX_MILLIS));
   }
 
   /** Any hub is better than a silent one, unless all are so busy that they seem silent. */

@@ -35,7 +35,10 @@ final class Failover {
 
   private static final long MAX_RECALL_MILLIS = 2_000;
 
-  /** A hub that has saved records on a spare link, or has the start of a large one. */
+  /**
+   * A hub to ask again. It has saved records on a spare link, has the start of a large one, or will
+   * be better than the hub in use if that stays silent.
+   */
   private record Recall(HubInfo hub, long atMillis) {}
 
   private final OtherLinks others;
@@ -278,6 +281,9 @@ final class Failover {
       return;
     }
     others.spare(other, other.askedWhileLate || writing.isBusy(nowMillis));
+    if (recall == null && other.leftSize == 0 && !isHeard(nowMillis)) {
+      recall = new Recall(other.hub, Deadlines.outwaitedAtMillis(other, inUse, Awaited.DELIVERY));
+    }
     leastOfferMillis = Math.min(leastOfferMillis, other.window.offerMillis());
     if (++offers >= Math.min(ENOUGH_OFFERS, others.hubs().size() - 1)
         && !others.awaitsWelcomeSince(other.greetedAtMillis)) {

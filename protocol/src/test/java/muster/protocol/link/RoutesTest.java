@@ -19,6 +19,17 @@ class RoutesTest {
   private boolean silent;
 
   @Test
+  void aRouteOutlastsTheEndOfTheLinkThatItReplaced() {
+    run(20, false);
+    long session = far.session();
+
+    peers.linked(2, false);
+
+    assertThat(far.reachable()).isTrue();
+    assertThat(far.session()).isEqualTo(session);
+  }
+
+  @Test
   void aLinkThatWasOnlyCloggedIsBackInHalfAMinute() {
     run(20, false);
     assertThat(far.direct()).isFalse();

@@ -12,6 +12,15 @@ import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
+import java.util.stream.IntStream;
+import muster.proof.crypto.SigningKey;
+import muster.protocol.link.Greetings;
+import muster.protocol.link.Peer;
+import muster.protocol.link.Routes;
+import muster.protocol.view.Echo;
+import muster.protocol.wire.PeerMessage.Greeting;
+import muster.protocol.wire.PeerMessage.RouteOffer;
+import muster.protocol.wire.PeerMessage.Routed;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
@@ -45,6 +54,35 @@ class FanoutTest {
             new Effect.ToPeer(2, ask),
             new Effect.ToPeer(3, ask),
             new Effect.Broadcast(List.of(1), ask));
+  }
+
+  @Test
+  void ofHubsWithNoLinkOnlyTheQuickestAreAskedToSignWithTwoToSpare() {
+    Turn turn = new Turn(new Moment(0, 0));
+    Peers peers = new Peers(0, turn);
+    List<Integer> others = IntStream.range(1, 10).boxed().toList();
+    peers.enrol(others, others);
+    peers.linked(1, true);
+    Routes routes = new Routes(peers, turn);
+    Greetings greetings =
+        new Greetings(
+            new Greetings.Self(Hash.ZERO, SigningKey.fromSeed(new byte[32]), 0), peers, turn, _ -> null);
+    for (Peer hidden : peers.all().subList(1, others.size())) {
+      routes.offered(peers.all().getFirst(), new RouteOffer(List.of(List.of(hidden.hub()))));
+      greetings.greeted(hidden, new Greeting(null, false));
+      hidden.measure(new Echo(0, List.of(), 0, true), 0, 1_000 - 100L * hidden.hub());
+    }
+    LinkMonitor monitor = new LinkMonitor(peers, turn);
+    turn.end();
+
+    new Fanout(() -> 3, peers, monitor, new SignerChoice(peers, monitor, turn), turn).send(PLAIN);
+
+    assertThat(turn.end())
+        .containsExactly(
+            new Effect.ToPeer(1, new Routed(List.of(0, 1, 7), PLAIN)),
+            new Effect.ToPeer(1, new Routed(List.of(0, 1, 8), PLAIN)),
+            new Effect.ToPeer(1, new Routed(List.of(0, 1, 9), PLAIN)),
+            new Effect.Broadcast(List.of(1), PLAIN));
   }
 
   private static List<Effect> send(Bundle bundle, int receipts) {

@@ -24,6 +24,7 @@ import muster.protocol.Moment;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.link.Routes;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.view.Echo;
@@ -57,6 +58,19 @@ class SignerChoiceTest {
                   0)));
 
   private final Origin origin = new Origin(0);
+
+  @Test
+  void inAQuietClusterPeersAreToldToSignOnlyIfSomeHubHasNoLink() {
+    Origin origin = new Origin(0);
+    origin.recordsForEachBundle = 1;
+    origin.run(1_000);
+    assertThat(origin.words).isZero();
+
+    origin.hide(59);
+    origin.run(1_000);
+
+    assertThat(origin.words).isEqualTo(58);
+  }
 
   @Test
   void aboutHalfSignAndTheyGetEachBundleFirst() {
@@ -176,6 +190,14 @@ class SignerChoiceTest {
         peer.measure(new Echo(0, List.of(), 0, true), 0, 80L + peer.hub() % 5);
         loads.put(peer.hub(), WIDE);
       }
+    }
+
+    /** That hub is now reached through hub 1. */
+    void hide(int hub) {
+      peers.linked(hub, false);
+      loads.remove(hub);
+      new Routes(peers, turn)
+          .offered(peers.all().getFirst(), new PeerMessage.RouteOffer(List.of(List.of(hub))));
     }
 
     /** Returns the hubs that signed for the last bundle. */

@@ -74,12 +74,14 @@ public final class Circuit {
     return message;
   }
 
-  /**
-   * Drops the live messages that have not begun to leave. What is lost of the others waits until
-   * there are new ones.
-   */
+  /** Drops the live messages that have not begun to leave. */
+  public void dropUnsentLive() {
+    endpoint.tally.add(Tally.DROPPED, sender.queue(TrafficClass.LIVE).dropUnstarted());
+  }
+
+  /** What is lost of the live messages so far goes again only beside new ones. */
   public void abandonLive(long nowMicros) {
-    endpoint.tally.add(Tally.DROPPED, sender.queue(TrafficClass.LIVE).abandon(nowMicros));
+    sender.queue(TrafficClass.LIVE).abandon(nowMicros);
   }
 
   /**

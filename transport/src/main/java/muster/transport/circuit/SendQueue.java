@@ -88,12 +88,16 @@ final class SendQueue {
     return piece;
   }
 
-  /** Gives up all its messages. It drops those that have not begun to leave, and counts them. */
-  int abandon(long nowMicros) {
+  /** What is lost of the messages so far goes again only beside new ones. */
+  void abandon(long nowMicros) {
     abandonedAtMicros = nowMicros;
     for (; !lost.isEmpty(); deferred.add(lost.remove())) {
       bytes -= lost.getFirst().length;
     }
+  }
+
+  /** Drops the messages that have not begun to leave, and counts them. */
+  int dropUnstarted() {
     int dropped = 0;
     for (; !waiting.isEmpty() && waiting.getLast().sentBytes == 0; dropped++) {
       bytes -= waiting.removeLast().bytes.length;

@@ -129,7 +129,11 @@ final class Neighbour {
   /** Stops pushing to it, and drops what has yet to leave. */
   void cut(long nowMicros) {
     cutOff.begin(nowMicros);
-    circuit.abandonLive(nowMicros);
+    circuit.dropUnsentLive();
+    if (saidOutrun) {
+      // It is already pulling those records, and a burst of them could fill its link for seconds.
+      circuit.abandonLive(nowMicros);
+    }
     lastLarge = null;
   }
 

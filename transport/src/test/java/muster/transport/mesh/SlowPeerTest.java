@@ -36,6 +36,34 @@ class SlowPeerTest {
     assertThat(got(2)).isEqualTo(upTo(sent));
   }
 
+  @Test
+  void aHubThatSaysItIsOutrunIsSentNothingMoreUntilItTakesPushesAgain() {
+    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), 1));
+    cluster.run(1_000);
+    cluster.hub(2).downBytesPerSecond = 20e3;
+    write(1_000);
+    cluster.hub(2).mesh.advise(new Mesh.Advice(Feeding.OUTRUN, 0, Set.of(), 1));
+    cluster.run(1_000);
+    int atFirst = got(2).size();
+    cluster.run(10_000);
+    assertThat(got(2)).hasSize(atFirst);
+
+    cluster.hub(2).downBytesPerSecond = 1e9;
+    cluster.hub(2).mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), 1));
+    int resumedAt = sent;
+    write(5_000);
+    cluster.run(1_000);
+
+    assertThat(got(2)).containsAll(upTo(sent).subList(resumedAt, sent));
+    List<Integer> begun = got(2).stream().filter(number -> number < resumedAt).toList();
+    assertThat(begun).hasSizeGreaterThan(atFirst).isEqualTo(upTo(begun.size()));
+  }
+
+  private void write(long millis) {
+    cluster.run(
+        millis, 20, () -> origin.broadcast(ByteBuffer.allocate(2_000).putInt(sent++).array()));
+  }
+
   private void writeUntilItIsCutOff(int savers) {
     cluster.hub(2).downBytesPerSecond = 20e3;
     cluster.hubs.forEach(
