@@ -2,8 +2,9 @@ package muster.hub;
 
 import io.netty.util.concurrent.Future;
 import java.lang.System.Logger;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,12 @@ import muster.protocol.node.Event;
 import muster.protocol.node.Gathered;
 import muster.protocol.node.Node;
 import muster.protocol.node.Wanted;
+import muster.protocol.runner.HubHost;
+import muster.protocol.runner.HubRunner;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Feeds the node one event at a time, and carries out its effects. It runs on the event loop that
- * also owns the TLS connections.
- */
+/** Runs the node on the event loop that also owns the TLS connections. */
 final class NodeLoop {
   private static final Logger LOG = System.getLogger("muster.protocol");
 
@@ -36,21 +36,14 @@ final class NodeLoop {
   private final Consumer<HubView> published;
   private final Consumer<Throwable> failed;
 
-  /** Carrying out an effect can raise an event, which waits here for the effects to finish. */
-  private final ArrayDeque<Event> waiting = new ArrayDeque<>();
+  /** The events that came before the node was built. */
+  private final List<Event> early = new ArrayList<>();
 
   private final Map<Long, CompletableFuture<Effect.Ingested>> ingests = new HashMap<>();
   private final Map<Long, CompletableFuture<Gathered>> confirmations = new HashMap<>();
   private final CompletableFuture<Roster> firstRoster = new CompletableFuture<>();
-  private @Nullable Node node;
-  private @Nullable Network network;
-  private @Nullable Rechecker rechecker;
-  private @Nullable Future<?> alarm;
-  private BooleanSupplier readWaits = () -> false;
-  private boolean readWaited;
-  private long alarmNanos;
+  private @Nullable HubRunner runner;
   private long lastTicket;
-  private boolean handling;
   private boolean stopped;
 
   NodeLoop(
@@ -74,28 +67,30 @@ final class NodeLoop {
       Supplier<Node> newNode, Network links, Rechecker answers, BooleanSupplier awaitsProof) {
     threads.onLoop(() -> {
       try {
-        node = newNode.get();
+        runner = new HubRunner(newNode.get(), new Host(links, answers, awaitsProof), links);
       } catch (RuntimeException | Error e) {
         fail(e);
       }
-      network = links;
-      rechecker = answers;
-      readWaits = awaitsProof;
-      waiting.addFirst(new Event.Tick());
-      drain();
+      accept(new Event.Tick());
+      early.forEach(this::accept);
+      early.clear();
     });
     return firstRoster.join();
   }
 
   /** Takes an event on the loop. */
   void accept(Event event) {
-    if (!stopped) {
-      if (readWaits.getAsBoolean() != readWaited) {
-        readWaited = !readWaited;
-        waiting.add(new Event.ReadWaits(readWaited));
-      }
-      waiting.add(event);
-      drain();
+    if (stopped) {
+      return;
+    }
+    if (runner == null) {
+      early.add(event);
+      return;
+    }
+    try {
+      runner.accept(event);
+    } catch (RuntimeException | Error e) {
+      fail(e);
     }
   }
 
@@ -142,74 +137,6 @@ final class NodeLoop {
         .awaitUninterruptibly();
   }
 
-  private void drain() {
-    if (handling || node == null) {
-      return;
-    }
-    handling = true;
-    try {
-      while (!stopped && !waiting.isEmpty()) {
-        Network links = Objects.requireNonNull(network);
-        Event event = waiting.remove();
-        boolean urgent = false;
-        for (Effect effect : node.handle(event, clock.get())) {
-          carryOut(effect, links);
-          urgent |= effect.isUrgentAfter(event);
-        }
-        if (urgent) {
-          links.flush();
-        }
-      }
-    } catch (RuntimeException | Error e) {
-      fail(e);
-    } finally {
-      handling = false;
-    }
-  }
-
-  private void carryOut(Effect effect, Network links) {
-    switch (effect) {
-      case Effect.ToPeer send -> links.toPeer(send.hub(), send.message());
-      case Effect.Broadcast send -> links.broadcast(send.hubs(), send.signers(), send.bundle());
-      case Effect.Forward send -> links.forward(send.hubs(), send.bundle());
-      case Effect.ToUnit send -> links.toUnit(send.session(), send.message());
-      case Effect.Serve serve -> links.serve(serve.hub(), serve.pull());
-      case Effect.Fetch fetch -> links.fetch(fetch.pull());
-      case Effect.Check check -> links.check(check.roster(), check.heads());
-      case Effect.Advise advise -> links.advise(advise.advice());
-      case Effect.Enrolled enrolled -> {
-        links.enrol(enrolled.roster(), enrolled.peers());
-        firstRoster.complete(enrolled.roster());
-      }
-      case Effect.Publish publish -> published.accept(publish.view());
-      case Effect.WakeAt wake -> wakeAt(wake.monotonicNanos());
-      case Effect.Ingested done ->
-          Objects.requireNonNull(ingests.remove(done.ticket())).complete(done);
-      case Effect.Confirm job -> Objects.requireNonNull(rechecker).take(job, this::post);
-      case Effect.ConfirmationsGathered done ->
-          Objects.requireNonNull(confirmations.remove(done.ticket())).complete(done.gathered());
-      case Effect.Log log ->
-          LOG.log(log.warning() ? Logger.Level.WARNING : Logger.Level.INFO, log.text());
-    }
-  }
-
-  private void wakeAt(long nanos) {
-    if (alarm != null) {
-      if (nanos == alarmNanos) {
-        return;
-      }
-      alarm.cancel(false);
-    }
-    alarmNanos = nanos;
-    long delayNanos = nanos - clock.get().monotonicNanos();
-    alarm = threads.loop().schedule(this::ring, delayNanos, TimeUnit.NANOSECONDS);
-  }
-
-  private void ring() {
-    alarm = null;
-    accept(new Event.Tick(Objects.requireNonNull(network).state()));
-  }
-
   /** A node that has thrown may be half-way through a change, so it must never sign again. */
   private void fail(Throwable problem) {
     stopped = true;
@@ -227,5 +154,78 @@ final class NodeLoop {
         .forEach(outcome ->
             outcome.completeExceptionally(new IllegalStateException("the hub is stopping")));
     confirmations.clear();
+  }
+
+  private final class Host implements HubHost {
+    private final Network network;
+    private final Rechecker rechecker;
+    private final BooleanSupplier readWaits;
+    private @Nullable Future<?> alarm;
+    private long alarmNanos;
+
+    Host(Network network, Rechecker rechecker, BooleanSupplier readWaits) {
+      this.network = network;
+      this.rechecker = rechecker;
+      this.readWaits = readWaits;
+    }
+
+    @Override
+    public Moment now() {
+      return clock.get();
+    }
+
+    @Override
+    public void wakeAt(long nanos) {
+      if (alarm != null) {
+        if (nanos == alarmNanos) {
+          return;
+        }
+        alarm.cancel(false);
+      }
+      alarmNanos = nanos;
+      long delayNanos = nanos - now().monotonicNanos();
+      alarm = threads.loop().schedule(this::ring, delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void ring() {
+      alarm = null;
+      accept(new Event.Tick(network.state()));
+    }
+
+    @Override
+    public boolean hasWaitingRead() {
+      return readWaits.getAsBoolean();
+    }
+
+    @Override
+    public void enrol(Roster roster, List<Integer> peers) {
+      network.enrol(roster, peers);
+      firstRoster.complete(roster);
+    }
+
+    @Override
+    public void publish(HubView view) {
+      published.accept(view);
+    }
+
+    @Override
+    public void log(boolean warning, String text) {
+      LOG.log(warning ? Logger.Level.WARNING : Logger.Level.INFO, text);
+    }
+
+    @Override
+    public void recheck(Effect.Confirm job) {
+      rechecker.take(job, NodeLoop.this::post);
+    }
+
+    @Override
+    public void gathered(long ticket, Gathered gathered) {
+      Objects.requireNonNull(confirmations.remove(ticket)).complete(gathered);
+    }
+
+    @Override
+    public void ingested(Effect.Ingested outcome) {
+      Objects.requireNonNull(ingests.remove(outcome.ticket())).complete(outcome);
+    }
   }
 }

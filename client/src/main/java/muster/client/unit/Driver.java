@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
@@ -20,7 +18,11 @@ import muster.client.attach.UploadRunner;
 import muster.client.outbox.Outbox;
 import muster.io.address.AddressBook;
 import muster.proof.log.Entry;
+import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.protocol.Moment;
+import muster.protocol.runner.UnitHost;
+import muster.protocol.runner.UnitRunner;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
@@ -36,7 +38,7 @@ import muster.protocol.wire.UnitMessage;
  * the effects. A virtual thread keeps the time. A platform thread syncs the outbox, since a sync
  * would hold a carrier that all the units of a process share.
  */
-final class Driver implements UploadRunner.RecordSide {
+final class Driver implements UnitHost, UploadRunner.RecordSide {
   private static final UnitEvent TICK = new UnitEvent.Tick();
   private static final long ASK_DENIALS_EVERY_MILLIS = 10_000;
   private static final long WIPE_AGAIN_MILLIS = 10_000;
@@ -46,6 +48,7 @@ final class Driver implements UploadRunner.RecordSide {
   private final Outbox outbox;
   private final AddressBook addresses;
   private final UnitNode node;
+  private final UnitRunner runner;
   private final UploadRunner uploads;
   private final KnownDenials denials;
   private final OwnLogRequests ownLog;
@@ -53,7 +56,6 @@ final class Driver implements UploadRunner.RecordSide {
   private final Lock writing;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
-  private final Map<Long, LinkRunner> connections = new ConcurrentHashMap<>();
   private final Semaphore syncWanted = new Semaphore(0);
   private final Semaphore syncUrgent = new Semaphore(0);
   private final Thread timer =
@@ -78,6 +80,7 @@ final class Driver implements UploadRunner.RecordSide {
     this.outbox = outbox;
     this.addresses = AddressBook.on(folder.disk());
     this.node = new UnitNode(folder.key(), folder.roster(), outbox, options.checks());
+    this.runner = new UnitRunner(node, this);
     node.rosterSealedBy(folder.rosterSeal());
     this.progress = node.progress();
     this.roster = node.roster();
@@ -100,7 +103,7 @@ final class Driver implements UploadRunner.RecordSide {
     uploads.stop();
     requestSync(true);
     LockSupport.unpark(timer);
-    connections.values().forEach(LinkRunner::close);
+    runner.closeAll();
   }
 
   @Override
@@ -210,9 +213,8 @@ final class Driver implements UploadRunner.RecordSide {
 
   @Override
   public void send(long link, Message message) {
-    LinkRunner connection = connections.get(link);
-    if (connection != null && !stopped) {
-      connection.send(message);
+    if (!stopped) {
+      runner.send(link, message);
     }
   }
 
@@ -229,7 +231,7 @@ final class Driver implements UploadRunner.RecordSide {
       } else if (event instanceof UnitEvent.Received(long _, OwnLogMessage told)) {
         ownLog.receive(told);
       } else if (!stopped) {
-        node.handle(event, options.clock().get()).forEach(this::perform);
+        runner.accept(event);
         if (!otherBranches.equals(node.otherBranches())) {
           otherBranches = node.otherBranches();
           OtherBranches.add(folder.disk(), node.roster(), otherBranches);
@@ -260,49 +262,52 @@ final class Driver implements UploadRunner.RecordSide {
     }
   }
 
-  private void perform(UnitEffect effect) {
-    switch (effect) {
-      case UnitEffect.Dial dial ->
-          connections.put(
-              dial.link(),
-              new LinkRunner(dial, options.connector(), addresses, folder.key(), this::handle));
-      case UnitEffect.Send(long link, UnitMessage.Append append) ->
-          sendUnlessExposed(link, append, List.of(append));
-      case UnitEffect.SendParts send -> sendUnlessExposed(send.link(), send.append(), send.parts());
-      case UnitEffect.Send send -> send(send.link(), send.message());
-      case UnitEffect.HangUp hangUp -> {
-        LinkRunner connection = connections.remove(hangUp.link());
-        if (connection != null) {
-          connection.close();
-        }
-      }
-      case UnitEffect.StoreRoster store -> folder.storeRoster(store.run());
-      case UnitEffect.Report report -> {
-        lateProtection.noteAccepted(report.progress().accepted());
-        progress = report.progress();
-        if (!stopped) {
-          tellListener(report.progress());
-        }
-      }
-      case UnitEffect.WakeAt(long millis) -> {
-        if (millis < wakeAtMillis) {
-          LockSupport.unpark(timer);
-        }
-        wakeAtMillis = millis;
-      }
+  @Override
+  public Moment now() {
+    return options.clock().get();
+  }
+
+  @Override
+  public void wakeAt(long millis) {
+    if (millis < wakeAtMillis) {
+      LockSupport.unpark(timer);
+    }
+    wakeAtMillis = millis;
+  }
+
+  @Override
+  public Connection dial(UnitEffect.Dial dial) {
+    return new LinkRunner(dial, options.connector(), addresses, folder.key(), this::handle);
+  }
+
+  @Override
+  public void storeRoster(Run run) {
+    folder.storeRoster(run);
+  }
+
+  @Override
+  public void report(Progress news) {
+    lateProtection.noteAccepted(news.accepted());
+    progress = news;
+    if (!stopped) {
+      tellListener(news);
     }
   }
 
-  private void sendUnlessExposed(long link, UnitMessage.Append append, List<UnitMessage> messages) {
+  /** Records that should have been encrypted stay here until they are. */
+  @Override
+  public boolean lets(long link, UnitMessage.Append append) {
     long accepted = node.progress().accepted();
     // A trial on a spare link has only what a hub has accepted, and is no news to the protection.
     if ((link != node.link() && append.run().end() <= accepted)
         || lateProtection.lets(link, append.run(), accepted, node.roster(), node.otherBranches())) {
-      messages.forEach(message -> send(link, message));
-    } else if (!isProtecting) {
+      return !stopped;
+    }
+    if (!isProtecting) {
       isProtecting = true;
       Thread.ofPlatform().daemon().name("unit-protect").start(() -> runUntilStopped(this::protect));
     }
+    return false;
   }
 
   /** Every link has been told of the old log, so each starts again. */
@@ -312,7 +317,7 @@ final class Driver implements UploadRunner.RecordSide {
     try {
       isProtecting = false;
       if (!stopped && lateProtection.protect(progress.accepted(), roster, otherBranches)) {
-        for (long link : List.copyOf(connections.keySet())) {
+        for (long link : runner.links()) {
           handle(new UnitEvent.Closed(link, "was left while queued records were encrypted"));
         }
         wantWipe();
@@ -361,7 +366,7 @@ final class Driver implements UploadRunner.RecordSide {
     }
     // A last event may have dialled while the unit was being stopped.
     handle(TICK);
-    connections.values().forEach(LinkRunner::close);
+    runner.closeAll();
   }
 
   /** Records that nobody waits for need no sync before their batch is due. */

@@ -14,6 +14,7 @@ import muster.io.address.AddressRace.Attempt;
 import muster.io.tls.Tls;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
+import muster.protocol.runner.UnitHost;
 import muster.protocol.unit.UnitEffect.Dial;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.wire.Message;
@@ -22,7 +23,7 @@ import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one link on two virtual threads, so that a slow hub never blocks the unit. */
-final class LinkRunner {
+final class LinkRunner implements UnitHost.Connection {
   /** Well above the send window, so only a hub that asks for fills and reads nothing reaches it. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -46,7 +47,8 @@ final class LinkRunner {
     writer.start();
   }
 
-  void send(Message message) {
+  @Override
+  public void send(Message message) {
     byte[] frame = Wire.encode(message);
     if (queuedBytes.addAndGet(frame.length) > MAX_QUEUED_BYTES) {
       close();
@@ -56,7 +58,8 @@ final class LinkRunner {
   }
 
   /** The reader is never interrupted, since it may be reading the outbox. */
-  void close() {
+  @Override
+  public void close() {
     writer.interrupt();
     Link open = link;
     if (open != null) {

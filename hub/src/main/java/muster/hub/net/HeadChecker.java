@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.protocol.node.Effect;
 import muster.protocol.wire.PeerMessage.Pulled;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,6 @@ final class HeadChecker {
   /** At most 100 ms of work. Past it the loop does its own, and so reads more slowly. */
   private static final int MAX_WAITING_RUNS = 4_000;
 
-  /** About a millisecond of work, which is worth waking another thread for. */
-  private static final int LEAST_HEADS_FOR_A_THREAD = 128;
-
   private final Threads threads;
   private final Supplier<@Nullable Roster> roster;
   private final AtomicInteger waitingRuns = new AtomicInteger();
@@ -30,16 +28,16 @@ final class HeadChecker {
   }
 
   /** Starts the work, which {@code done} follows on the loop. */
-  void check(Roster keys, List<Head> heads, Runnable done) {
-    int parts = Math.clamp(heads.size() / LEAST_HEADS_FOR_A_THREAD, 1, threads.checkers.size());
-    AtomicInteger unfinished = new AtomicInteger(parts);
-    for (int i = 0; i < parts; i++) {
-      List<Head> part = heads.subList(heads.size() * i / parts, heads.size() * (i + 1) / parts);
+  void check(Effect.Check heads, Runnable done) {
+    List<Runnable> parts = heads.split(threads.checkers.size());
+    AtomicInteger unfinished = new AtomicInteger(parts.size());
+    for (int i = 0; i < parts.size(); i++) {
+      Runnable part = parts.get(i);
       threads
           .checkers
           .get(i)
           .execute(() -> {
-            part.forEach(keys::signed);
+            part.run();
             if (unfinished.decrementAndGet() == 0) {
               threads.onLoop(done);
             }

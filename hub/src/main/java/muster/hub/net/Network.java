@@ -17,11 +17,12 @@ import muster.io.address.AddressBook;
 import muster.io.tls.Tls;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
-import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.runner.HubConnections;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.transport.circuit.Tally;
@@ -30,7 +31,7 @@ import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's links to hubs and units: keeps them as the roster says, and carries messages. */
-public final class Network {
+public final class Network implements HubConnections {
   private static final int MAX_PORTS_TRIED = 20;
 
   private final Links links;
@@ -130,11 +131,12 @@ public final class Network {
     }
   }
 
-  /** Verifies heads off the loop. {@link Event.Checked} follows. */
-  public void check(Roster keys, List<Head> heads) {
-    links.heads().check(keys, heads, () -> links.node().accept(new Event.Checked()));
+  @Override
+  public void check(Effect.Check heads) {
+    links.heads().check(heads, () -> links.node().accept(new Event.Checked()));
   }
 
+  @Override
   public void toPeer(int hub, Message message) {
     PeerLink link = peers.get(hub);
     Message outgoing = link == null ? null : links.hooks().outgoing(link.remote(), message);
@@ -143,6 +145,7 @@ public final class Network {
     }
   }
 
+  @Override
   public void broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) {
     pass(
         hubs,
@@ -164,7 +167,7 @@ public final class Network {
     }
   }
 
-  /** Has what is queued leave without the wait for a slow round. */
+  @Override
   public void flush() {
     links.port().flush();
   }
@@ -177,14 +180,17 @@ public final class Network {
     links.threads().onLoop(() -> toUnit(session, message));
   }
 
+  @Override
   public void advise(Mesh.Advice advice) {
     links.port().advise(advice);
   }
 
+  @Override
   public void forward(List<Integer> hubs, PeerMessage.Bundle bundle) {
     pass(hubs, bundle, (to, frame) -> links.port().forward(bundle.origin(), to, frame));
   }
 
+  @Override
   public void serve(int hub, PeerMessage.Pull pull) {
     PeerLink link = peers.get(hub);
     if (link != null) {
@@ -193,6 +199,7 @@ public final class Network {
   }
 
   /** Reads the hub's own records for the node, as it would for a peer. */
+  @Override
   public void fetch(PeerMessage.Pull pull) {
     links
         .threads()
@@ -203,6 +210,7 @@ public final class Network {
         });
   }
 
+  @Override
   public void toUnit(long session, Message message) {
     units.send(session, message);
   }

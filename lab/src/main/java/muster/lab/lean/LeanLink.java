@@ -24,8 +24,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLEngine;
 import muster.io.tls.Tls;
 import muster.proof.codec.MalformedException;
+import muster.protocol.runner.UnitHost;
 import muster.protocol.unit.UnitEffect.Dial;
 import muster.protocol.unit.UnitEvent;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A lean unit's link to one hub: a TLS connection, and the circuit that takes its keys from it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class LeanLink {
+final class LeanLink implements UnitHost.Connection {
   private static final long REDIAL_MICROS = 50_000;
 
   private record Open(
@@ -71,7 +73,12 @@ final class LeanLink {
     timer.set(nowMicros());
   }
 
-  void send(byte[] frame) {
+  @Override
+  public void send(Message message) {
+    send(Wire.encode(message));
+  }
+
+  private void send(byte[] frame) {
     if (open == null) {
       early.add(frame);
     } else if (!closed) {
@@ -81,7 +88,8 @@ final class LeanLink {
   }
 
   /** Closes the socket under TLS, as a whole unit does. */
-  void close() {
+  @Override
+  public void close() {
     closed = true;
     timer.cancel();
     if (open != null) {

@@ -3,9 +3,7 @@ package muster.lab.lean;
 import static muster.lab.lean.LoopTimer.nowMicros;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,16 +14,19 @@ import muster.lab.scenario.NodeState;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.log.Run;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
+import muster.protocol.runner.UnitHost;
+import muster.protocol.runner.UnitRunner;
+import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
-import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** A lean unit from one start to the next. All that it does is done on its loop, in order. */
-final class LeanUnit implements RunningUnit {
+final class LeanUnit implements RunningUnit, UnitHost {
   private static final long SYNC_MICROS = 1_000;
   private static final long ASK_HUBS_SECONDS = 5;
 
@@ -42,7 +43,7 @@ final class LeanUnit implements RunningUnit {
   private final UnitJournal journal;
   private final LoopTimer timer;
   private final LoopTimer syncer;
-  private final Map<Long, LeanLink> links = new HashMap<>();
+  private final UnitRunner runner;
   private final Queue<Runnable> held = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> askedHubs = new CompletableFuture<>();
   private NodeState state;
@@ -59,6 +60,7 @@ final class LeanUnit implements RunningUnit {
     this.state = state;
     this.mayBeBehind = restored;
     this.node = new UnitNode(device.key, all.roster, outbox, all.checks);
+    this.runner = new UnitRunner(node, this);
     this.journal = new UnitJournal(device.index, all.script, all.notebook);
     this.timer = new LoopTimer(loop.thread, () -> run(() -> handle(TICK)));
     this.syncer = new LoopTimer(loop.thread, () -> run(this::sync));
@@ -136,7 +138,7 @@ final class LeanUnit implements RunningUnit {
       journal.close();
       timer.cancel();
       syncer.cancel();
-      links.values().forEach(LeanLink::close);
+      runner.closeAll();
       return true;
     });
     all.throwIfFailed();
@@ -168,38 +170,33 @@ final class LeanUnit implements RunningUnit {
   }
 
   void handle(UnitEvent event) {
-    node.handle(event, now()).forEach(this::perform);
+    runner.accept(event);
     if (!askedHubs.isDone() && node.hasAskedHubs() && !node.isBehind()) {
       askedHubs.complete(null);
     }
   }
 
-  private void perform(UnitEffect effect) {
-    switch (effect) {
-      case UnitEffect.Dial dial ->
-          links.put(dial.link(), new LeanLink(dial, this, loop, all.dials));
-      case UnitEffect.Send send -> {
-        LeanLink link = links.get(send.link());
-        if (link != null) {
-          link.send(Wire.encode(send.message()));
-        }
-      }
-      case UnitEffect.SendParts send ->
-          send.parts().forEach(part -> perform(new UnitEffect.Send(send.link(), part)));
-      case UnitEffect.HangUp hangUp -> {
-        LeanLink link = links.remove(hangUp.link());
-        if (link != null) {
-          link.close();
-        }
-      }
-      case UnitEffect.Report report -> journal.progressed(report.progress());
-      case UnitEffect.WakeAt(long millis) ->
-          timer.set(Math.min(millis, Long.MAX_VALUE / 2_000) * 1_000);
-      case UnitEffect.StoreRoster _ -> {} // No scenario changes the roster.
-    }
+  @Override
+  public Connection dial(UnitEffect.Dial dial) {
+    return new LeanLink(dial, this, loop, all.dials);
   }
 
-  private Moment now() {
+  @Override
+  public void report(Progress progress) {
+    journal.progressed(progress);
+  }
+
+  @Override
+  public void wakeAt(long millis) {
+    timer.set(Math.min(millis, Long.MAX_VALUE / 2_000) * 1_000);
+  }
+
+  /** No scenario changes the roster. */
+  @Override
+  public void storeRoster(Run run) {}
+
+  @Override
+  public Moment now() {
     return new Moment(System.nanoTime(), System.currentTimeMillis() + state.clockOffsetMillis());
   }
 }

@@ -29,7 +29,7 @@ abstract class Machine {
     return running && !paused;
   }
 
-  Moment now() {
+  public Moment now() {
     long wallMillis = SimWorld.EPOCH_MILLIS + world.scheduler.millis() + wallOffsetMillis;
     return new Moment((world.scheduler.micros() - bootMicros) * 1000, wallMillis);
   }

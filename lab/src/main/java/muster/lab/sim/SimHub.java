@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import muster.protocol.node.Node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import muster.proof.merge.Query;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.protocol.Moment;
 import muster.protocol.hub.HubNode;
 import muster.protocol.intake.LogsOnDisk;
 import muster.protocol.inventory.Witnesses;
@@ -35,10 +37,12 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.Gathered;
 import muster.protocol.node.HubSetup;
-import muster.protocol.node.Node;
 import muster.protocol.repair.Donor;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
+import muster.protocol.runner.HubConnections;
+import muster.protocol.runner.HubHost;
+import muster.protocol.runner.HubRunner;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
@@ -55,7 +59,8 @@ final class SimHub extends Machine {
   record Copy(MemoryDisk disk, boolean firstStart) {}
 
   /** What exists only while the power is on. */
-  record Program(Store store, Node node, Donor donor, Index index, SimRosterCalls rosterCalls) {}
+  record Program(
+      Store store, Node node, HubRunner runner, Donor donor, Index index, SimRosterCalls rosterCalls) {}
 
   /** So small that a few records fill an epoch, and old epochs are folded. */
   private static final Tuning SMALL_INDEX = new Tuning(2_000, 12, 24, 4);
@@ -201,10 +206,13 @@ final class SimHub extends Machine {
           new HubSetup(world.cluster, key, enrolment, firstStart, restored, world.random.split());
       HubNode node = new HubNode(setup, replica, now());
       checkNothingWasLost(store);
+      Host host = new Host();
+      Node told = liar.around(node);
       program =
           new Program(
               store,
-              liar.around(node),
+              told,
+ new HubRunner(told, host, host),
               node.donor(),
               new Index(new MemoryHome(), SMALL_INDEX, IndexHelpers.NONE),
               new SimRosterCalls(this));
@@ -281,7 +289,7 @@ final class SimHub extends Machine {
   }
 
   void handle(Event event) {
-    guard(live -> live.node().handle(event, now()).forEach(effect -> carryOut(effect, live)));
+    guard(live -> live.runner().accept(event));
     if (program != null && !committing && program.store().unsyncedBytes() > 0) {
       committing = true;
       later(world.random.nextLong(syncMicros / 2, syncMicros + 1), this::commit);
@@ -300,56 +308,19 @@ final class SimHub extends Machine {
     }
   }
 
-  private void carryOut(Effect effect, Program live) {
-    switch (effect) {
-      case Effect.ToPeer(int hub, Message message) ->
-          links.toPeers(List.of(hub), Lane.LIVE, message);
-      case Effect.Broadcast(List<Integer> hubs, int _, PeerMessage.Bundle bundle) ->
-          links.broadcast(hubs, bundle);
-      case Effect.Forward(List<Integer> hubs, PeerMessage.Bundle bundle) ->
-          links.toPeers(hubs, Lane.LIVE, bundle);
-      case Effect.Advise(Mesh.Advice advice) -> links.advise(advice);
-      case Effect.Serve(int hub, PeerMessage.Pull pull) ->
-          links.toPeers(List.of(hub), pull.lane(), answer(live, pull));
-      case Effect.Fetch(PeerMessage.Pull pull) -> {
-        Event fetched = new Event.Fetched(answer(live, pull));
-        later(syncMicros / 4, () -> handle(fetched));
-      }
-      case Effect.Check _ -> later(checkMicros, () -> handle(new Event.Checked()));
-      case Effect.ToUnit(long session, Message message) -> links.toUnit(session, message);
-      case Effect.Enrolled next -> links.enrol(next);
-      case Effect.Publish(HubView next) -> {
-        publish(next);
-        live.rosterCalls().follow(next);
-      }
-      case Effect.WakeAt(long nanos) ->
-          wakeAt(nanos, () -> handle(new Event.Tick(links.linkState())));
-      case Effect.Log(boolean _, String text) -> world.log(this, text);
-      case Effect.Confirm job -> recheck(job);
-      case Effect.ConfirmationsGathered done -> gathered.put(done.ticket(), done.gathered());
-      case Effect.Ingested _ -> {}
-    }
-  }
-
-  private void recheck(Effect.Confirm job) {
-    boolean _ =
-        job.work().step((query, at, roster) -> Objects.requireNonNull(answer(query, at, roster)));
-    later(QUERY_MICROS, () -> handle(new Event.Rechecked(job.lane(), QUERY_MICROS)));
-  }
-
   /** What came of the {@link Event.ConfirmationsWanted} of that ticket; null until it has ended. */
   @Nullable Gathered gathered(long ticket) {
     return gathered.get(ticket);
   }
 
-  private PeerMessage.Pulled answer(Program live, PeerMessage.Pull pull) {
-    PeerMessage.Pulled answer = live.donor().answer(pull);
+  private PeerMessage.Pulled answer(PeerMessage.Pull pull) {
+    PeerMessage.Pulled answer = Objects.requireNonNull(program).donor().answer(pull);
     answer.runs().forEach(run -> world.requireValid(run.head(), this + " gives a peer"));
     return answer;
   }
 
   /** Inventories, receipts and reads all come from the holdings, so those must be on the disk. */
-  private void publish(HubView next) {
+  private void show(HubView next) {
     if (view == null || !view.holdings().equals(next.holdings())) {
       for (Entry entry : next.holdings().frontier().entries()) {
         if (entry.unit() != UnitId.ROSTER && entry.size() > 0 && !hasEverSynced(entry)) {
@@ -442,5 +413,97 @@ final class SimHub extends Machine {
       live.store().scrub(2_000);
       later(1_000_000, this::upkeep);
     });
+  }
+
+  private final class Host implements HubHost, HubConnections {
+    @Override
+    public Moment now() {
+      return SimHub.this.now();
+    }
+
+    @Override
+    public void wakeAt(long nanos) {
+      SimHub.this.wakeAt(nanos, () -> handle(new Event.Tick(links.linkState())));
+    }
+
+    @Override
+    public boolean hasWaitingRead() {
+      return false;
+    }
+
+    @Override
+    public void enrol(Roster roster, List<Integer> peers) {
+      links.enrol(new Effect.Enrolled(roster, peers));
+    }
+
+    @Override
+    public void publish(HubView next) {
+      show(next);
+      guard(live -> live.rosterCalls().follow(next));
+    }
+
+    @Override
+    public void log(boolean warning, String text) {
+      world.log(SimHub.this, text);
+    }
+
+    @Override
+    public void recheck(Effect.Confirm job) {
+      boolean _ =
+          job.work().step((query, at, roster) -> Objects.requireNonNull(answer(query, at, roster)));
+      later(QUERY_MICROS, () -> handle(new Event.Rechecked(job.lane(), QUERY_MICROS)));
+    }
+
+    @Override
+    public void gathered(long ticket, Gathered outcome) {
+      gathered.put(ticket, outcome);
+    }
+
+    @Override
+    public void ingested(Effect.Ingested outcome) {}
+
+    @Override
+    public void toPeer(int hub, Message message) {
+      links.toPeers(List.of(hub), Lane.LIVE, message);
+    }
+
+    @Override
+    public void broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) {
+      forward(hubs, bundle);
+    }
+
+    @Override
+    public void forward(List<Integer> hubs, PeerMessage.Bundle bundle) {
+      links.toPeers(hubs, Lane.LIVE, bundle);
+    }
+
+    @Override
+    public void toUnit(long session, Message message) {
+      links.toUnit(session, message);
+    }
+
+    @Override
+    public void serve(int hub, PeerMessage.Pull pull) {
+      links.toPeers(List.of(hub), pull.lane(), answer(pull));
+    }
+
+    @Override
+    public void fetch(PeerMessage.Pull pull) {
+      Event fetched = new Event.Fetched(answer(pull));
+      later(syncMicros / 4, () -> handle(fetched));
+    }
+
+    @Override
+    public void check(Effect.Check heads) {
+      later(checkMicros, () -> handle(new Event.Checked()));
+    }
+
+    @Override
+    public void advise(Mesh.Advice advice) {
+      links.advise(advice);
+    }
+
+    @Override
+    public void flush() {}
   }
 }

@@ -14,7 +14,6 @@ import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
@@ -53,10 +52,6 @@ final class SimLinks {
 
   void advise(Mesh.Advice advice) {
     load = new HubLoad(advice.feeding(), load.roomBytesPerSecond(), 0, 0, advice.lagMillis());
-  }
-
-  void broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) {
-    toPeers(hubs, Lane.LIVE, bundle);
   }
 
   void linkWith(SimHub other) {

@@ -2,9 +2,7 @@ package muster.lab.sim;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
@@ -14,9 +12,10 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.Erasures;
-import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
+import muster.protocol.runner.UnitHost;
+import muster.protocol.runner.UnitRunner;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.SharedChecks;
 import muster.protocol.unit.UnitEffect;
@@ -29,17 +28,12 @@ import muster.testkit.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A unit: the real node and outbox, on a simulated machine. A clone is a second one of these. */
-final class SimUnit extends Machine {
-  private record Program(Outbox outbox, UnitNode node) {}
+final class SimUnit extends Machine implements UnitHost {
+  private record Program(Outbox outbox, UnitNode node, UnitRunner runner) {}
 
   final long id;
   private final SigningKey key;
   private long keptBytes;
-  private final Map<Long, SimConnection> links = new HashMap<>();
-
-  /** What was sent on links that are still being dialled. */
-  private final Map<Long, List<Message>> dialling = new HashMap<>();
-
   private Roster roster;
   private MemoryDisk disk;
   private Seal rosterSeal;
@@ -90,7 +84,8 @@ final class SimUnit extends Machine {
       poweredOn();
       try {
         Outbox outbox = Outbox.open(disk, id, keptBytes);
-        program = new Program(outbox, new UnitNode(key, roster, outbox, new SharedChecks()));
+        UnitNode node = new UnitNode(key, roster, outbox, new SharedChecks());
+        program = new Program(outbox, node, new UnitRunner(node, this));
         program.node().rosterSealedBy(rosterSeal);
         wiped = Erasures.NONE;
         wipeSoon();
@@ -111,8 +106,6 @@ final class SimUnit extends Machine {
     if (running()) {
       poweredOff();
       program = null;
-      links.clear();
-      dialling.clear();
     }
   }
 
@@ -230,70 +223,79 @@ final class SimUnit extends Machine {
 
   private void handle(UnitEvent event) {
     if (program != null) {
-      program.node().handle(event, now()).forEach(this::carryOut);
+      program.runner().accept(event);
     }
   }
 
-  private void carryOut(UnitEffect effect) {
-    switch (effect) {
-      case UnitEffect.Dial(long link, HubInfo hub) -> {
-        dialling.put(link, new ArrayList<>());
-        later(world.random.nextLong(5_000, 150_000), () -> connect(link, hub));
+  @Override
+  public Connection dial(UnitEffect.Dial dial) {
+    HubCall call = new HubCall(dial);
+    later(world.random.nextLong(5_000, 150_000), call::connect);
+    return call;
+  }
+
+  @Override
+  public void storeRoster(Run run) {
+    roster = Roster.of(run.records());
+    rosterSeal = run.seal();
+    wipeSoon();
+  }
+
+  @Override
+  public void report(Progress progress) {
+    world.promises.saved(new Entry(id, progress.saved(), progress.savedRoot()));
+  }
+
+  @Override
+  public void wakeAt(long millis) {
+    wakeAt(
+        Math.min(millis, now().millis() + 60_000) * 1_000_000, () -> handle(new UnitEvent.Tick()));
+  }
+
+  private final class HubCall implements Connection {
+    private final UnitEffect.Dial dial;
+    private final List<Message> early = new ArrayList<>();
+    private @Nullable SimConnection connection;
+    private boolean hungUp;
+
+    HubCall(UnitEffect.Dial dial) {
+      this.dial = dial;
+    }
+
+    @Override
+    public void send(Message message) {
+      if (connection == null) {
+        early.add(message);
+      } else {
+        connection.send(SimUnit.this, Lane.LIVE, Wire.encode(message));
       }
-      case UnitEffect.Send(long link, Message message) -> send(link, message);
-      case UnitEffect.SendParts send ->
-          send.parts().forEach(part -> carryOut(new UnitEffect.Send(send.link(), part)));
-      case UnitEffect.HangUp(long link) -> {
-        dialling.remove(link);
-        SimConnection connection = links.remove(link);
-        if (connection != null) {
-          connection.close(this);
-        }
+    }
+
+    @Override
+    public void close() {
+      hungUp = true;
+      if (connection != null) {
+        connection.close(SimUnit.this);
       }
-      case UnitEffect.StoreRoster(Run run) -> {
-        roster = Roster.of(run.records());
-        rosterSeal = run.seal();
-        wipeSoon();
+    }
+
+    void connect() {
+      if (hungUp) {
+        return;
       }
-      case UnitEffect.Report report ->
-          world.promises.saved(
-              new Entry(id, report.progress().saved(), report.progress().savedRoot()));
-      case UnitEffect.WakeAt(long millis) ->
-          wakeAt(Math.min(millis, now().millis() + 60_000) * 1_000_000, this::tick);
-    }
-  }
-
-  private void tick() {
-    handle(new UnitEvent.Tick());
-  }
-
-  private void send(long link, Message message) {
-    SimConnection connection = links.get(link);
-    List<Message> waiting = dialling.get(link);
-    if (connection != null) {
-      connection.send(this, Lane.LIVE, Wire.encode(message));
-    } else if (waiting != null) {
-      waiting.add(message);
-    }
-  }
-
-  private void connect(long link, HubInfo info) {
-    List<Message> waiting = dialling.remove(link);
-    if (waiting == null) {
-      return;
-    }
-    SimHub hub = world.hubOf(info);
-    Runnable closed = () -> handle(new UnitEvent.Closed(link, "closed"));
-    SimConnection.End end =
-        new SimConnection.End(
-            this, message -> handle(new UnitEvent.Received(link, message)), closed);
-    SimConnection connection =
-        world.network.canConnect(this, hub) ? hub.links.accept(id, end) : null;
-    if (connection == null) {
-      closed.run();
-    } else {
-      links.put(link, connection);
-      waiting.forEach(message -> send(link, message));
+      SimHub hub = world.hubOf(dial.hub());
+      Runnable closed = () -> handle(new UnitEvent.Closed(dial.link(), "closed"));
+      SimConnection.End end =
+          new SimConnection.End(
+              SimUnit.this,
+              message -> handle(new UnitEvent.Received(dial.link(), message)),
+              closed);
+      connection = world.network.canConnect(SimUnit.this, hub) ? hub.links.accept(id, end) : null;
+      if (connection == null) {
+        closed.run();
+      } else {
+        early.forEach(this::send);
+      }
     }
   }
 }

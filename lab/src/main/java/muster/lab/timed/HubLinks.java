@@ -8,13 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import muster.proof.codec.MalformedException;
-import muster.proof.log.Head;
 import muster.proof.log.Run;
-import muster.proof.roster.Roster;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.runner.HubConnections;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Lane;
@@ -32,8 +32,7 @@ import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's connections, in place of {@code hub.net}. */
-final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
-  private static final int LEAST_HEADS_FOR_A_THREAD = 32;
+final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener {
   private static final int UNSENT_BYTES = 256 << 10;
 
   private static final class Pulls {
@@ -73,39 +72,47 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  /** Takes the effects that concern links. */
-  void carryOut(Effect effect) {
-    switch (effect) {
-      case Effect.ToPeer(int hub, Message message) ->
-          send(peers.get(hub), message, message.trafficClass(0));
-      case Effect.Broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) -> {
-        Message told = program.outgoing(bundle);
-        if (told != null) {
-          mesh.broadcast(bundle.origin(), hubs, signers, Wire.encode(told), port.micros());
-          port.stir();
-        }
-      }
-      case Effect.Forward(List<Integer> hubs, PeerMessage.Bundle bundle) -> {
-        Message told = program.outgoing(bundle);
-        if (told != null) {
-          mesh.forward(bundle.origin(), hubs, Wire.encode(told), port.micros());
-          port.stir();
-        }
-      }
-      case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
-      case Effect.Serve(int hub, PeerMessage.Pull pull) -> serve(hub, pull);
-      case Effect.Check(Roster roster, List<Head> heads) -> check(roster, heads);
-      case Effect.Advise(Mesh.Advice advice) -> mesh.advise(advice);
-      case Effect.Enrolled next -> {
-        enrolled.clear();
-        enrolled.addAll(next.peers());
-        next.peers().forEach(hub -> dial(hub, 0));
-      }
-      default -> throw new IllegalArgumentException("not for a link: " + effect);
+  void enrol(List<Integer> hubs) {
+    enrolled.clear();
+    enrolled.addAll(hubs);
+    hubs.forEach(hub -> dial(hub, 0));
+  }
+
+  @Override
+  public void toPeer(int hub, Message message) {
+    send(peers.get(hub), message, message.trafficClass(0));
+  }
+
+  @Override
+  public void broadcast(List<Integer> hubs, int signers, PeerMessage.Bundle bundle) {
+    pass(bundle, frame -> mesh.broadcast(bundle.origin(), hubs, signers, frame, port.micros()));
+  }
+
+  @Override
+  public void forward(List<Integer> hubs, PeerMessage.Bundle bundle) {
+    pass(bundle, frame -> mesh.forward(bundle.origin(), hubs, frame, port.micros()));
+  }
+
+  private void pass(PeerMessage.Bundle bundle, Consumer<byte[]> send) {
+    Message told = program.outgoing(bundle);
+    if (told != null) {
+      send.accept(Wire.encode(told));
+      port.stir();
     }
   }
 
-  void flush() {
+  @Override
+  public void fetch(PeerMessage.Pull pull) {
+    program.read(pull, answer -> program.post(new Event.Fetched(answer)));
+  }
+
+  @Override
+  public void advise(Mesh.Advice advice) {
+    mesh.advise(advice);
+  }
+
+  @Override
+  public void flush() {
     if (pace.isSlow()) {
       port.endRest();
     }
@@ -120,7 +127,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     port.close();
   }
 
-  void toPeer(int hub, AttachmentMessage message) {
+  void sendAboutShares(int hub, AttachmentMessage message) {
     send(peers.get(hub), message, message.trafficClass(Wire.encode(message).length));
   }
 
@@ -274,15 +281,16 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     });
   }
 
-  private void check(Roster roster, List<Head> heads) {
-    int parts = Math.clamp(heads.size() / LEAST_HEADS_FOR_A_THREAD, 1, checkers.size());
-    int[] unfinished = {parts};
-    site.trace.count("heads_checked", heads.size());
-    for (int i = 0; i < parts; i++) {
-      List<Head> part = heads.subList(heads.size() * i / parts, heads.size() * (i + 1) / parts);
+  @Override
+  public void check(Effect.Check heads) {
+    List<Runnable> parts = heads.split(checkers.size());
+    int[] unfinished = {parts.size()};
+    site.trace.count("heads_checked", heads.heads().size());
+    for (int i = 0; i < parts.size(); i++) {
+      Runnable part = parts.get(i);
       Processor.Worker thread = checkers.get(i);
       thread.run(() -> {
-        part.forEach(roster::signed);
+        part.run();
         thread.then(() -> {
           if (--unfinished[0] == 0) {
             program.post(new Event.Checked());
@@ -317,7 +325,8 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  private void toUnit(long session, Message message) {
+  @Override
+  public void toUnit(long session, Message message) {
     VirtualConnection conduit = units.get(session);
     send(conduit, message, TrafficClass.CONTROL);
     if (conduit != null && message instanceof HubMessage.Refused) {
@@ -333,7 +342,8 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     }
   }
 
-  private void serve(int hub, PeerMessage.Pull pull) {
+  @Override
+  public void serve(int hub, PeerMessage.Pull pull) {
     VirtualConnection conduit = peers.get(hub);
     if (conduit != null) {
       PullLane lane = new PullLane(conduit, pull.lane());

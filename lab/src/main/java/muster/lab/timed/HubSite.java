@@ -11,12 +11,17 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Seal;
+import muster.proof.roster.Roster;
+import muster.protocol.Moment;
 import muster.protocol.hub.HubNode;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.node.Gathered;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
 import muster.protocol.repair.Donor;
+import muster.protocol.runner.HubHost;
+import muster.protocol.runner.HubRunner;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
@@ -102,7 +107,7 @@ final class HubSite extends Site<VirtualReplica.Image> {
   }
 
   /** The hub from one start to the next. */
-  final class Program {
+  final class Program implements HubHost {
     final Processor.Worker loop = computer.processor.newWorker();
     final VirtualReplica replica =
         new VirtualReplica(computer, setting, disk, this::post, trace::stored);
@@ -116,8 +121,7 @@ final class HubSite extends Site<VirtualReplica.Image> {
             ? new VirtualShares(computer, setting, links, shareDisk)
             : null;
     private final Donor answers;
-    private final Node node;
-    private boolean readWaited;
+    private final HubRunner runner;
 
     private Program() {
       HubSetup setup =
@@ -130,7 +134,13 @@ final class HubSite extends Site<VirtualReplica.Image> {
               computer.random.split());
       HubNode real = new HubNode(setup, replica, computer.now());
       answers = real.donor();
-      node = liar.around(real);
+      Node node = liar.around(real);
+      Node charged =
+          (event, now) -> {
+            computer.processor.charge(Cost.EVENT, 1);
+            return node.handle(event, now);
+          };
+      runner = new HubRunner(charged, this, links);
     }
 
     /** Gives the node an event, from any thread. */
@@ -140,28 +150,44 @@ final class HubSite extends Site<VirtualReplica.Image> {
 
     /** Gives the node an event, from a task of its own {@link #loop}. */
     void handle(Event event) {
-      if (prover.hasWaiters() != readWaited) {
-        readWaited = !readWaited;
-        handle(new Event.ReadWaits(readWaited));
-      }
-      computer.processor.charge(Cost.EVENT, 1);
-      boolean urgent = false;
-      for (Effect effect : node.handle(event, computer.now())) {
-        switch (effect) {
-          case Effect.Fetch fetch -> read(fetch.pull(), it -> post(new Event.Fetched(it)));
-          case Effect.Publish(HubView view) -> publish(view);
-          case Effect.WakeAt(long nanos) ->
-              timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);
-          case Effect.Log log -> trace.log(log.text());
-          case Effect.Ingested _ -> {}
-          default -> links.carryOut(effect);
-        }
-        urgent |= effect.isUrgentAfter(event);
-      }
-      if (urgent) {
-        links.flush();
-      }
+      runner.accept(event);
     }
+
+    @Override
+    public Moment now() {
+      return computer.now();
+    }
+
+    @Override
+    public void wakeAt(long nanos) {
+      timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);
+    }
+
+    @Override
+    public boolean hasWaitingRead() {
+      return prover.hasWaiters();
+    }
+
+    @Override
+    public void enrol(Roster roster, List<Integer> peers) {
+      links.enrol(peers);
+    }
+
+    @Override
+    public void log(boolean warning, String text) {
+      trace.log(text);
+    }
+
+    @Override
+    public void recheck(Effect.Confirm job) {
+      throw new UnsupportedOperationException("no scenario asks for confirmations");
+    }
+
+    @Override
+    public void gathered(long ticket, Gathered gathered) {}
+
+    @Override
+    public void ingested(Effect.Ingested outcome) {}
 
     /** Answers a pull from the store, on a thread of its own. */
     void read(PeerMessage.Pull pull, Consumer<PeerMessage.Pulled> then) {
@@ -183,7 +209,8 @@ final class HubSite extends Site<VirtualReplica.Image> {
       return liar.relayed(chunk);
     }
 
-    private void publish(HubView view) {
+    @Override
+    public void publish(HubView view) {
       trace.see(view);
       if (shares != null) {
         shares.see(view);

@@ -3,13 +3,12 @@ package muster.lab.timed;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import muster.proof.roster.HubInfo;
-import muster.protocol.unit.UnitEffect;
+import muster.protocol.runner.UnitHost;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.Message;
@@ -19,18 +18,46 @@ import muster.transport.circuit.Endpoint;
 import muster.transport.circuit.ProgressWatch;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
+import org.jspecify.annotations.Nullable;
 
 /** A unit's connections, in place of the sockets of {@code client.unit}. */
 final class UnitLinks implements VirtualPort.Owner {
-  private record Open(long link, List<Message> early, Endpoint endpoint) {}
+  /** One link, from its dial until it is closed. */
+  private final class Open implements UnitHost.Connection {
+    final long link;
+    final VirtualConnection conduit;
+    final Endpoint endpoint;
+    final List<Message> early = new ArrayList<>();
+    @Nullable ProgressWatch watch;
+
+    Open(long link, VirtualConnection conduit) {
+      this.link = link;
+      this.conduit = conduit;
+      this.endpoint = Endpoint.forUnit(tally, port.computer.random, port.micros());
+    }
+
+    @Override
+    public void send(Message message) {
+      if (conduit.isOpen()) {
+        boolean part = message instanceof AttachmentMessage.UploadPart;
+        conduit.send(part ? TrafficClass.BULK : TrafficClass.CONTROL, Wire.encode(message), !part);
+      } else {
+        early.add(message);
+      }
+    }
+
+    @Override
+    public void close() {
+      open.remove(conduit);
+      conduit.close();
+    }
+  }
 
   private final Setting setting;
   private final List<Computer> hubs;
   private final Consumer<UnitEvent> node;
   private final VirtualPort port;
   private final Tally tally = new Tally();
-  private final Map<Long, VirtualConnection> byLink = new HashMap<>();
-  private final Map<Long, ProgressWatch> watches = new HashMap<>();
   private final Map<VirtualConnection, Open> open = new LinkedHashMap<>();
 
   UnitLinks(Computer computer, Setting setting, List<Computer> hubs, Consumer<UnitEvent> node) {
@@ -40,40 +67,12 @@ final class UnitLinks implements VirtualPort.Owner {
     this.port = new VirtualPort(computer, this);
   }
 
-  /** Takes the effects that concern links. */
-  void carryOut(UnitEffect effect) {
-    switch (effect) {
-      case UnitEffect.Dial(long link, HubInfo hub) -> {
-        VirtualConnection conduit = VirtualConnection.dial(port, hubs.get(hub.id()));
-        byLink.put(link, conduit);
-        conduit.whenReached(() -> node.accept(new UnitEvent.Reached(link)));
-        open.put(
-            conduit,
-            new Open(
-                link,
-                new ArrayList<>(),
-                Endpoint.forUnit(tally, port.computer.random, port.micros())));
-      }
-      case UnitEffect.Send(long link, Message message) -> {
-        VirtualConnection conduit = byLink.get(link);
-        if (conduit != null && conduit.isOpen()) {
-          send(conduit, message);
-        } else if (conduit != null) {
-          requireNonNull(open.get(conduit)).early.add(message);
-        }
-      }
-      case UnitEffect.SendParts send ->
-          send.parts().forEach(part -> carryOut(new UnitEffect.Send(send.link(), part)));
-      case UnitEffect.HangUp(long link) -> {
-        VirtualConnection conduit = byLink.remove(link);
-        if (conduit != null) {
-          open.remove(conduit);
-          watches.remove(link);
-          conduit.close();
-        }
-      }
-      default -> throw new IllegalArgumentException("not for a link: " + effect);
-    }
+  UnitHost.Connection dial(long link, HubInfo hub) {
+    VirtualConnection conduit = VirtualConnection.dial(port, hubs.get(hub.id()));
+    conduit.whenReached(() -> node.accept(new UnitEvent.Reached(link)));
+    Open dialled = new Open(link, conduit);
+    open.put(conduit, dialled);
+    return dialled;
   }
 
   void close() {
@@ -87,7 +86,8 @@ final class UnitLinks implements VirtualPort.Owner {
 
   @Override
   public void opened(VirtualConnection conduit) {
-    requireNonNull(open.get(conduit)).early.forEach(message -> send(conduit, message));
+    Open link = requireNonNull(open.get(conduit));
+    link.early.forEach(link::send);
   }
 
   @Override
@@ -99,7 +99,7 @@ final class UnitLinks implements VirtualPort.Owner {
             (_, frame) ->
                 node.accept(new UnitEvent.Received(link.link, setting.messages().decode(frame))));
     Circuit circuit = link.endpoint.open(setup, listener, port.micros());
-    watches.put(link.link, new ProgressWatch(circuit));
+    link.watch = new ProgressWatch(circuit);
     return circuit;
   }
 
@@ -108,7 +108,7 @@ final class UnitLinks implements VirtualPort.Owner {
     long dueAtMicros = Long.MAX_VALUE;
     for (Open link : open.values()) {
       dueAtMicros = Math.min(dueAtMicros, link.endpoint.poll(nowMicros));
-      ProgressWatch watch = watches.get(link.link);
+      ProgressWatch watch = link.watch;
       ProgressWatch.Totals totals = watch == null ? null : watch.poll(nowMicros);
       if (totals != null) {
         node.accept(new UnitEvent.Moved(link.link, totals));
@@ -120,13 +120,6 @@ final class UnitLinks implements VirtualPort.Owner {
   @Override
   public void closed(VirtualConnection conduit) {
     long link = requireNonNull(open.remove(conduit)).link;
-    byLink.remove(link);
-    watches.remove(link);
     node.accept(new UnitEvent.Closed(link, "closed the connection"));
-  }
-
-  private static void send(VirtualConnection conduit, Message message) {
-    boolean part = message instanceof AttachmentMessage.UploadPart;
-    conduit.send(part ? TrafficClass.BULK : TrafficClass.CONTROL, Wire.encode(message), !part);
   }
 }

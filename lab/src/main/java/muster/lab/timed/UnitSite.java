@@ -6,6 +6,11 @@ import muster.lab.load.Workload;
 import muster.lab.scenario.NodeState;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
+import muster.proof.log.Run;
+import muster.protocol.Moment;
+import muster.protocol.runner.UnitHost;
+import muster.protocol.runner.UnitRunner;
+import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
@@ -89,7 +94,7 @@ final class UnitSite extends Site<VirtualOutbox> {
   }
 
   /** The unit from one start to the next. */
-  private final class Program {
+  private final class Program implements UnitHost {
     final UnitJournal journal = new UnitJournal(index, setting.script(), computer);
     private final Processor.Worker loop = computer.processor.newWorker();
     final UnitLinks links = new UnitLinks(computer, setting, hubs, this::handle);
@@ -97,7 +102,9 @@ final class UnitSite extends Site<VirtualOutbox> {
     private final Alarm syncer = new Alarm(computer, this::sync);
     private final UnitNode node =
         new UnitNode(setting.keyOf(computer.id), setting.roster(), outbox, setting.unitChecks());
-    final VirtualUploads uploads = new VirtualUploads(computer, setting, node, links, this::handle);
+    private final UnitRunner runner = new UnitRunner(node, this);
+    final VirtualUploads uploads =
+        new VirtualUploads(computer, setting, node, runner, this::handle);
     private long askHubsUntilNanos;
 
     Program(boolean restored) {
@@ -167,24 +174,41 @@ final class UnitSite extends Site<VirtualOutbox> {
     private void act(UnitEvent event) {
       if (event instanceof UnitEvent.Received(long _, AttachmentMessage message)) {
         uploads.receive(message);
-        return;
+      } else {
+        runner.accept(event);
       }
-      for (UnitEffect effect : node.handle(event, computer.now())) {
-        switch (effect) {
-          case UnitEffect.Report report -> journal.progressed(report.progress());
-          case UnitEffect.WakeAt(long millis) -> {
-            long nanos = Math.min(millis, Long.MAX_VALUE / Computer.MILLI) * Computer.MILLI;
-            timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);
-          }
-          case UnitEffect.StoreRoster _ -> {} // No scenario changes the roster.
-          case UnitEffect.Send(long _, UnitMessage.Append append) -> {
-            computer.processor.charge(Cost.SIGN, 1);
-            computer.processor.charge(Cost.RECORD_HASHED, append.run().records().size());
-            links.carryOut(effect);
-          }
-          default -> links.carryOut(effect);
-        }
-      }
+    }
+
+    @Override
+    public Moment now() {
+      return computer.now();
+    }
+
+    @Override
+    public void wakeAt(long millis) {
+      long nanos = Math.min(millis, Long.MAX_VALUE / Computer.MILLI) * Computer.MILLI;
+      timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);
+    }
+
+    @Override
+    public Connection dial(UnitEffect.Dial dial) {
+      return links.dial(dial.link(), dial.hub());
+    }
+
+    @Override
+    public boolean lets(long link, UnitMessage.Append append) {
+      computer.processor.charge(Cost.SIGN, 1);
+      computer.processor.charge(Cost.RECORD_HASHED, append.run().records().size());
+      return true;
+    }
+
+    /** No scenario changes the roster. */
+    @Override
+    public void storeRoster(Run run) {}
+
+    @Override
+    public void report(Progress progress) {
+      journal.progressed(progress);
     }
   }
 }

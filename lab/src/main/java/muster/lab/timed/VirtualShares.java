@@ -47,7 +47,7 @@ final class VirtualShares implements AttachmentHost {
 
   @Override
   public void send(int hub, AttachmentMessage message) {
-    links.toPeer(hub, message);
+    links.sendAboutShares(hub, message);
   }
 
   @Override

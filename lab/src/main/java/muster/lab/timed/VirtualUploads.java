@@ -11,8 +11,8 @@ import muster.lab.load.Workload;
 import muster.proof.log.Attachment;
 import muster.proof.log.RecordId;
 import muster.protocol.attach.Uploader;
+import muster.protocol.runner.UnitRunner;
 import muster.protocol.share.Attached;
-import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.AttachmentMessage;
@@ -28,7 +28,7 @@ final class VirtualUploads implements Uploader.Source {
   private final Computer computer;
   private final Setting setting;
   private final UnitNode node;
-  private final UnitLinks links;
+  private final UnitRunner links;
   private final Consumer<UnitEvent> events;
   private final Uploader uploader;
   private final Alarm timer;
@@ -38,7 +38,7 @@ final class VirtualUploads implements Uploader.Source {
       Computer computer,
       Setting setting,
       UnitNode node,
-      UnitLinks links,
+      UnitRunner links,
       Consumer<UnitEvent> events) {
     this.computer = computer;
     this.setting = setting;
@@ -97,7 +97,7 @@ final class VirtualUploads implements Uploader.Source {
 
   @Override
   public void send(long link, AttachmentMessage message) {
-    links.carryOut(new UnitEffect.Send(link, message));
+    links.send(link, message);
   }
 
   @Override

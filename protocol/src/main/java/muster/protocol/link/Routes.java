@@ -82,7 +82,8 @@ public final class Routes {
     boolean newlySilent = false;
     for (Peer peer : peers.all()) {
       long silentAtMillis = peer.answeredAtMillis + SILENT_MILLIS;
-      newlySilent |= peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
+      newlySilent |=
+          peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
       if (!isSilent.test(peer)) {
         peer.answeredAtMillis = turn.millis();
         if (peer.routedForSilence && isPassedOver(peer)) {

@@ -1,6 +1,7 @@
 package muster.protocol.node;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import muster.proof.log.Head;
 import muster.proof.roster.Roster;
 import muster.protocol.prove.Recheck;
@@ -51,7 +52,19 @@ public sealed interface Effect {
    * Verifies these heads off this thread, and {@link Event.Checked} follows. That decides nothing:
    * a signature remembers that it passed, so the node finds the work done when it checks.
    */
-  record Check(Roster roster, List<Head> heads) implements Effect {}
+  record Check(Roster roster, List<Head> heads) implements Effect {
+    /** About a millisecond of work, which is worth waking another thread for. */
+    private static final int LEAST_HEADS_FOR_A_THREAD = 128;
+
+    /** The work in parts, for at most so many threads. */
+    public List<Runnable> split(int threads) {
+      int parts = Math.clamp(heads.size() / LEAST_HEADS_FOR_A_THREAD, 1, threads);
+      return IntStream.range(0, parts)
+          .mapToObj(i -> heads.subList(heads.size() * i / parts, heads.size() * (i + 1) / parts))
+          .<Runnable>map(part -> () -> part.forEach(roster::signed))
+          .toList();
+    }
+  }
 
   /** Sends a message to a unit. After a {@link HubMessage.Refused}, closes the connection. */
   record ToUnit(long session, Message message) implements Effect {}

@@ -115,7 +115,9 @@ public final class Fanout {
     }
   }
 
-  /** So many hubs with no link, and some to spare. Each costs every link of its route, both ways. */
+  /**
+   * So many hubs with no link, and some to spare. Each costs every link of its route, both ways.
+   */
   private List<Peer> quickestByRoute(int hubs) {
     return peers.all().stream()
         .filter(peer -> peer.partner() && !peer.direct() && peer.greeted())

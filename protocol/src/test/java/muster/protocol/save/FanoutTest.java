@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.protocol.Moment;
+import muster.protocol.link.Greetings;
 import muster.protocol.link.LinkMonitor;
+import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.link.Routes;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
-import muster.protocol.wire.PeerMessage.Bundle;
-import java.util.stream.IntStream;
-import muster.proof.crypto.SigningKey;
-import muster.protocol.link.Greetings;
-import muster.protocol.link.Peer;
-import muster.protocol.link.Routes;
 import muster.protocol.view.Echo;
+import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Greeting;
 import muster.protocol.wire.PeerMessage.RouteOffer;
 import muster.protocol.wire.PeerMessage.Routed;
@@ -66,7 +66,10 @@ class FanoutTest {
     Routes routes = new Routes(peers, turn);
     Greetings greetings =
         new Greetings(
-            new Greetings.Self(Hash.ZERO, SigningKey.fromSeed(new byte[32]), 0), peers, turn, _ -> null);
+            new Greetings.Self(Hash.ZERO, SigningKey.fromSeed(new byte[32]), 0),
+            peers,
+            turn,
+            _ -> null);
     for (Peer hidden : peers.all().subList(1, others.size())) {
       routes.offered(peers.all().getFirst(), new RouteOffer(List.of(List.of(hidden.hub()))));
       greetings.greeted(hidden, new Greeting(null, false));
