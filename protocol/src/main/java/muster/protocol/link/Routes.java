@@ -29,6 +29,9 @@ public final class Routes {
   /** A link that is cut seems to be up for many seconds more, which no save should wait for. */
   private static final long SILENT_MILLIS = 400;
 
+  /** After this hub's own outage its links answer again one by one, as their timers fire. */
+  private static final long RETURN_MILLIS = 2_000;
+
   /** A way may be too long for that, and cannot be timed until it has worked. */
   private static final int MAX_DOUBLINGS = 2;
 
@@ -55,6 +58,7 @@ public final class Routes {
   private final Peers peers;
   private final Turn turn;
   private long askedAtMillis;
+  private long allSilentAtMillis = Long.MIN_VALUE / 2;
   private int nextNeighbour;
   private long uselessMillis = USELESS_MILLIS;
 
@@ -79,11 +83,13 @@ public final class Routes {
    * @param isSilent whether a peer's link has stopped answering
    */
   public void tick(long roundTripMillis, Predicate<Peer> isSilent) {
+    if (peers.all().stream().allMatch(peer -> !peer.linked || isSilent.test(peer))) {
+      allSilentAtMillis = turn.millis();
+    }
     boolean newlySilent = false;
     for (Peer peer : peers.all()) {
-      long silentAtMillis = peer.answeredAtMillis + SILENT_MILLIS;
-      newlySilent |=
-          peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
+      long silentAtMillis = silentAtMillis(peer);
+      newlySilent |= peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
       if (!isSilent.test(peer)) {
         peer.answeredAtMillis = turn.millis();
         if (peer.routedForSilence && isPassedOver(peer)) {
@@ -253,7 +259,12 @@ public final class Routes {
   }
 
   private boolean hasUsefulLink(Peer peer) {
-    return peer.direct && !isUseless(peer) && turn.millis() - peer.answeredAtMillis < SILENT_MILLIS;
+    return peer.direct && !isUseless(peer) && turn.millis() < silentAtMillis(peer);
+  }
+
+  /** When its link is to be routed around, unless it answers. */
+  private long silentAtMillis(Peer peer) {
+    return Math.max(peer.answeredAtMillis + SILENT_MILLIS, allSilentAtMillis + RETURN_MILLIS);
   }
 
   /** Of the way in use. An echo needs both directions, so both ends come to the same view. */

@@ -17,6 +17,7 @@ class RoutesTest {
   private final Peer relay = link(1);
   private final Peer far = link(2);
   private boolean silent;
+  private boolean relayIsSilent;
 
   @Test
   void aRouteOutlastsTheEndOfTheLinkThatItReplaced() {
@@ -100,6 +101,18 @@ class RoutesTest {
     assertThat(run(10, true)).isEqualTo(10);
   }
 
+  @Test
+  void afterThisHubsOwnOutageALinkHasTimeToFollowTheFirstThatAnswers() {
+    run(5, true);
+    silent = true;
+    relayIsSilent = true;
+    run(5, true);
+
+    relayIsSilent = false;
+
+    assertThat(run(10, true)).isEqualTo(1);
+  }
+
   /** Returns for how many of those seconds the link with hub 2 was in use. */
   private int run(int seconds, boolean linkWorks) {
     int directSeconds = 0;
@@ -108,7 +121,7 @@ class RoutesTest {
       turn.begin(new Moment(millis * 1_000_000, millis));
       relay.echoedAtMillis = millis;
       far.echoedAtMillis = linkWorks || !far.direct() ? millis : far.echoedAtMillis;
-      routes.tick(0, peer -> silent && peer.equals(far));
+      routes.tick(0, peer -> peer.equals(far) ? silent : relayIsSilent);
       routes.offered(relay, new RouteOffer(List.of(List.of(2))));
       directSeconds += far.direct() ? 1 : 0;
     }
