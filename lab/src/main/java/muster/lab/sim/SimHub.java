@@ -1,6 +1,5 @@
 package muster.lab.sim;
 
-import muster.protocol.node.Node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +36,7 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.Gathered;
 import muster.protocol.node.HubSetup;
+import muster.protocol.node.Node;
 import muster.protocol.repair.Donor;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
@@ -60,7 +60,12 @@ final class SimHub extends Machine {
 
   /** What exists only while the power is on. */
   record Program(
-      Store store, Node node, HubRunner runner, Donor donor, Index index, SimRosterCalls rosterCalls) {}
+      Store store,
+      Node node,
+      HubRunner runner,
+      Donor donor,
+      Index index,
+      SimRosterCalls rosterCalls) {}
 
   /** So small that a few records fill an epoch, and old epochs are folded. */
   private static final Tuning SMALL_INDEX = new Tuning(2_000, 12, 24, 4);
@@ -212,7 +217,7 @@ final class SimHub extends Machine {
           new Program(
               store,
               told,
- new HubRunner(told, host, host),
+              new HubRunner(told, host, host),
               node.donor(),
               new Index(new MemoryHome(), SMALL_INDEX, IndexHelpers.NONE),
               new SimRosterCalls(this));

@@ -89,7 +89,8 @@ public final class Routes {
     boolean newlySilent = false;
     for (Peer peer : peers.all()) {
       long silentAtMillis = silentAtMillis(peer);
-      newlySilent |= peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
+      newlySilent |=
+          peer.direct && silentAtMillis > askedAtMillis && silentAtMillis <= turn.millis();
       if (!isSilent.test(peer)) {
         peer.answeredAtMillis = turn.millis();
         if (peer.routedForSilence && isPassedOver(peer)) {

@@ -79,6 +79,14 @@ public final class Circuit {
     endpoint.tally.add(Tally.DROPPED, sender.queue(TrafficClass.LIVE).dropUnstarted());
   }
 
+  /**
+   * The other hub has said that live records outrun it, or no longer do. Meanwhile bulk leaves a
+   * link that overflows to that hub's own units.
+   */
+  public void setOutrun(boolean outrun) {
+    sender.outrun = outrun;
+  }
+
   /** What is lost of the live messages so far goes again only beside new ones. */
   public void abandonLive(long nowMicros) {
     sender.queue(TrafficClass.LIVE).abandon(nowMicros);

@@ -70,6 +70,9 @@ final class Sender {
   /** The queue that the other hub says it has on its downlink. */
   final RecentPeak toldDownlink = new RecentPeak(TOLD_MEMORY_MICROS);
 
+  /** Whether the other hub's link is thinner than the live records, so that it cannot catch up. */
+  boolean outrun;
+
   private final RateMeter heardBytes;
 
   /** Whether its control messages go in the turns of bulk. */
@@ -131,7 +134,7 @@ final class Sender {
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
-          && !(turn == TrafficClass.BULK && window.isOverrun() && flight.bytes() > 0)
+          && !(turn == TrafficClass.BULK && outrun && window.isOverrun() && flight.bytes() > 0)
           && !(turn == TrafficClass.LIVE && isHolding());
     }
     // Control has room beyond the window, so that records never hold it up.

@@ -152,6 +152,7 @@ final class Neighbour {
     boolean before = saidOutrun;
     var _ = load();
     saidOutrun = load.feeding() == Feeding.OUTRUN;
+    circuit.setOutrun(saidOutrun);
     return saidOutrun && !before;
   }
 
