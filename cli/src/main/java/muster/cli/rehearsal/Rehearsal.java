@@ -1,5 +1,6 @@
 package muster.cli.rehearsal;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -57,18 +58,28 @@ public final class Rehearsal {
       run("prove", cluster.hub(0), "-o", work.resolve("bare"));
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
-      run(
-          "decide",
-          cluster.unit(1),
-          "--hub",
-          cluster.hub(0),
-          "--ref=T",
-          "--require=road:R12:state=open",
-          "--fresh=60s");
+      decide(cluster, work.resolve("token"));
       importLedger(work.resolve("ledger.csv"), cluster.unit(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
       // On a busy machine the verdict may be at_risk, for which the command would fail.
       HubClient.open(cluster.hub(0)).sample(null, 8);
+    }
+  }
+
+  /** Beside a hub, and with a cluster token. */
+  private static void decide(ClusterFolder cluster, Path token) throws IOException {
+    run("token", "add", cluster.authority(), "--name=desk", "--all-kinds", "-o", token);
+    for (Path hub : List.of(cluster.hub(0), token)) {
+      run(
+          "decide",
+          cluster.unit(1),
+          "--hub",
+          hub,
+          "--ref=" + hub.getFileName(),
+          "--require=road:R12:state=open",
+          "--require=road:R12:@age<=6h",
+          "--take=road:R12/tolls=1",
+          "--fresh=60s");
     }
   }
 
