@@ -38,7 +38,9 @@ final class MemorySigners {
     List<Hash> seen = new ArrayList<>(Collections.nCopies(view.roster().hubs().size(), Hash.ZERO));
     seen.set(0, first.hash());
     return new Witness(
-        hub == 0 ? first : inventory(hub, view, Hash.ZERO, timeMillis + hub, seen),
+        hub == 0 && first.stateRoot().equals(view.frontier().root())
+            ? first
+            : inventory(hub, view, Hash.ZERO, timeMillis + hub, seen),
         Standing.sound(view.roster()),
         view.frontier(),
         first.counter(),

@@ -96,11 +96,11 @@ class ShortProofModelTest {
     Map<String, Integer> ends = new TreeMap<>();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       Story story = new Story(seed);
-      Decision truth = story.byFullProof();
+      Ruling truth = story.byFullProof();
       for (int i = 0; i < FORGERIES; i++) {
         Ruling forged = story.dryRun(story.new Forger());
         if (forged.grounds() != null) {
-          assertThat(essence(forged.decision())).as("seed %d", seed).isEqualTo(essence(truth));
+          assertThat(essence(forged)).as("seed %d", seed).isEqualTo(essence(truth));
         }
         ends.merge(
             forged.grounds() != null ? "accepted" : forged.decision().unmet().getFirst().why(),
@@ -119,11 +119,11 @@ class ShortProofModelTest {
     Set<String> verdicts = new HashSet<>();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       Story story = new Story(seed);
-      Decision truth = story.byFullProof();
+      Ruling truth = story.byFullProof();
       MemoryHub.View then = story.cluster.hub.view();
       Ruling ruling = story.dryRun(story.cluster.hub);
-      assertThat(essence(ruling.decision())).as("seed %d", seed).isEqualTo(essence(truth));
-      verdicts.add(truth.verdict());
+      assertThat(essence(ruling)).as("seed %d", seed).isEqualTo(essence(truth));
+      verdicts.add(truth.decision().verdict());
 
       var stored = DecisionRecord.of(ruling, then.roster(), story.desk.log().key());
       story.desk.append(null, stored);
@@ -159,10 +159,13 @@ class ShortProofModelTest {
     assertThat(cluster.hub.shortRequests()).isOne();
   }
 
-  private static List<Object> essence(Decision made) {
+  private static List<Object> essence(Ruling ruling) {
+    Decision made = ruling.decision();
     return List.of(
         made.verdict(),
         made.root(),
+        ruling.grounds().verdict().roster(),
+        ruling.grounds().verdict().currency().lackedCutOffs(),
         made.unmet().stream().map(one -> one.why().replaceAll("reported .* ago", "")).toList());
   }
 
@@ -304,12 +307,12 @@ class ShortProofModelTest {
           .toList();
     }
 
-    Decision byFullProof() throws IOException {
+    Ruling byFullProof() throws IOException {
       cluster.hub.giveShortProofs(false);
       Ruling ruling = dryRun(cluster.hub);
       cluster.hub.giveShortProofs(true);
       assertThat(ruling.grounds().file()).isInstanceOf(ProofFile.class);
-      return ruling.decision();
+      return ruling;
     }
 
     Ruling dryRun(HubReads hub) throws IOException {
