@@ -1,12 +1,12 @@
 package muster.cli.rehearsal;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import muster.cli.Commands;

@@ -23,11 +23,16 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.io.folder.NodeFolder;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
+import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
+import muster.proof.file.Confirmation;
+import muster.proof.file.ShortProof;
+import muster.proof.file.ShortReads;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Report;
@@ -35,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a dispatcher is told beside the verdict, and what an auditor is told of a decision. */
 class DecisionAuditTest {
@@ -131,12 +138,17 @@ class DecisionAuditTest {
     assertThat(verify(file).exitedWith(3).out()).contains("COULD NOT CHECK", "blobs=true");
   }
 
-  @Test
-  void aFullAuditCatchesAFalseValueThatTheTruckWentOn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullAuditCatchesAFalseValueThatTheTruckWentOn(boolean isShort) throws Exception {
     cluster.save(0, ROAD.formatted("R12", "closed", ""));
     NodeFolder liar = NodeFolder.open(cluster.folder.hub(0));
-    ForwardingReads.bendQueries(
-        cluster, (honest, question, options) -> reopened(honest.query(question, options), liar));
+    if (isShort) {
+      ForwardingReads.bendShortProofs(cluster, truth -> reopened(truth, liar));
+    } else {
+      ForwardingReads.bendQueries(
+          cluster, (honest, question, options) -> reopened(honest.query(question, options), liar));
+    }
     decide(R12_OPEN).exitedWith(0);
     Path file = decisions();
 
@@ -187,11 +199,28 @@ class DecisionAuditTest {
   }
 
   /** Signs that the road is open, with as many bytes as the true answer. */
+  private static byte[] reopened(byte[] answer) {
+    return new String(answer, StandardCharsets.ISO_8859_1)
+        .replace("\"closed\"", "\"open\"  ")
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  private static ShortProof reopened(ShortProof truth, NodeFolder hub) {
+    List<Bytes> answers =
+        truth.answers().stream().map(answer -> Bytes.of(reopened(answer.toArray()))).toList();
+    Hash digest =
+        truth.claim().digest(truth.facts().hubs(), Answers.hashing(truth.queries(), answers));
+    return new ShortProof(
+        truth.hubs(),
+        truth.witnesses(),
+        truth.claim(),
+        truth.frontier(),
+        ShortReads.of(truth.queries(), answers),
+        List.of(Confirmation.sign(hub.cluster(), hub.key(), 0, digest)));
+  }
+
   private static Reading reopened(Reading truth, NodeFolder hub) {
-    byte[] answer =
-        new String(truth.evidence().answer(), StandardCharsets.ISO_8859_1)
-            .replace("\"closed\"", "\"open\"  ")
-            .getBytes(StandardCharsets.ISO_8859_1);
+    byte[] answer = reopened(truth.evidence().answer());
     Attestation old = truth.evidence().attested().attestation();
     Encoder out = new Encoder();
     new Attestation(

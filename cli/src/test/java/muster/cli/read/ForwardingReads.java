@@ -2,6 +2,7 @@ package muster.cli.read;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
@@ -50,6 +51,27 @@ class ForwardingReads implements Reads {
                   throws ApiException, InterruptedException {
                 return new ShortReply(
                     honest.prove(options), new ShortReply.Unproved("Ask one at a time.", false));
+              }
+            });
+  }
+
+  /** Restarts h0 so that it alters each short proof, and shows no newer answers. */
+  static void bendShortProofs(RunningCluster cluster, UnaryOperator<ShortProof> bent)
+      throws IOException {
+    cluster.hub(0).close();
+    cluster.start(
+        0,
+        honest ->
+            new ForwardingReads(honest) {
+              @Override
+              public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+                  throws ApiException, InterruptedException {
+                ShortReply reply = honest.proveShort(request, options, wait);
+                return reply.outcome() instanceof ShortReply.Proved truth
+                    ? new ShortReply(
+                        reply.label(),
+                        new ShortReply.Proved(bent.apply(truth.proof()), truth.laterRoster(), null))
+                    : reply;
               }
             });
   }

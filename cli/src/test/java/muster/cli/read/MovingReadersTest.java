@@ -107,7 +107,7 @@ class MovingReadersTest {
     muster("prove", desk, "-o", proof).exitedWith(0);
     assertThat(muster("kinds", desk).exitedWith(0).out()).contains("road");
     muster("status", desk).exitedWith(0);
-    decide().exitedWith(0);
+    decide("--json").exitedWith(0);
 
     cluster.close();
     assertThat(muster("kinds", desk).exitedWith(1).err()).contains("Asked 3 hubs in vain");
@@ -117,8 +117,18 @@ class MovingReadersTest {
   void aDecisionStartsAgainElsewhereIfItsHubFreezesBetweenTwoReads() throws IOException {
     freezeAfterQueries(1);
 
-    decide().exitedWith(0);
+    decide("--one-hub").exitedWith(0);
 
+    assertThat(queriesUntilFrozen).hasNegativeValue();
+  }
+
+  @Test
+  void andIfItFreezesInTheOneRequestForAShortProof() throws IOException {
+    freezeAfterQueries(0);
+    // A fresh read is probed by a list of kinds, which the freeze does not reach.
+    cluster.cutOff(0, true);
+
+    assertThat(decide("--json").exitedWith(0).json().path("hub").asText()).isNotEqualTo("h0");
     assertThat(queriesUntilFrozen).hasNegativeValue();
   }
 
@@ -314,9 +324,10 @@ class MovingReadersTest {
     muster("kinds", desk).exitedWith(0);
   }
 
-  private RunningCluster.Ran decide() {
+  private RunningCluster.Ran decide(String option) {
     return muster(
         "decide",
+        option,
         cluster.folder.unit(2),
         "--hub",
         desk,
@@ -337,7 +348,7 @@ class MovingReadersTest {
     restartHolding(
         0,
         method -> {
-          if (queriesUntilFrozen.addAndGet(method.equals("query") ? -1 : 0) >= 0) {
+          if (queriesUntilFrozen.addAndGet(method.matches("query|proveShort") ? -1 : 0) >= 0) {
             return new CountDownLatch(0);
           }
           frozen.countDown();

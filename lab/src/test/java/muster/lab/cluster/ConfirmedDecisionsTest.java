@@ -40,6 +40,7 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.ShortReply;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.hub.Hub;
@@ -56,6 +57,7 @@ import muster.lab.lie.Liar;
 import muster.lab.lie.Lies;
 import muster.lab.lie.LyingReads;
 import muster.lab.scenario.LieMode;
+import muster.proof.codec.Bytes;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -446,6 +448,17 @@ class ConfirmedDecisionsTest {
         (_, method, arguments) -> {
           try {
             Object result = method.invoke(reads, arguments);
+            if (result instanceof ShortReply(Reading label, ShortReply.Proved proved)) {
+              List<Bytes> newest =
+                  hidesNewest || proved.newest() == null
+                      ? null
+                      : proved.newest().stream()
+                          .map(
+                              one -> addsToNewest == 0 ? one : Bytes.of(withBentSum(one.toArray())))
+                          .toList();
+              return new ShortReply(
+                  label, new ShortReply.Proved(proved.proof(), proved.laterRoster(), newest));
+            }
             if (result instanceof ConfirmationReply reply && hidesNewest) {
               return new ConfirmationReply(
                   reply.signatures(), reply.reason(), reply.due(), reply.disputed(), null);
