@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The moved amount lists the old one, so the sum is in the doubt `partly_denied`. A later edit replaces what still counts. It lists the denied records on a record of its own, in case the grant is widened. The first try listed them on a fact, which was then denied in part.
 
-**Test.** `PhonesTest.anEditAfterADeniedOneReplacesWhatStillCounts`.
+**Test.** `PhoneEditsTest.anEditAfterADeniedOneReplacesWhatStillCounts`.

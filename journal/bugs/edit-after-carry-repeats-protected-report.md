@@ -17,7 +17,7 @@ The road was contested, with `hidden_report`. A plain kind was not.
 | Refuse the edit until the phone has sent the earlier version | That holds up a closure, and the phone may have deleted the version |
 | Open the record | The unit cannot open a sealed one |
 
-**Tests.** `PhonesTest.anEditThatChangesNothingContestsNothingAfterACarry`, and `EncrypterTest` for a second carry.
+**Tests.** `PhoneEditsTest.anEditThatChangesNothingContestsNothingAfterACarry`, and `EncrypterTest` for a second carry.
 
 **Cost.** Whoever has the successor's key and folder can test guesses of those records, as of its own. Each digest takes one more hash.
 A record that 0.4.0 encrypted has [too short a digest](edit-repeats-report-that-040-encrypted.md) to compare an edit with, carried or not. A successor that is restored from a backup made before the carry lacks the keys.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Notes are made from the log, also from the part that a restore skipped. See [the design](../notes-from-the-log.md).
 
-**Test.** `PhonesTest.aRestoredUnitKnowsTheFormsAndRevocationsSinceItsBackup`, and `PhoneReportsModelTest`.
+**Test.** `PhoneFaultsTest.aRestoredUnitKnowsTheFormsAndRevocationsSinceItsBackup`, and `PhoneReportsModelTest`.
 
 **Cost.** A unit that knows of such a gap answers phones with 503 until a hub has shown it.

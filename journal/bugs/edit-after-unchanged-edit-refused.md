@@ -10,7 +10,7 @@
 
 A unit whose grant lacks that kind writes none, and there the 409 remains. An entry on one of the form's keys would add a row to that key's answer at every such edit, and a denied one would fail each `flush`.
 
-**Test.** `PhoneStory` now forbids 409 for an edit of any version that got 201. `PhonesTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne` wanted an unchanged edit and its retry to add no record.
+**Test.** `PhoneStory` now forbids 409 for an edit of any version that got 201. `PhoneEditsTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne` wanted an unchanged edit and its retry to add no record.
 It now wants them to add exactly that one entry.
 
 **Cost.** One small record for each such edit, which now needs a hub for its 201.

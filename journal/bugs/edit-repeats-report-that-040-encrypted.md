@@ -14,4 +14,4 @@ The report is written again, and the key is contested until someone resolves it.
 | Trust the short digest | One true change in 65,536 would get 201 and be lost. After a carry it also needs the old key |
 | Open the record | The unit cannot open a sealed one. For an erasable one this has not been tried |
 
-**Test.** `PhonesTest.norDoesOneOfAReportThat040Encrypted`, which is expected to fail. It passes if the record is given today's digest.
+**Test.** `PhoneEditsTest.norDoesOneOfAReportThat040Encrypted`, which is expected to fail. It passes if the record is given today's digest.

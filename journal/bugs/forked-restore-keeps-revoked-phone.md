@@ -11,6 +11,6 @@ A gateway that knows of a branch and has never read it answers 503. It reads aga
 
 Asking at every request was rejected, since it would cost each phone a round trip on the unit's thin link, for good.
 
-**Test.** `PhonesTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`, and `SubmissionsTest.noPhoneIsAdmittedUntilAnotherBranchHasBeenReadOnce`.
+**Test.** `PhoneFaultsTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`, and `SubmissionsTest.noPhoneIsAdmittedUntilAnotherBranchHasBeenReadOnce`.
 
 **Cost.** A unit with a forked log needs a hub of this release once before it serves phones. Its first request after each start waits while the other branches are read.

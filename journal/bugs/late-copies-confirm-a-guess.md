@@ -18,6 +18,6 @@ Status: fixed
 | Those in the unit's own notes of phones' values and photos | Stay. They never leave the unit, whose key can test the same guess against a retry digest |
 
 **Tests.** `AwayUnitTest`: `neitherACopyNorARetryStatesThePlainDigest`, `anImportKeepsNoPlainHashOfARow`, `norDoesItsSheetRecordConfirmAGuessOfAllRows`, `anOriginConfirmsNoGuess` and the three after it.
-`PhonesTest.editsReplaceAFormThatWasEncryptedLateAndAlsoAfterACarry`, and `UnsentRewriteTest` for the tables after a power cut.
+`PhoneEditsTest.editsReplaceAFormThatWasEncryptedLateAndAlsoAfterACarry`, and `UnsentRewriteTest` for the tables after a power cut.
 
 **Cost.** If a hub does have the original of a copy with an `id`, the two still count once, but their key is in doubt. An import of amounts into a protected kind is read once more before it is sent.

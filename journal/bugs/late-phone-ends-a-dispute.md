@@ -12,4 +12,4 @@ That is last and dated last, so the road is open with no doubt, and `decide` say
 **Fix.** [The merge keeps the last report of each phone](../phones-contest-keys.md), so phones that disagree contest the key in every query.
 The gateway no longer restates reports or writes copies of them.
 
-**Tests.** `PhonesTest.anEditOrASlowClockThatDisagreesContestsAKeyUntilItIsResolved`, `PhoneReportsModelTest`, and the transcripts in `phones.txt`.
+**Tests.** `PhoneEditsTest.anEditOrASlowClockThatDisagreesContestsAKeyUntilItIsResolved`, `PhoneReportsModelTest`, and the transcripts in `phones.txt`.

@@ -16,4 +16,4 @@ it displaces, which raises `hidden_report`.
 
 **Since then.** That fix left order to the phones' clocks. It is gone, now that [the merge keeps each phone apart](../phones-contest-keys.md).
 
-**Tests.** `PhonesTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` and `anEditReplacesEarlierEditsAndKeepsItsPlaceBeforeACount`.
+**Tests.** `PhoneEditsTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` and `anEditReplacesEarlierEditsAndKeepsItsPlaceBeforeACount`.

@@ -13,6 +13,6 @@ Status: fixed
 | Another status | Collect sends the next part only after 201 or 202 |
 | Sync the part to the unit's disk | Scratch files are encrypted under a key that is never stored, so that nothing of a sealed form is on the disk. And "saved" means at hubs |
 
-**Test.** `PhonesTest.aSplitSubmissionIsNotSentUntilEveryFileIsSaved` kills the unit after the first part, and finds the report and its photo.
+**Test.** `PhoneFaultsTest.aSplitSubmissionIsNotSentUntilEveryFileIsSaved` kills the unit after the first part, and finds the report and its photo.
 
 **Cost.** A unit with no hub takes only the first part, and the phone keeps the rest. Collect splits only at 100 MB or 100 files.

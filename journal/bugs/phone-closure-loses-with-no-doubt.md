@@ -14,5 +14,5 @@ since superseding would settle them. Leaving the older report last also gives th
 
 **Since then.** That fix left order to the phones' clocks. It is gone, now that [the merge keeps each phone apart](../phones-contest-keys.md).
 
-**Tests.** `PhonesTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` now wants the same value with a doubt, where it wanted none.
+**Tests.** `PhoneEditsTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` now wants the same value with a doubt, where it wanted none.
 `anEditOrASlowClockThatDisagreesIsADoubtUntilALaterReport` was new. Both have [changed since](../changed-tests-phones.md).

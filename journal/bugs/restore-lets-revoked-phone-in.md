@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It also appends a record that names that password, and the gateway follows its log before it admits anyone. A phone that is added later under the same name is not affected.
 
-**Test.** `PhonesTest.aRestoredUnitKnowsTheFormsAndRevocationsSinceItsBackup`, and `SubmissionsTest.aRevocationInTheLogEndsOnlyThePasswordThatItNames`.
+**Test.** `PhoneFaultsTest.aRestoredUnitKnowsTheFormsAndRevocationsSinceItsBackup`, and `SubmissionsTest.aRevocationInTheLogEndsOnlyThePasswordThatItNames`.
 
 **Cost.** `device revoke` waits for a hub, and warns if none has saved the record. A restored unit must reach a hub to learn of it.

@@ -15,7 +15,7 @@ Telling any copy by its files' inodes or birth times was rejected. It would shut
 run since, and has revoked the phone. In the other it was never run again. The copy, its clock and the phone's request are the same in both, so the gateway must answer alike.
 To refuse in both is to serve no phone after any start with no link, which is what a gateway is for.
 
-**Test.** `PhonesTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`.
+**Test.** `PhoneFaultsTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`.
 
 **Cost.** A restored gateway serves no phone, not even a blank form, until it reaches a complete hub or the operator deletes the mark.
 

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The unit's verdict compares each position with the cut-off. A form before it is still told 201.
 
-**Test.** `PhonesTest.aRetryIsRefusedOnceARevocationHasCutItsRecordsOff`.
+**Test.** `PhoneFaultsTest.aRetryIsRefusedOnceARevocationHasCutItsRecordsOff`.

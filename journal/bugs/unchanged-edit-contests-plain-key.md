@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A version may have none. See [the design](../notes-from-the-log.md).
 
-**Test.** `PhonesTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne`, and `PhoneReportsModelTest`.
+**Test.** `PhoneEditsTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne`, and `PhoneReportsModelTest`.

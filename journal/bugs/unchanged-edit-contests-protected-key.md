@@ -13,4 +13,4 @@ A plain kind had the same fault if the `set` had a file, or if the form made no 
 
 **Fix.** The unit compares the new value with the retry digest of its earlier record. See [the design](../notes-from-the-log.md). An edit that changes nothing writes no record.
 
-**Test.** `PhonesTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne`.
+**Test.** `PhoneEditsTest.onlyAnEditThatChangesAnOlderReportContestsANewerOne`.

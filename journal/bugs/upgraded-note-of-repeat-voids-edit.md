@@ -10,6 +10,6 @@
 
 Putting the first record in the note in place of its repeat was rejected. An edit that 0.4.0 wrote lists the repeat, so the first would seem to stand, and a retry would withdraw it.
 
-**Test.** `SubmissionsTest.anEditAlsoReplacesTheRecordOfWhichTheLastReleaseNotedOnlyARepeat`, and for a fork `PhonesTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`.
+**Test.** `SubmissionsTest.anEditAlsoReplacesTheRecordOfWhichTheLastReleaseNotedOnlyARepeat`, and for a fork `PhoneFaultsTest.aRestoredUnitWhoseLogForksAdmitsNoRevokedPhoneAndItsEditsCount`.
 
 **Cost.** A small file for each such submission.

@@ -418,10 +418,7 @@ class OwnRecordsTest {
     cluster.save(1, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
 
     resolveWhile(
-            WATER.formatted(-60),
-            WATER.formatted(5),
-            WATER.formatted(5).replace("water", "Water"),
-            WATER.formatted("30,'time':'2021-03-01'"))
+            WATER.formatted(-60), WATER.formatted(5), WATER.formatted(5).replace("water", "Water"))
         .exitedWith(0);
 
     assertThat(water().at("/results/0/value").asInt()).isEqualTo(50);

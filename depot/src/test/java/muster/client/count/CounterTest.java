@@ -196,6 +196,16 @@ class CounterTest {
   }
 
   @Test
+  void anOldDeliveryThatArrivesAsTheAmountIsTypedIsPartOfIt() throws IOException {
+    cluster.hub.duringNextRead(
+        () -> depot.save(ADD.formatted(-60), ADD.formatted("30,'time':'2021-03-01'")));
+
+    desk.count(WATER, 100);
+
+    requireSum(40);
+  }
+
+  @Test
   void aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum() throws IOException {
     depot.setClockAhead(-MINUTE);
     ProofFile before = desk.beginCount(WATER);
