@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * watermarks, with the time that the file was made. It is overwritten in place, and outlasts damage
  * to the file's end.
  */
-record Segment(long start, DiskFile file) implements Closeable {
+final class Segment implements Closeable {
   /** A file of this size takes no further frame of records. */
   static final int FULL_BYTES = 2 << 20;
 
@@ -38,6 +38,12 @@ record Segment(long start, DiskFile file) implements Closeable {
   private static final int READ_AHEAD_BYTES = 16 << 10;
   private static final int MAX_FRAME_BYTES = 2 * FieldRecord.MAX_BYTES;
 
+  private final long start;
+  private final DiskFile file;
+
+  /** Where the copy of the watermarks lies, once that has been found. */
+  private long copyOffset;
+
   /** A point between two frames, and the log up to it. */
   record Place(long segment, long offset, Peaks log) {}
 
@@ -47,6 +53,19 @@ record Segment(long start, DiskFile file) implements Closeable {
   /** The latest watermarks, and {@link Disk#createdNanos} of the file that they were written to. */
   record Copy(Watermarks watermarks, long createdNanos) {
     static final Copy NONE = new Copy(Watermarks.NONE, 0);
+  }
+
+  Segment(long start, DiskFile file) {
+    this.start = start;
+    this.file = file;
+  }
+
+  long start() {
+    return start;
+  }
+
+  DiskFile file() {
+    return file;
   }
 
   static Segment create(Disk disk, long start) throws IOException {
@@ -145,10 +164,12 @@ record Segment(long start, DiskFile file) implements Closeable {
   }
 
   private long copyOffset() throws IOException {
-    return read(0, new ReadAhead(file, file.size(), 0)) instanceof Found(Header header, long end)
-            && bytesAfter(header) > 0
-        ? end - COPY_BYTES
-        : 0;
+    if (copyOffset == 0
+        && read(0, new ReadAhead(file, file.size(), 0)) instanceof Found(Header header, long end)
+        && bytesAfter(header) > 0) {
+      copyOffset = end - COPY_BYTES;
+    }
+    return copyOffset;
   }
 
   private static int bytesAfter(Frame frame) {

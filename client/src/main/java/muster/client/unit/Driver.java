@@ -369,25 +369,27 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     runner.closeAll();
   }
 
-  /** Records that nobody waits for need no sync before their batch is due. */
-  private void awaitBatch() {
+  /** Records that nobody waits for share one sync, which is to end as their batch falls due. */
+  private void awaitBatch(long syncMillis) {
     if (stopped || syncUrgent.availablePermits() > 0) {
       return;
     }
     long leftMillis = ask(node -> node.syncSlackMillis(options.clock().get()));
     try {
-      var _ = syncUrgent.tryAcquire(leftMillis, TimeUnit.MILLISECONDS);
+      var _ = syncUrgent.tryAcquire(leftMillis - syncMillis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {
       // Syncing early does no harm.
     }
   }
 
   private void keepSyncing() {
+    long syncMillis = 0;
     while (!stopped && outbox.failure() == null) {
       syncWanted.acquireUninterruptibly();
-      awaitBatch();
+      awaitBatch(syncMillis);
       syncWanted.drainPermits();
       syncUrgent.drainPermits();
+      long startNanos = System.nanoTime();
       try {
         if (!stopped) {
           outbox.sync();
@@ -395,6 +397,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
       } catch (IOException kept) {
         // The outbox keeps the cause, and the tick wakes those who wait to hear it.
       }
+      syncMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       handle(TICK);
       wipeMore();
     }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import muster.protocol.Moment;
 import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.HubMessage.Credit;
-import muster.transport.flow.Batching;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,7 +66,7 @@ class CreditTest {
     assertThat(syncSlackMillis()).isZero();
 
     rig.deliver(FEWER_BATCHES);
-    assertThat(syncSlackMillis()).isEqualTo(500 - 40 - Batching.UNIT_MILLIS);
+    assertThat(syncSlackMillis()).isEqualTo(500 - 40);
 
     rig.cutLinks();
     assertThat(syncSlackMillis()).isZero();

@@ -111,8 +111,8 @@ final class LeanUnit implements RunningUnit, UnitHost {
       journal.made(firstSerial + i, new RecordId(device.id, log.size() - 1, log.root()), atMillis);
     }
     boolean ample = outbox.appended() - outbox.queued().size() >= UnitNode.AMPLE_RECORDS;
-    long slackMillis = ample ? 0 : Math.max(0, node.syncSlackMillis(now()));
-    syncer.setBy(nowMicros() + slackMillis * 1_000);
+    long slackMillis = ample ? 0 : node.syncSlackMillis(now());
+    syncer.setBy(nowMicros() + Math.max(0, slackMillis * 1_000 - SYNC_MICROS));
   }
 
   private void sync() {

@@ -135,7 +135,7 @@ final class UnitSite extends Site<VirtualOutbox> {
       if (unsynced > 0) {
         long slackMillis =
             unsynced >= UnitNode.AMPLE_RECORDS ? 0 : node.syncSlackMillis(computer.now());
-        syncer.setBy(computer.nanos() + Math.max(0, slackMillis) * Computer.MILLI);
+        syncer.setBy(computer.nanos() + Math.max(0, slackMillis * Computer.MILLI - SYNC_NANOS));
       }
       if (nextSerial < planned) {
         computer.later(dueNanos(), this::write);

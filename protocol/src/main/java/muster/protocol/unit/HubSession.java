@@ -373,9 +373,14 @@ final class HubSession {
 
   /** Records behind others that wait to be sent are in no hurry at all. */
   long syncSlackMillis(long nowMillis) {
+    long gatherMillis = window.batchMillis();
+    if (!maySend(nowMillis)) {
+      return gatherMillis;
+    }
+    long leastMillis = gatherMillis == Batching.UNIT_MILLIS ? EARLY_MILLIS : gatherMillis;
     return order.next() < log.queued().size()
-        ? window.batchMillis() - Batching.UNIT_MILLIS
-        : Math.max(0, gatherSinceMillis + window.batchMillis() - Batching.UNIT_MILLIS - nowMillis);
+        ? gatherMillis - Batching.UNIT_MILLIS
+        : Math.max(0, gatherSinceMillis + leastMillis - nowMillis);
   }
 
   /** Sends whatever is due, and returns when to call again. */

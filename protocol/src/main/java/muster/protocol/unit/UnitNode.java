@@ -174,7 +174,7 @@ public final class UnitNode {
     return book.copies(size, roster());
   }
 
-  /** How long records that nobody waits for may stay unsynced, as their batch is not due. */
+  /** How soon records that nobody waits for should have been synced, so as to be in their batch. */
   public long syncSlackMillis(Moment now) {
     HubSession active = failover.active();
     return active == null ? 0 : active.syncSlackMillis(now.millis());
