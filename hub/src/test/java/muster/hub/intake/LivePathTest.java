@@ -115,19 +115,22 @@ class LivePathTest {
         .containsExactly(true, false);
     assertThat(hub.checks.dueAtMillis()).isEqualTo(250);
     hub.plan.setWaiting(true, false);
-    assertThat(hub.checks.dueAtMillis()).isEqualTo(5);
+    assertThat(hub.checks.dueAtMillis()).isEqualTo(10);
   }
 
   @Test
-  void aFreshReadHasOnlyWhatItsWitnessesListCheckedUntilItIsOverdue() throws IOException {
+  void aFreshReadGetsOneWholeRoundAndThenOnlyWhatItsWitnessesList() throws IOException {
     Authors authors = new Authors(new SplittableRandom(1));
     OneHub hub = new OneHub();
     hub.checks.begin();
     hub.checks.finish();
-    hub.plan.freshRead(0, 0, 80);
-    hub.plan.setWaiting(true, false);
-
     Sizes early = hub.pushMany(authors);
+    hub.shownAt(20);
+    // The reader begins to wait before the loop has word of its read.
+    hub.plan.setWaiting(true, false);
+    assertThat(hub.shownAt(20)).isLessThan(early.get(1));
+    hub.plan.freshRead(0, 0, 40);
+
     assertThat(hub.shownAt(39)).isLessThan(early.get(1));
     assertThat(hub.shownAt(40)).isEqualTo(early.get(1));
 
@@ -139,7 +142,8 @@ class LivePathTest {
     Sizes later = hub.pushMany(authors);
     hub.witnesses.replaceAll(log -> log.with(inventory(later), 30_000));
     assertThat(hub.shownAt(200)).isEqualTo(listed.get(1));
-    assertThat(hub.shownAt(240)).isEqualTo(later.get(1));
+    assertThat(hub.shownAt(289)).isEqualTo(listed.get(1));
+    assertThat(hub.shownAt(290)).isEqualTo(later.get(1));
   }
 
   @Test
@@ -160,7 +164,7 @@ class LivePathTest {
   }
 
   @Test
-  void aLateReadGetsWholeRoundsEverMoreSeldomAndWhatItsWitnessesListAtOnce() throws IOException {
+  void aLateReadGetsOnlyTheUsualWholeRoundsAndWhatItsWitnessesListAtOnce() throws IOException {
     Authors authors = new Authors(new SplittableRandom(1));
     OneHub hub = new OneHub();
     hub.plan.freshRead(0, 0, 80);
@@ -169,8 +173,8 @@ class LivePathTest {
     assertThat(hub.shownAt(240)).isEqualTo(first.get(1));
 
     Sizes second = hub.pushMany(authors);
-    assertThat(hub.shownAt(359)).isEqualTo(first.get(1));
-    assertThat(hub.shownAt(360)).isEqualTo(second.get(1));
+    assertThat(hub.shownAt(489)).isEqualTo(first.get(1));
+    assertThat(hub.shownAt(490)).isEqualTo(second.get(1));
 
     Sizes listed = hub.pushMany(authors);
     assertThat(hub.shownAt(500)).isEqualTo(second.get(1));
@@ -201,13 +205,13 @@ class LivePathTest {
     return Branch.longest(hub.onDisk.written(id));
   }
 
-  /** One that was made after the first millisecond. */
+  /** One that was made after the reads of these tests began. */
   private static ReceivedInventory inventory(Sizes sizes) {
     Hash none = Hash.ZERO;
     var fields = new Inventory.Fields(0, 1, 0, 0, none, 0, none, none, none, 0, none);
     Statement said =
         new Statement(Inventory.sign(none, PLAN.keyOf("h0"), fields), Standing.sound(ROSTER));
-    Moment after = new Moment(1_000_000, 0);
+    Moment after = new Moment(21_000_000, 0);
     return new ReceivedInventory(
         said, sizes, Map.of(), new Echo(0, List.of(), 0, true), null, after, after);
   }

@@ -17,7 +17,7 @@ import muster.protocol.view.WitnessLog;
 /**
  * Which logs have their newest heads checked, and when. A whole round has all that have grown, and
  * an aimed one only those with records that somebody waits for. It decides only how soon readers
- * see a record. journal/flat-path.md has what each rule gains.
+ * see a record. journal/flat-path.md and journal/rounds-of-checks.md have what each rule gains.
  */
 public final class CheckPlan {
   /** About one commit, before which no reader could use the records anyway. */
@@ -30,7 +30,7 @@ public final class CheckPlan {
   private static final long FEW_LOGS_PERIOD_MILLIS = 250;
 
   private static final long MAX_PERIOD_MILLIS = 750;
-  private static final double PERIOD_MILLIS_FOR_A_LOG = 0.6;
+  private static final long PERIOD_MILLIS_FOR_A_LOG = 1;
 
   /** At lower rates few units write twice in a period, so it is shorter in proportion. */
   private static final double BUSY_RECORDS_PER_SECOND = 10_000;
@@ -38,13 +38,10 @@ public final class CheckPlan {
   /** The most that a fresh read's first round is put off, since its witnesses may be near ones. */
   private static final long MAX_LEAD_MILLIS = 50;
 
-  /**
-   * A fresh read that takes longer may need more than it seemed to, so it gets whole rounds too.
-   */
-  private static final int AIMED_ROUND_TRIPS = 3;
+  /** A witness that takes longer than both of these to answer a fresh read is late. */
+  private static final int ANSWER_ROUND_TRIPS = 3;
 
-  /** They are this share of its wait apart, since the hub may be late for want of CPU. */
-  private static final double LATE_SPACING = 0.5;
+  private static final long ANSWER_MILLIS = 250;
 
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -89,6 +86,10 @@ public final class CheckPlan {
       aimUntilMillis = LONG_AGO;
       followed.clear();
     }
+    if (read && !readWaits && isBusy() && aimUntilMillis == LONG_AGO) {
+      // Word of a fresh read may come just after its reader has begun to wait.
+      aimFromMillis = turn.millis() + LEAST_PERIOD_MILLIS;
+    }
     if ((readWaits || peerWaits) && !read && !peer) {
       awaited.clear();
     }
@@ -101,7 +102,7 @@ public final class CheckPlan {
    * Most of that comes here at the same time, so one whole round is put off until then.
    */
   public void freshRead(long unit, long size, long roundTripMillis) {
-    if (recordsPerSecond.getAsDouble() < BUSY_RECORDS_PER_SECOND / 2) {
+    if (!isBusy()) {
       return;
     }
     askedAtMillis = turn.millis();
@@ -110,7 +111,7 @@ public final class CheckPlan {
       long arrivalMillis = Math.min(roundTripMillis / 2, MAX_LEAD_MILLIS);
       aimFromMillis = askedAtMillis + Math.clamp(spareMillis, 0, arrivalMillis);
     }
-    aimUntilMillis = askedAtMillis + AIMED_ROUND_TRIPS * roundTripMillis;
+    aimUntilMillis = askedAtMillis + ANSWER_ROUND_TRIPS * roundTripMillis + ANSWER_MILLIS;
     await(unit, size);
   }
 
@@ -147,6 +148,10 @@ public final class CheckPlan {
         .map(Write::new)
         .filter(Write::isUnchecked)
         .toList();
+  }
+
+  private boolean isBusy() {
+    return recordsPerSecond.getAsDouble() >= BUSY_RECORDS_PER_SECOND / 2;
   }
 
   private boolean followsWitnesses() {
@@ -189,20 +194,15 @@ public final class CheckPlan {
   private long wholeDueAtMillis() {
     long soonestMillis = wholeAtMillis + LEAST_PERIOD_MILLIS;
     long latestMillis = wholeAtMillis + periodMillis();
-    long forReadMillis = wholeAtMillis < aimFromMillis ? aimFromMillis : lateRoundAtMillis();
-    return readWaits ? Math.clamp(forReadMillis, soonestMillis, latestMillis) : latestMillis;
-  }
-
-  private long lateRoundAtMillis() {
-    return aimUntilMillis == LONG_AGO || wholeAtMillis < aimUntilMillis
-        ? aimUntilMillis
-        : wholeAtMillis + (long) (LATE_SPACING * (wholeAtMillis - askedAtMillis));
+    return readWaits && !followsWitnesses()
+        ? Math.clamp(aimFromMillis, soonestMillis, latestMillis)
+        : latestMillis;
   }
 
   private long periodMillis() {
     long busyMillis =
         Math.clamp(
-            (long) (PERIOD_MILLIS_FOR_A_LOG * onDisk.uncheckedLogs()),
+            PERIOD_MILLIS_FOR_A_LOG * onDisk.uncheckedLogs(),
             FEW_LOGS_PERIOD_MILLIS,
             MAX_PERIOD_MILLIS);
     double share = recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
