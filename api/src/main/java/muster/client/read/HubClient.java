@@ -228,6 +228,12 @@ public final class HubClient implements HubReads {
   }
 
   @Override
+  public @Nullable String nameIfCutOff() throws IOException {
+    Reading label = kinds(null, ReadOptions.RECENT);
+    return label.cutOff() == null ? null : label.hub();
+  }
+
+  @Override
   public void ping() throws IOException {
     status();
   }

@@ -53,6 +53,11 @@ public interface HubReads {
     throw new IOException("This hub gives no record keys.");
   }
 
+  /** The hub's name if it says that it is {@linkplain Reading#cutOff cut off}, or else null. */
+  default @Nullable String nameIfCutOff() throws IOException {
+    return null;
+  }
+
   /** Throws if the hub gives no reply. */
   void ping() throws IOException;
 }

@@ -120,7 +120,7 @@ public final class DecideCommand implements Callable<Integer> {
         return tryOut(terms, submitter);
       }
       Dispatcher.Recorded recorded;
-      try (SubmitterLog log = new SubmitterLog(submitter)) {
+      try (SubmitterLog log = new SubmitterLog(submitter, this::openHub)) {
         recorded = new Dispatcher(unit, log).decide(terms, this::openHub, fresh);
       }
       warnOfUnread(terms, recorded.ruling());
@@ -143,7 +143,7 @@ public final class DecideCommand implements Callable<Integer> {
 
   private int tryOut(Terms terms, Submitter submitter) throws IOException {
     Ruling ruling;
-    try (SubmitterLog log = new SubmitterLog(submitter)) {
+    try (SubmitterLog log = new SubmitterLog(submitter, this::openHub)) {
       ruling = new Dispatcher(unit, log).dryRun(terms, this::openHub, fresh);
     }
     warnOfUnread(terms, ruling);
@@ -180,7 +180,7 @@ public final class DecideCommand implements Callable<Integer> {
     }
     try (Submitter submitter = sending.submitter(unit, output)) {
       Cancellation.Cancelled done;
-      try (SubmitterLog log = new SubmitterLog(submitter)) {
+      try (SubmitterLog log = new SubmitterLog(submitter, this::openHub)) {
         done =
             new Cancellation(log, cancelled, takenBy, received)
                 .cancel(hub == null ? null : openHub(), fresh);

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.client.attach.AttachmentFolder;
@@ -46,7 +47,7 @@ public final class Submitter implements Closeable {
   private final @Nullable String via;
   private final Duration roomWait;
   private final Consumer<String> progress;
-  private @Nullable UnitHandle handle;
+  private volatile @Nullable UnitHandle handle;
   private boolean hasAppended;
 
   /** Checks the folder and the hub's name, and opens nothing yet. */
@@ -130,6 +131,18 @@ public final class Submitter implements Closeable {
 
   UnitOptions options() {
     return options;
+  }
+
+  /**
+   * Has the unit that this command has open try that hub before the others, unless {@code --via}
+   * names one. Any thread may call it.
+   */
+  void turnTo(String name) {
+    HubInfo near = folder.roster().hubNamed(name);
+    if (via == null && near != null && handle instanceof UnitHandle.Local(Unit unit)) {
+      Stream<Integer> others = folder.roster().quorum().hubs().stream();
+      unit.useHubs(Stream.concat(Stream.of(near.id()), others).distinct().toList());
+    }
   }
 
   /** See {@link Unit#end}. */

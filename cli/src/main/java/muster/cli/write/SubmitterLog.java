@@ -3,8 +3,12 @@ package muster.cli.write;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import muster.cli.shell.CommandFailure;
+import muster.client.decision.Dispatcher;
 import muster.client.decision.OwnLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
@@ -19,12 +23,24 @@ import org.jspecify.annotations.Nullable;
  * the unit then goes to any other that knocks. Leave the submitter alone until this is closed.
  */
 public final class SubmitterLog implements OwnLog, AutoCloseable {
+  private static final long HOME_WAIT_MILLIS = 400;
+
   private final Submitter submitter;
   private final ScheduledExecutorService door =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("door").factory());
 
+  private final Dispatcher.@Nullable HubOpener read;
+
   public SubmitterLog(Submitter submitter) {
+    this(submitter, null);
+  }
+
+  /**
+   * If the unit's own hubs are slow to answer and the one that is read is cut off, it goes there.
+   */
+  public SubmitterLog(Submitter submitter, Dispatcher.@Nullable HubOpener read) {
     this.submitter = submitter;
+    this.read = read;
     Duration gap = Submitter.TURN;
     BackgroundJobs.repeat(door, "let another command in", gap, gap, this::answerKnock);
   }
@@ -36,7 +52,29 @@ public final class SubmitterLog implements OwnLog, AutoCloseable {
 
   @Override
   public synchronized Entry end() throws IOException {
-    return submitter.end();
+    submitter.handle();
+    CountDownLatch done = new CountDownLatch(1);
+    Thread.ofVirtual().name("near-hub").start(() -> seekNearHub(done));
+    try {
+      return submitter.end();
+    } finally {
+      done.countDown();
+    }
+  }
+
+  /** In a cut, dialling the far side's hubs in turn takes many seconds. */
+  private void seekNearHub(CountDownLatch done) {
+    try {
+      if (read == null || done.await(HOME_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+        return;
+      }
+      String name = read.open().nameIfCutOff();
+      if (name != null && done.getCount() > 0) {
+        submitter.turnTo(name);
+      }
+    } catch (InterruptedException | IOException | CommandFailure _) {
+      // The unit goes on dialling. The read itself reports any trouble.
+    }
   }
 
   @Override

@@ -11,7 +11,6 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Attestation;
-import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.log.Head;
 import muster.protocol.Moment;
@@ -67,7 +66,7 @@ final class Attester {
         proof.frontier().root().hex(),
         label.ageMillis(),
         label.completeAsOf(),
-        label.label() == Label.PROVISIONAL ? cutOff(view, now) : null,
+        cutOff(view, now),
         label.advice(),
         reasons.hubsNeeded(),
         reasons.unheardHubs().stream().map(names::hub).toList(),
