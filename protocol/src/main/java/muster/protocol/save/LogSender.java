@@ -103,7 +103,7 @@ public final class LogSender {
           && log.hasUnsent()
           && arrived < want.size()
           && want.size() > want.from() + 1
-          && !intake.listing().leavesOut(log.tip)
+          && isListedWhole(log)
           && isOf(want, branch)) {
         return Donor.startOf(want, branch) >= arrived
             ? null
@@ -116,6 +116,11 @@ public final class LogSender {
       }
     }
     return want;
+  }
+
+  /** A fork always is, though its newest records count as left out for a moment. */
+  private boolean isListedWhole(LogCursor log) {
+    return !intake.listing().leavesOut(log.tip) || onDisk.written(log.unit).size() > 1;
   }
 
   private boolean isOf(Want want, Branch branch) {
