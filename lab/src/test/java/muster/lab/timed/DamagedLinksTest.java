@@ -282,6 +282,24 @@ class DamagedLinksTest {
     assertThat(rejoin.timesMinimum()).isLessThan(3.5);
   }
 
+  /** The units are quiet when their paths grow by 290 ms, which looks like a queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void unitsThatChangeToASatelliteKeepTheirSpeed(int seed) throws IOException {
+    RunReport run =
+        play(
+            250,
+            """
+            {"seed": %d, "hubs": 3, "units": 12, "reach": 1, "duration_s": 25, "reads": [],
+             "rate": [[0, 20], [3, 20], [8, 250]],
+             "links": [{"on": "h*", "delay_ms": 300}, {"on": "u*", "delay_ms": 10, "loss_pct": 5}],
+             "events": [{"at_s": 2, "do": "link", "on": "u*", "delay_ms": 300, "jitter_ms": 20}]}
+            """
+                .formatted(seed));
+
+    assertThat(run.ackMs().p99()).isLessThan(7_000);
+  }
+
   /** Its own link needs 8 s. */
   @ParameterizedTest
   @CsvSource({"1, 0.032, 20000, 1000", "2, 0.128, 20000, 1000", "1, 0.128, 60, 300000"})

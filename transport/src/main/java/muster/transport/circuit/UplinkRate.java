@@ -215,10 +215,15 @@ final class UplinkRate {
    */
   private Sample explained(Sample sample) {
     long pauseMillis = lateness.endRound();
-    double packetMillis = 1000 * Packet.USUAL_BYTES / linkBytesPerSecond;
+    // By Little's law, a shorter queue holds less than one packet of this node's.
+    double packetMillis =
+        1000 * Packet.USUAL_BYTES / Math.min(linkBytesPerSecond, sample.sentPerSecond());
     double explainedMillis =
         packetMillis + (pauseMillis > 0 ? pauseMillis + QUEUE_MILLIS : SharedQueue.NOISE_MILLIS);
-    return sample.queueMillis() > QUEUE_MILLIS
+    // Each cut makes a packet's time longer, which would soon hide a delay that draining has left.
+    boolean undrained = forQueue != null && 4 * sample.queueMillis() > 3 * last.queueMillis();
+    return !undrained
+            && sample.queueMillis() > QUEUE_MILLIS
             && sample.queueMillis() <= explainedMillis
             && !sample.lostOver(HEAVY_LOSS)
         ? sample.withoutQueue()
@@ -312,7 +317,7 @@ final class UplinkRate {
     drain = Math.clamp(sample.queueMillis() / 2000.0 / sample.seconds(), MIN_DRAIN, MAX_DRAIN);
     boolean wasLevel = cut.level;
     cut.level = false;
-    if (rising || delivered < FULLY_USED * last.sentPerSecond()) {
+    if (rising || delivered < FULLY_USED * Math.min(last.sentPerSecond(), sample.sentPerSecond())) {
       cutTo(delivered);
     } else if (-riseMillis > tellingMillis) {
       linkBytesPerSecond =
