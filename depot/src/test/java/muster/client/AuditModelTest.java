@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import muster.api.secret.Encrypter;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.FileDecisions;
 import muster.client.decision.Terms;
+import muster.client.input.RecordJson;
 import muster.client.read.Evidence;
 import muster.client.read.ReadOptions;
 import muster.depot.audit.AuditTotals.Of;
@@ -35,6 +37,8 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Result;
+import muster.proof.roster.ErasedKey;
+import muster.proof.roster.RosterChange;
 import muster.proof.scratch.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -164,6 +168,23 @@ class AuditModelTest {
             road.formatted("R1", "2027-01-14T00:00:00Z"));
 
     assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.NO_GO);
+  }
+
+  @Test
+  void aReportThatItMissedAndThatIsErasedLeavesItUnknown() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+    MemoryUnit team = cluster.enrol("team");
+    String open =
+        "{\"kind\":\"road\",\"key\":\"R1\",\"op\":\"set\",\"value\":{\"state\":\"open\"}}";
+    var rule = RosterChange.ProtectKind.erasable("road", List.of());
+    team.append(
+        null, List.of(new Encrypter(team.log().key()).encrypt(RecordJson.parse(open, 0), rule)));
+    team.flush();
+    assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.HELD);
+
+    cluster.change(new RosterChange.Erase(List.of(ErasedKey.of("road", "R1")), List.of()));
+
+    assertThat(onlyFinding(cluster).whyUnknown()).contains("erased");
   }
 
   /** It is made with no hub, after the desk has reported R1 open. */

@@ -2,6 +2,8 @@ package muster.lab.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Tip;
 import muster.proof.log.Entry;
@@ -49,11 +51,12 @@ final class Cut {
 
   /** Whether the written logs' own roots give the state root that the hub signed. */
   boolean matchesRoot(ClusterFacts cluster, StateTrees roots) {
-    List<Entry> entries = new ArrayList<>(proof.roster());
+    List<Entry> entries = new ArrayList<>(proof.unwatched());
+    Set<Long> unwatched = entries.stream().map(Entry::unit).collect(Collectors.toSet());
     for (int unit = 0; unit < proof.sizes().length; unit++) {
       long id = cluster.unitIds().get(unit);
       List<Prefix> branches = branches(unit);
-      if (branches.isEmpty()) {
+      if (branches.isEmpty() && !unwatched.contains(id)) {
         entries.add(new Entry(id, 0, LogRoot.EMPTY));
       }
       branches.forEach(branch -> entries.add(new Entry(id, branch.size(), branch.root())));
@@ -63,6 +66,6 @@ final class Cut {
   }
 
   private long records() {
-    return proof.records() + proof.roster().stream().mapToLong(Entry::size).sum();
+    return proof.records() + proof.unwatched().stream().mapToLong(Entry::size).sum();
   }
 }

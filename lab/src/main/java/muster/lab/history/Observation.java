@@ -15,6 +15,7 @@ public sealed interface Observation
         Observation.Proved,
         Observation.Audited,
         Observation.OfFile,
+        Observation.Decided,
         Observation.Started,
         Observation.Usage,
         Observation.Metered,
@@ -59,7 +60,7 @@ public sealed interface Observation
    * The frontier of a proof that the proof checker accepted.
    *
    * @param id names it within one history
-   * @param roster the entries of the roster's own log
+   * @param unwatched the entries of the logs that no history has: the roster's and dispatchers'
    * @param sizes the size of each log, for every unit on the roster; 0 for those in {@code named}
    * @param named every entry of each unit that may have forked
    */
@@ -67,7 +68,7 @@ public sealed interface Observation
   record Proved(
       long atMillis,
       int id,
-      List<Entry> roster,
+      List<Entry> unwatched,
       int[] sizes,
       List<Tip> named,
       long rootMark,
@@ -91,6 +92,18 @@ public sealed interface Observation
    * @param failure empty if it passed
    */
   record Audited(long atMillis, int hub, boolean full, String failure) implements Observation {}
+
+  /** A truck was due at a dispatcher, which had a verdict on its disk so much later. */
+  record Decided(long atMillis, int unit, long tookMillis, Outcome outcome) implements Observation {
+    /** All but the first and the last are overrides for want of a proof. */
+    public enum Outcome {
+      ON_ITS_MERITS,
+      UNCONFIRMED,
+      PROVISIONAL,
+      UNREAD,
+      UNRECORDED
+    }
+  }
 
   /** What became of the attachment of one record. */
   record OfFile(long atMillis, int unit, int serial, Step step) implements Observation {

@@ -32,7 +32,7 @@ final class ObservationCodec {
 
   private final Map<Counter, Integer> lastSizes = new HashMap<>();
   private long lastMillis;
-  private List<Entry> lastRoster = List.of();
+  private List<Entry> lastUnwatched = List.of();
   private int[] lastFrontier = new int[0];
 
   void write(Observation observation, Encoder out) {
@@ -59,6 +59,9 @@ final class ObservationCodec {
                   (figure, to) -> Fields.writeSigned(to.text(figure.getKey()), figure.getValue()));
       case Observation.OfFile file ->
           Fields.writeEnum(out.u8(20).varint(file.unit()).varint(file.serial()), file.step());
+      case Observation.Decided made ->
+          Fields.writeEnum(
+              out.u8(21).varint(made.unit()).varint(made.tookMillis()), made.outcome());
       case MachineUse use -> write(use, out.u8(10));
       case Observation.Started started -> write(started, out.u8(11));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
@@ -87,6 +90,12 @@ final class ObservationCodec {
               in.count(MAX),
               in.count(MAX),
               Fields.readEnum(in, Observation.OfFile.Step.values()));
+      case 21 ->
+          new Observation.Decided(
+              at,
+              in.count(MAX),
+              in.varint(),
+              Fields.readEnum(in, Observation.Decided.Outcome.values()));
       default -> throw new MalformedException("unknown kind of observation");
     };
   }
@@ -108,14 +117,15 @@ final class ObservationCodec {
 
   private void write(Proved proved, Encoder out) {
     out.varint(proved.id());
-    out.list(proved.roster().equals(lastRoster) ? List.of() : proved.roster(), Entry::write);
+    out.list(
+        proved.unwatched().equals(lastUnwatched) ? List.of() : proved.unwatched(), Entry::write);
     out.varint(proved.sizes().length);
     for (int unit = 0; unit < proved.sizes().length; unit++) {
       Fields.writeSigned(out, proved.sizes()[unit] - lastSize(unit));
     }
     out.list(proved.named(), (tip, to) -> to.varint(tip.unit()).varint(tip.size()).i64(tip.mark()));
     out.i64(proved.rootMark()).varint(proved.proofBytes()).varint(proved.checkMicros());
-    lastRoster = proved.roster();
+    lastUnwatched = proved.unwatched();
     lastFrontier = proved.sizes();
   }
 
@@ -128,10 +138,10 @@ final class ObservationCodec {
     }
     List<Tip> named =
         in.list(Frontier.MAX_ENTRIES, tip -> new Tip(tip.count(MAX), tip.count(MAX), tip.i64()));
-    lastRoster = roster.isEmpty() ? lastRoster : roster;
+    lastUnwatched = roster.isEmpty() ? lastUnwatched : roster;
     lastFrontier = sizes;
     return new Proved(
-        atMillis, id, lastRoster, sizes, named, in.i64(), in.count(MAX), in.count(MAX));
+        atMillis, id, lastUnwatched, sizes, named, in.i64(), in.count(MAX), in.count(MAX));
   }
 
   private static void write(Observation.Started hub, Encoder out) {

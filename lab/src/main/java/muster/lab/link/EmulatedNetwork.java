@@ -38,9 +38,14 @@ public final class EmulatedNetwork {
   private volatile World world;
 
   public EmulatedNetwork(int hub, World world, long seed) {
-    this.self = NodeId.hub(hub);
+    this(NodeId.hub(hub), world, seed);
+  }
+
+  /** A unit's reader emulates its own link in the same way. */
+  public EmulatedNetwork(NodeId self, World world, long seed) {
+    this.self = self;
     this.world = world;
-    this.random = new SplittableRandom(seed * 1009 + hub);
+    this.random = new SplittableRandom(seed * 1009 + (self.isHub() ? self.index() : ~self.index()));
   }
 
   /**

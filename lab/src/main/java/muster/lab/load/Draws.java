@@ -6,7 +6,8 @@ import java.util.SplittableRandom;
 enum Draws {
   ARRIVALS(1),
   RECORD(2),
-  READS(3);
+  READS(3),
+  DECISIONS(4);
 
   private final int salt;
 

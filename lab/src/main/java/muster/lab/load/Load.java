@@ -47,6 +47,7 @@ public final class Load implements AutoCloseable {
   private final Recorder recorder = new Recorder();
   private final UnitDevices devices;
   private final List<UnitDriver> units;
+  private final Dispatchers dispatchers;
   private final List<ReadPlan.Planned> reads;
 
   private Load(Script script, Rig rig) {
@@ -55,8 +56,10 @@ public final class Load implements AutoCloseable {
     this.devices = rig.units(script, recorder);
     this.units =
         rig.localUnits().parallelStream()
+            .filter(unit -> !script.scenario().isDispatcher(unit))
             .map(unit -> new UnitDriver(unit, devices.device(unit), script))
             .toList();
+    this.dispatchers = new Dispatchers(script, rig, recorder);
     this.reads = ReadPlan.of(script.scenario(), script.workload(), rig.localHubs());
   }
 
@@ -74,6 +77,7 @@ public final class Load implements AutoCloseable {
         });
       }
       opening.await();
+      load.dispatchers.open();
       return load;
     } catch (IOException | InterruptedException | RuntimeException e) {
       load.close();
@@ -139,6 +143,7 @@ public final class Load implements AutoCloseable {
         reads.stream().filter(read -> read.startMillis() >= joinedMillis).toList();
     try (TaskGroup crew = new TaskGroup()) {
       units.forEach(unit -> crew.start(() -> unit.play(clock)));
+      dispatchers.play(clock, crew);
       if (clock.nowMillis() < 0) {
         hubs.values().forEach(hub -> crew.start(hub::connect));
       }
@@ -262,7 +267,8 @@ public final class Load implements AutoCloseable {
   /** Stops the units. */
   @Override
   public void close() throws IOException {
-    try (devices) {
+    try (devices;
+        dispatchers) {
       for (UnitDriver unit : units) {
         unit.stop();
       }

@@ -71,8 +71,12 @@ public final class ReadPlan {
     return switch (stream.type()) {
       case COVER -> cover(hub, at, random);
       case QUERY -> single(Read.Purpose.QUERY, hub, key(requireNonNull(stream.kind()), random), at);
-      case AUTHOR ->
-          single(Read.Purpose.AUTHOR, hub, new Read.Log(workload.drawUnit(random), 0), at);
+      case AUTHOR -> {
+        int unit = workload.drawUnit(random);
+        yield scenario.isDispatcher(unit)
+            ? null
+            : single(Read.Purpose.AUTHOR, hub, new Read.Log(unit, 0), at);
+      }
       case SAMPLE -> single(Read.Purpose.SAMPLE, hub, new Read.Nothing(), at);
       case COMPARE -> {
         Read.Key key =

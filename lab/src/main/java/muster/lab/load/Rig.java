@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import muster.lab.history.Observation;
+import muster.lab.scenario.World;
 import muster.proof.roster.Roster;
 
 /** The cluster that the load runs against, as seen from one machine. */
@@ -29,6 +30,15 @@ public interface Rig {
   UnitDevices units(Script script, ObservationSink notebook);
 
   Path hubFolder(int hub);
+
+  /** Of a dispatcher, or of any unit that is not lean. */
+  Path unitFolder(int unit);
+
+  /** One for that unit's reader, which reads every kind. */
+  String clusterToken(int unit);
+
+  /** The part of a world that this process has to bring about. */
+  World emulated(World world);
 
   /** Enrols the scenario's hubs and units in the order of their indexes. */
   Roster roster();

@@ -64,7 +64,14 @@ public record Script(
     List<Long> unitIds = cluster.unitIds();
     int[] sizes = new int[unitIds.size()];
     List<Tip> named = new ArrayList<>();
+    List<Entry> unwatched = new ArrayList<>(frontier.entriesOf(UnitId.ROSTER));
+    scenario.dispatchers().stream()
+        .flatMap(stream -> stream.units().stream())
+        .forEach(unit -> unwatched.addAll(frontier.entriesOf(unitIds.get(unit))));
     for (int unit = 0; unit < sizes.length; unit++) {
+      if (scenario.isDispatcher(unit)) {
+        continue;
+      }
       List<Entry> entries = frontier.entriesOf(unitIds.get(unit));
       if (entries.size() == 1 && !mayFork.contains(unit)) {
         sizes[unit] = (int) entries.getFirst().size();
@@ -77,7 +84,7 @@ public record Script(
     return new Proved(
         atMillis,
         id,
-        frontier.entriesOf(UnitId.ROSTER),
+        unwatched,
         sizes,
         named,
         ShortHash.of(frontier.root()),

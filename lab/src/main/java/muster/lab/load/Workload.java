@@ -94,6 +94,9 @@ public final class Workload implements RecordSource {
 
   /** Arrivals at the highest rate, thinned to the rate of the moment, and then the bursts. */
   private int[] arrivals(int unit) {
+    if (scenario.isDispatcher(unit)) {
+      return new int[0];
+    }
     SplittableRandom random = Draws.ARRIVALS.stream(scenario.seed(), unit, 0);
     double peak =
         scenario.rate().stream().mapToDouble(Scenario.RatePoint::perSecond).max().orElse(0);

@@ -104,6 +104,7 @@ final class Figures {
         ofProofs(proof -> proof.checkMicros() / 1e3),
         reads.reads(),
         reads.samples(),
+        DispatchFigures.of(run),
         checked(historyBytes),
         phases.windows(),
         series());

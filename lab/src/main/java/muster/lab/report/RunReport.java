@@ -60,6 +60,7 @@ public record RunReport(
     Quantiles proofCheckMs,
     Reads reads,
     Sampled samples,
+    List<DispatchFigures> dispatch,
     Checked checked,
     List<Window> faultWindows,
     List<Second> series) {

@@ -115,6 +115,7 @@ public final class Summary {
       rows.add(
           row("samples", "%s; %s", report.samples().outcomes(), millis(report.samples().ms())));
     }
+    report.dispatch().forEach(site -> rows.add(new Row("dispatch", site.summary())));
     rows.add(new Row("generator lag", millis(report.generatorLagMs())));
     rows.add(
         row(

@@ -6,6 +6,8 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import muster.api.ClusterToken;
+import muster.api.TokenGrant;
 import muster.io.folder.ClusterPlan;
 import muster.lab.history.Observation;
 import muster.lab.lean.LeanUnits;
@@ -15,6 +17,8 @@ import muster.lab.load.Script;
 import muster.lab.load.UnitDevices;
 import muster.lab.load.WholeUnits;
 import muster.lab.run.Meters.Meter;
+import muster.lab.scenario.World;
+import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 
 /** This machine's part of the cluster, as the load generator sees it. */
@@ -76,6 +80,25 @@ final class LocalRig implements Rig {
   @Override
   public Path hubFolder(int hub) {
     return folder.cluster().hub(hub);
+  }
+
+  @Override
+  public Path unitFolder(int unit) {
+    return folder.cluster().unit(unit);
+  }
+
+  @Override
+  public String clusterToken(int unit) {
+    ClusterPlan cluster = plan.cluster();
+    SigningKey secret = cluster.keyOf("reader" + unit);
+    var grant = new TokenGrant("u" + unit, secret.verifyingKey(), 0, false, null, null);
+    return ClusterToken.sign(grant, roster.cluster(), cluster.keyOf(ClusterPlan.AUTHORITY))
+        .textWith(secret);
+  }
+
+  @Override
+  public World emulated(World world) {
+    return new EmulatedWorlds(plan.scenario(), plan.outside()).of(world);
   }
 
   @Override

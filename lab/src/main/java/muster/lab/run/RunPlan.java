@@ -33,7 +33,9 @@ record RunPlan(
 
   /** The local units that have folders. */
   List<Integer> wholeUnits() {
-    return staging.lean() ? List.of() : localUnits();
+    return localUnits().stream()
+        .filter(unit -> !staging.lean() || scenario.isDispatcher(unit))
+        .toList();
   }
 
   int machines() {

@@ -19,6 +19,7 @@ public record Scenario(
     List<RatePoint> rate,
     List<Kind> kinds,
     List<Read> reads,
+    List<Dispatch> dispatchers,
     List<LinkEntry> links,
     List<Bottleneck> bottlenecks,
     List<Preload> preloads,
@@ -74,6 +75,9 @@ public record Scenario(
   public record Read(
       ReadType type, double perSecond, List<Integer> hubs, @Nullable Kind kind, long ageMillis) {}
 
+  /** Units that write only decisions, each on one key of a kind. The rate is that of them all. */
+  public record Dispatch(List<Integer> units, double perSecond, Kind kind) {}
+
   /** One entry of {@code links}. */
   public record LinkEntry(Nodes on, Link.Change change) {}
 
@@ -91,6 +95,10 @@ public record Scenario(
       @Nullable Long forMillis,
       long everyMillis,
       int times) {}
+
+  public boolean isDispatcher(int unit) {
+    return dispatchers.stream().anyMatch(stream -> stream.units.contains(unit));
+  }
 
   public boolean hasAttachments() {
     return kinds.stream().anyMatch(kind -> kind.maxFileBytes() > 0);

@@ -12,7 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import muster.lab.scenario.Scenario.Kind;
 import muster.lab.scenario.Scenario.LinkEntry;
 import muster.lab.scenario.Scenario.Preload;
@@ -142,6 +144,7 @@ public final class ScenarioFile {
         "rate",
         "kinds",
         "reads",
+        "dispatchers",
         "links",
         "bottlenecks",
         "preload",
@@ -172,6 +175,7 @@ public final class ScenarioFile {
         rate(top.get("rate")),
         kinds,
         top.get("reads").items(0, MAX_LIST).stream().map(read -> read(read, sets, kinds)).toList(),
+        dispatchers(top, sets, kinds),
         top.get("links").items(0, MAX_LIST).stream().map(link -> link(link, sets)).toList(),
         top.get("bottlenecks").items(0, MAX_LIST).stream().map(it -> bottleneck(it, sets)).toList(),
         top.get("preload").items(0, MAX_LIST).stream().map(load -> preload(load, sets)).toList(),
@@ -239,6 +243,24 @@ public final class ScenarioFile {
         read.get("on").present() ? read.get("on").hubs(sets) : sets.parse("h*").hubs(),
         type == ReadType.QUERY || kind.present() ? named(kind, kinds) : null,
         read.get("age_s").present() ? read.get("age_s").millis() : 0);
+  }
+
+  private static List<Scenario.Dispatch> dispatchers(Field top, NodeSets sets, List<Kind> kinds) {
+    List<Scenario.Dispatch> all = new ArrayList<>();
+    Set<Integer> taken = new HashSet<>();
+    top.get("preload")
+        .items(0, MAX_LIST)
+        .forEach(load -> taken.addAll(preload(load, sets).units()));
+    for (Field item : top.get("dispatchers").items(0, MAX_LIST)) {
+      List<Integer> units = item.only("on", "per_s", "kind").get("on").units(sets);
+      if (!units.stream().allMatch(taken::add)) {
+        throw item.get("on").error("has a unit that is preloaded, or dispatches already");
+      }
+      all.add(
+          new Scenario.Dispatch(
+              units, item.get("per_s").number(0, MAX_PER_SECOND), named(item.get("kind"), kinds)));
+    }
+    return List.copyOf(all);
   }
 
   private static Kind named(Field name, List<Kind> kinds) {

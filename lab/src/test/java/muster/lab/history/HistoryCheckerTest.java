@@ -146,7 +146,7 @@ class HistoryCheckerTest {
     View view = story.proved(FIVE, THREE);
     var real = (Observation.Proved) story.observations.removeLast();
     story.observations.add(
-        new Observation.Proved(0, real.id(), real.roster(), real.sizes(), List.of(), 7, 0, 0));
+        new Observation.Proved(0, real.id(), real.unwatched(), real.sizes(), List.of(), 7, 0, 0));
     story.read(2_000, QUERY, 0, STOCK, COMPLETE, view);
     assertThat(endingWith(FIVE, THREE)).containsExactly(Kind.INVENTED);
   }

@@ -65,6 +65,29 @@ class ScenarioRunTest {
     assertThat(printed.toString()).contains("holds an earlier run");
   }
 
+  @Test
+  void everyRequestToDispatchIsCountedByWhatItsSiteCouldReach() throws IOException {
+    String depots =
+        """
+        {"version": 1, "name": "depots", "seed": 1, "duration_s": 2, "settle_s": 60,
+         "hubs": 2, "hub_cores": 1, "units": 4, "reach": 2, "rate": [[0, 20]],
+         "kinds": [{"name": "road", "op": "set", "share": 1, "bytes": [50, 500], "keys": 2}],
+         "reads": [{"type": "cover", "per_s": 2}, {"type": "author", "per_s": 5}],
+         "dispatchers": [{"on": "u2-3", "per_s": 8, "kind": "road"}],
+         "links": [{"on": "u*", "delay_ms": 20, "up_mbit": 2, "down_mbit": 2}],
+         "events": [{"at_s": 0, "do": "silent", "on": "u3", "for_s": 1}]}
+        """;
+
+    assertThat(run(depots, "--crashes=0", "--liars=0", "--lean"))
+        .as("%s", printed)
+        .isEqualTo(Exit.DONE);
+
+    JsonNode sites =
+        new ObjectMapper().readTree(folder.resolve("out/report.json").toFile()).get("dispatch");
+    assertThat(sites.findValuesAsText("site")).containsExactly("in reach", "with no hub");
+    assertThat(sites.at("/0/outcomes/on_its_merits").asInt()).isPositive();
+  }
+
   private void savesEveryRecordAndLeavesNothing(String scenario) throws IOException {
     assertThat(run(scenario, "--crashes", "1")).as("%s", printed).isEqualTo(Exit.DONE);
     JsonNode report = new ObjectMapper().readTree(folder.resolve("out/report.json").toFile());

@@ -1,0 +1,175 @@
+package muster.lab.load;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import muster.client.decision.Decision;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.Terms;
+import muster.client.read.ApiAccess;
+import muster.client.read.ClusterHubs;
+import muster.client.read.HubClient;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
+import muster.lab.history.Observation.Decided;
+import muster.lab.link.EmulatedNetwork;
+import muster.lab.link.ReaderRelay;
+import muster.lab.scenario.NodeId;
+import muster.lab.scenario.Scenario;
+import muster.lab.scenario.Timeline;
+import muster.lab.scenario.World;
+import muster.proof.roster.HubInfo;
+
+/**
+ * One machine's dispatchers. Each is a running unit that reads its homes with a cluster token, over
+ * its own link. It decides whenever a truck is due, however slow the last decision is.
+ */
+final class Dispatchers implements AutoCloseable {
+  /** The default of {@code decide}. */
+  private static final Duration FRESH = Duration.ofSeconds(5);
+
+  private record Desk(
+      int index,
+      Scenario.Dispatch stream,
+      Unit unit,
+      Dispatcher dispatcher,
+      HubClient hubs,
+      EmulatedNetwork network) {}
+
+  private final Script script;
+  private final Rig rig;
+  private final ObservationSink recorder;
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final List<Desk> desks = new ArrayList<>();
+
+  Dispatchers(Script script, Rig rig, ObservationSink recorder) {
+    this.script = script;
+    this.rig = rig;
+    this.recorder = recorder;
+  }
+
+  /** Like the other units, each has met its hubs by time zero. */
+  void open() throws IOException, InterruptedException {
+    for (Scenario.Dispatch stream : script.scenario().dispatchers()) {
+      for (int index : stream.units()) {
+        if (rig.localUnits().contains(index)) {
+          desks.add(open(index, stream));
+        }
+      }
+    }
+    try (TaskGroup meeting = new TaskGroup()) {
+      desks.forEach(desk -> meeting.start(() -> meet(desk)));
+      meeting.await();
+    }
+  }
+
+  private Desk open(int index, Scenario.Dispatch stream) throws IOException {
+    World world = rig.emulated(script.timeline().initial());
+    var network = new EmulatedNetwork(NodeId.unit(index), world, script.scenario().seed());
+    List<ClusterHubs.Listed> homes = new ArrayList<>();
+    for (int home : world.unit(index).homes()) {
+      HubInfo hub = rig.roster().hubs().get(home);
+      InetSocketAddress near = ReaderRelay.start(loops, network, hub);
+      homes.add(
+          new ClusterHubs.Listed(
+              hub.name(), near.getAddress().getHostAddress(), near.getPort(), hub.key().hex()));
+    }
+    var listed = new ClusterHubs(rig.roster().cluster().hex(), rig.roster().size(), homes);
+    var access = new ApiAccess("", rig.clusterToken(index), null, homes.getFirst().name(), listed);
+    Path folder = rig.unitFolder(index);
+    Unit unit = Unit.open(folder, UnitOptions.defaults().withHubs(world.unit(index).usableHubs()));
+    return new Desk(
+        index,
+        stream,
+        unit,
+        new Dispatcher(folder, unit),
+        new HubClient(access, HubClient.DEFAULT_TIMEOUT),
+        network);
+  }
+
+  private static void meet(Desk desk) {
+    try {
+      desk.hubs.ping();
+    } catch (IOException _) {
+      // It starts out of reach.
+    }
+  }
+
+  void play(RunClock clock, TaskGroup crew) {
+    if (!desks.isEmpty()) {
+      crew.start(() -> followEvents(clock));
+      desks.forEach(desk -> crew.start(() -> dispatch(desk, clock, crew)));
+    }
+  }
+
+  private void followEvents(RunClock clock) throws InterruptedException {
+    for (Timeline.Step step : script.timeline().steps()) {
+      clock.sleepUntil(step.atMillis());
+      for (Desk desk : desks) {
+        desk.network.change(rig.emulated(step.after()));
+        List<Integer> hubs = step.after().unit(desk.index).usableHubs();
+        if (!hubs.equals(step.before().unit(desk.index).usableHubs())) {
+          desk.unit.useHubs(hubs);
+        }
+      }
+    }
+  }
+
+  private void dispatch(Desk desk, RunClock clock, TaskGroup crew) throws InterruptedException {
+    SplittableRandom random = Draws.DECISIONS.stream(script.scenario().seed(), desk.index, 0);
+    double perSecond = desk.stream.perSecond() / desk.stream.units().size();
+    for (double at = Draws.gapMillis(random, perSecond);
+        at < script.scenario().durationMillis();
+        at += Draws.gapMillis(random, perSecond)) {
+      long dueMillis = (long) at;
+      String key =
+          desk.stream.kind().name() + ":" + script.workload().drawKey(desk.stream.kind(), random);
+      Terms terms =
+          Terms.parse(
+              "T" + desk.index + "-" + dueMillis,
+              List.of(key + ":!=closed"),
+              List.of(),
+              List.of(),
+              "no proof");
+      clock.sleepUntil(dueMillis);
+      crew.start(() -> {
+        Decided.Outcome outcome = decide(desk, terms);
+        recorder.add(new Decided(dueMillis, desk.index, clock.nowMillis() - dueMillis, outcome));
+      });
+    }
+  }
+
+  private static Decided.Outcome decide(Desk desk, Terms terms) {
+    try {
+      Decision made = desk.dispatcher.decide(terms, () -> desk.hubs, FRESH).ruling().decision();
+      if (made.hub() == null) {
+        return Decided.Outcome.UNREAD;
+      }
+      List<String> unmet = made.unmet().stream().map(Decision.Unmet::what).toList();
+      if (unmet.contains(Decision.COMPLETE_READ)) {
+        return Decided.Outcome.PROVISIONAL;
+      }
+      return unmet.contains(Decision.A_CONFIRMATION)
+          ? Decided.Outcome.UNCONFIRMED
+          : Decided.Outcome.ON_ITS_MERITS;
+    } catch (IOException _) {
+      return Decided.Outcome.UNRECORDED;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    var _ = loops.shutdownGracefully();
+    while (!desks.isEmpty()) {
+      desks.removeLast().unit.close();
+    }
+  }
+}
