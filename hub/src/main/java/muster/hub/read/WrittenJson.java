@@ -17,25 +17,9 @@ import muster.client.read.Reading;
 /** A JSON value that is already UTF-8. It can be written only to a stream of bytes. */
 @SuppressWarnings("ArrayRecordComponent") // Up to a megabyte, passed on uncopied; never compared.
 public record WrittenJson(byte[] utf8) implements JsonSerializable {
-  /** A hub's own page, with results that can be looked into. Each is parsed as it is taken. */
+  /** A hub's own page, with {@link TableResults}. */
   public static Reading forTable(Reading page) {
-    List<JsonNode> written = page.results();
-    return page.withPage(
-        new AbstractList<>() {
-          @Override
-          public JsonNode get(int index) {
-            return written.get(index) instanceof POJONode node
-                    && node.getPojo() instanceof DeferredJson json
-                ? json.render().forTable(json.result())
-                : readable(written.get(index));
-          }
-
-          @Override
-          public int size() {
-            return written.size();
-          }
-        },
-        page.cursor());
+    return page.withPage(new TableResults(page.results()), page.cursor());
   }
 
   /** The most JSON that {@link #forTable} parses at once for this page. */

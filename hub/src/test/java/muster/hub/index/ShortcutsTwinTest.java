@@ -1,5 +1,8 @@
 package muster.hub.index;
 
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -29,32 +32,15 @@ class ShortcutsTwinTest {
     long omittedRecords = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomLogs logs = logsOf(seed);
-      Cut all = seed % 3 == 0 ? logs.all() : withoutForks(logs.all());
-      Holdings held = logs.holdings(all);
+      Cut some = seed % 2 == 0 ? logs.all() : logs.upTo(1 + logs.random.nextInt(30));
+      Cut all = seed % 3 == 0 ? some : withoutForks(some);
       for (int round = 0; round < 4; round++) {
-        FieldRecord some = logs.pick(logs.pick(all.logs()).records());
-        Keys keys = round == 0 ? Keys.all(some.kind()) : Keys.one(some.kind(), some.key());
-        RecordCensus census = new RecordCensus(keys, Scratch.HEAP);
-        all.logs().forEach(log -> census.add(log.unit(), 0, log.records()));
-        OmittedRecords omitted = census.omitted(held, 1);
-        omittedRecords += omitted.count();
-        IndexHelpers helpers =
-            new IndexHelpers(Runnable::run, Runnable::run, null, Long.MAX_VALUE, omitted);
-        try (Index index = logs.index(new MemoryHome(), helpers)) {
-          IndexTest.catchUp(index, held);
-          for (Cut at : List.of(all, logs.limited(logs.below(all)))) {
-            for (Query query :
-                List.of(
-                    new Query.Values(keys, Page.FIRST),
-                    new Query.History(keys, Page.FIRST),
-                    new Query.Doubts(keys, Page.FIRST))) {
-              IndexTest.assertPagesMatch(index, query, at, "seed " + seed);
-            }
-          }
-        }
+        FieldRecord one = logs.pick(logs.pick(all.logs()).records());
+        Keys keys = round == 0 ? Keys.all(one.kind()) : Keys.one(one.kind(), one.key());
+omittedRecords += omittedAfterComparing(logs, all, keys, "seed " + seed);
       }
     }
-    assertThat(omittedRecords).isGreaterThan(50L * SEEDS);
+    assertThat(omittedRecords).isGreaterThan(20L * SEEDS);
   }
 
   @Test
@@ -79,6 +65,45 @@ class ShortcutsTwinTest {
         }
       }
     }
+  }
+
+  /** Only a copy has the record, and another key's report names the original. */
+  @Test
+  void aCopyIsTiedToWhatSupersedesItsOrigin() {
+    RandomLogs logs = new RandomLogs(0);
+    RecordId lost = new RecordId(logs.all().logs().getLast().unit(), 5, Hash.ZERO);
+    Cut all =
+        logs.of(List.of(
+                List.of(report("a", List.of()).copyOf(lost)),
+                List.of(report("c", List.of()), report("d", List.of()), report("b", List.of(lost)))));
+    Keys keys = Keys.one(RandomDetails.KIND, "a");
+    assertThat(omittedAfterComparing(logs, all, keys, "a copy")).isEqualTo(2);
+  }
+
+  private static long omittedAfterComparing(RandomLogs logs, Cut all, Keys keys, String story) {
+Holdings held = logs.holdings(all);
+        RecordCensus census = new RecordCensus(keys, Scratch.HEAP);
+        all.logs().forEach(log -> census.add(log.unit(), 0, log.records()));
+        OmittedRecords omitted = census.omitted(held, 1);
+                IndexHelpers helpers =
+            new IndexHelpers(Runnable::run, Runnable::run, null, Long.MAX_VALUE, omitted);
+        try (Index index = logs.index(new MemoryHome(), helpers)) {
+          IndexTest.catchUp(index, held);
+          for (Cut at : List.of(all, logs.limited(logs.below(all)))) {
+            for (Query query :
+                List.of(
+                    new Query.Values(keys, Page.FIRST),
+                    new Query.History(keys, Page.FIRST),
+                    new Query.Doubts(keys, Page.FIRST))) {
+              IndexTest.assertPagesMatch(index, query, at, story);
+            }
+          }
+        }
+return omitted.count();
+}
+
+  private static FieldRecord report(String key, List<RecordId> supersedes) {
+    return FieldRecord.of(RandomDetails.KIND, key, Op.SET, 1, "", supersedes, new byte[] {'1'}, new byte[0]);
   }
 
   private static RandomLogs logsOf(int seed) {

@@ -1,5 +1,7 @@
 package muster.hub.index.answer;
 
+import org.jspecify.annotations.Nullable;
+import muster.hub.index.table.LiveTable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -31,16 +33,21 @@ import muster.proof.merge.Series;
  * kind's table, and reads from the index only what that leaves open.
  */
 final class QuestionReader implements RowSource {
+  /** To walk to a series costs about as much as to scan so many rows. */
+  private static final int ROWS_FOR_A_SERIES = 8;
+
   private final QuerySource source;
   private final IndexedRows index;
+  private final LiveTable live;
   private final KindTable table;
   private final RowStates states;
   private final TableScan scan;
 
   private QuestionReader(
-      Query.Select query, KindTable table, QuerySource source, RowCounter counter) {
+      Query.Select query, LiveTable live, QuerySource source, RowCounter counter) {
     this.source = source;
-    this.table = table;
+    this.live = live;
+    table = live.caughtUp(source::pace);
     index = new IndexedRows(source);
     states = new RowStates(table, query.keys().kind(), source);
     scan = new TableScan(query, table, states, source, counter);
@@ -57,23 +64,54 @@ final class QuestionReader implements RowSource {
       }
     }
     return source
-        .withTable(keys.kind(), table -> answer(query, table.caughtUp(source::pace), source))
+        .withTable(keys.kind(), table -> answer(query, table, source))
         .orElseGet(() -> SelectedRows.answer(query, new IndexedRows(source)));
   }
 
-  private static Answer answer(Query.Select query, KindTable table, QuerySource source) {
+  private static Answer answer(Query.Select query, LiveTable table, QuerySource source) {
     RowCounter counter = new RowCounter(query);
     QuestionReader reader = new QuestionReader(query, table, source, counter);
-    reader.scan.run();
     if (query.page().after() == null) {
+      reader.scan.run();
       SelectedRows.count(query, reader, counter);
     }
     return SelectedRows.answer(query, reader, counter);
   }
 
+  /**
+   * A later page needs no counts. It takes the series in the index's order, and scans the table
+   * only if matches turn out to be rare. Or else a long answer would cost its square.
+   */
   @Override
   public void visit(Query.Select query, BiPredicate<Series, Rows> visitor) {
-    open(query, sorted(query.page()), visitor);
+    Place after = query.page().after();
+    byte[] from = after == null || after.series() == null ? new byte[0] : IndexKeys.series(after.series());
+    if (after != null) {
+      from = walk(query, from, visitor);
+      if (from == null) {
+        return;
+      }
+      scan.run();
+    }
+    open(query, sorted(from, query.page()), visitor);
+  }
+
+  /** Returns the series at which it has given up, or null if the page is complete. */
+  private byte @Nullable [] walk(Query.Select query, byte[] from, BiPredicate<Series, Rows> visitor) {
+    byte[] prefix = IndexKeys.prefix(query.keys());
+    byte[] first = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+    long left = scan.rowsToScan() / ROWS_FOR_A_SERIES;
+    try (SeriesScan names = new SeriesScan(source, prefix, first, query.filter().contested())) {
+      for (byte[] name; (name = names.next()) != null; left--) {
+        if (left <= 0) {
+          return name;
+        }
+        if (!open(query, live.numberOf(name), names.view(), visitor)) {
+          break;
+        }
+      }
+    }
+    return null;
   }
 
   /** Only those that the scan has not counted. */
@@ -95,28 +133,23 @@ final class QuestionReader implements RowSource {
 
   private void open(Query.Select query, IntStream numbers, BiPredicate<Series, Rows> visitor) {
     try (StoreView view = source.store().view()) {
-      var _ =
-          numbers.allMatch(number -> {
-            source.pace();
-            if (!scan.settle(number, view)) {
-              return true;
-            }
-            Series series = IndexKeys.parse(table.name(number));
-            boolean undecided = scan.undecided().get(number);
-            DoubtSearch search =
-                undecided || states.mayBeInDoubt(number)
-                    ? table.doubtSearch(number)
-                    : DoubtSearch.NOWHERE;
-            return visitor.test(
-                series,
-                index.rowsOf(
-                    query,
-                    series,
-                    view,
-                    search,
-                    undecided ? null : first -> offerListed(number, first)));
-          });
+      var _ = numbers.allMatch(number -> open(query, number, view, visitor));
     }
+  }
+
+  /** Returns whether the visitor wants more. */
+  private boolean open(Query.Select query, int number, StoreView view, BiPredicate<Series, Rows> visitor) {
+    source.pace();
+    if (!scan.settle(number, view)) {
+      return true;
+    }
+    Series series = IndexKeys.parse(table.name(number));
+    boolean undecided = scan.undecided().get(number);
+    DoubtSearch search =
+        undecided || states.mayBeInDoubt(number) ? table.doubtSearch(number) : DoubtSearch.NOWHERE;
+    return visitor.test(
+        series,
+        index.rowsOf(query, series, view, search, undecided ? null : first -> offerListed(number, first)));
   }
 
   private void offerListed(int series, FirstSlots first) {
@@ -131,12 +164,10 @@ final class QuestionReader implements RowSource {
   }
 
   /** It sorts about a page of them at a time. */
-  private IntStream sorted(Page page) {
-    Place after = page.after();
-    Series resumed = after == null ? null : after.series();
+  private IntStream sorted(byte[] from, Page page) {
     int count = Math.max(page.limit(), Page.FIRST.limit()) + 2;
     return Stream.iterate(
-            lowest(resumed == null ? new byte[0] : IndexKeys.series(resumed), count),
+            lowest(from, count),
             some -> !some.isEmpty(),
             some ->
                 some.size() < count

@@ -39,8 +39,7 @@ final class TableScan {
   private final boolean wantsAll;
   private final long afterMillis;
 
-  /** Whether each series is judged only when the page comes to it. */
-  private final boolean defers;
+  private boolean hasRun;
 
   private final BitSet matching = new BitSet();
 
@@ -66,15 +65,6 @@ final class TableScan {
     prefix = query.keys().exact() ? Arrays.copyOf(start, start.length + 1) : start;
     wantsAll = table.hasOnly(prefix);
     afterMillis = Objects.requireNonNullElse(query.filter().afterMillis(), Long.MIN_VALUE);
-    // A later page needs no counts. Putting the names in order must cost less than the rows do.
-    long sorts = Math.ceilDiv(states.series(), Math.max(query.page().limit(), Page.FIRST.limit()));
-    defers =
-        query.filter().contested()
-            && query.page().after() != null
-            && 2 * sorts * states.series() <= states.rows();
-  }
-
-  void run() {
     BitSet opaque = states.opaque(query.history());
     IntStream.concat(opaque.stream(), query.history() ? IntStream.empty() : states.withLookAlikes())
         .filter(this::isWanted)
@@ -84,10 +74,16 @@ final class TableScan {
                     ? whole
                     : undecided)
                 .set(series));
-    if (defers) {
-      IntStream.range(0, states.series()).filter(this::isWanted).forEach(matching::set);
-      return;
-    }
+  }
+
+  /** About how many rows {@link #run} would look at. */
+  long rowsToScan() {
+    return KindTable.ZONE_ROWS * IntStream.range(0, Math.ceilDiv(states.rows(), KindTable.ZONE_ROWS)).filter(zone -> table.newestIn(zone) >= afterMillis).count();
+  }
+
+  /** Judges every series. The counts are right only if none was judged before. */
+  void run() {
+    hasRun = true;
     for (int start = 0; start < states.rows(); start += KindTable.ZONE_ROWS) {
       if (table.newestIn(start / KindTable.ZONE_ROWS) >= afterMillis) {
         source.pace();
@@ -105,12 +101,11 @@ final class TableScan {
     return matching;
   }
 
-  /** Call it for each of them before it is read. False if it has no match after all. */
+  /** Judges one series, unless all have been. False if it has no match. */
   boolean settle(int series, StoreView view) {
-    if (!defers) {
+    if (hasRun) {
       return true;
     }
-    matching.clear(series);
     states.rowsOf(series).forEach(row -> scan(row, row + 1));
     if (whole.get(series)) {
       judgeWhole(series, view);

@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 
 /**
  * A stretch of a column. Its pages may go to a disk and come back changed, so the sum of its words
@@ -93,9 +94,14 @@ final class ColumnChunk {
   }
 
   private boolean addsUp() {
+    IntBuffer words = memory.asIntBuffer();
+    int[] some = new int[WORDS / 32];
     int found = 0;
-    for (int word = 0; word < WORDS; word++) {
-      found += memory.getInt(word * Integer.BYTES);
+    while (words.hasRemaining()) {
+      words.get(some);
+      for (int word : some) {
+        found += word;
+      }
     }
     return found == sum;
   }

@@ -57,6 +57,8 @@ public final class QuerySource implements AutoCloseable {
     }
   }
 
+  private record BatchOnSegment(ImportBatch batch, int segment) {}
+
   private final BufferedStore store;
   private final VerdictCache judgements;
   private final Scope scope;
@@ -70,6 +72,7 @@ public final class QuerySource implements AutoCloseable {
       new BoundedCache<>(KEPT_RECORD_BYTES, record -> RECORD_OVERHEAD_BYTES + record.encodedSize());
   private final BoundedCache<RecordAddress, ImportBatch> batches =
       new BoundedCache<>(KEPT_FINDINGS);
+  private final BoundedCache<BatchOnSegment, Long> batchNumbers = new BoundedCache<>(KEPT_FINDINGS);
   private final BoundedCache<Dependencies.Condition, Boolean> conditions =
       new BoundedCache<>(KEPT_FINDINGS);
   private final Map<Object, LinkResolver.Kept> kept = new ConcurrentHashMap<>();
@@ -289,7 +292,8 @@ public final class QuerySource implements AutoCloseable {
     long number =
         batch == null
             ? Group.NO_BATCH
-            : new Decoder(store.required(IndexKeys.numberOf(address.segment(), batch))).varint();
+            : batchNumbers.get(new BatchOnSegment(batch, address.segment()),
+                () -> new Decoder(store.required(IndexKeys.numberOf(address.segment(), batch))).varint());
     int traits = Trait.of(unit, record, false) | (repeat ? Trait.REPEAT.bit() : 0);
     return new Posting(
         IndexKeys.series(Series.of(record)),
