@@ -1,11 +1,12 @@
 package muster.hub.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import java.util.AbstractList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.AbstractList;
+
 /**
  * The results of a hub's own page, so that they can be looked into. Each is parsed as it is taken,
  * but for the small ones of a bulk read, which another thread parses a little way ahead. It is for
@@ -45,7 +46,10 @@ final class TableResults extends AbstractList<JsonNode> {
   private List<JsonNode> parse(int number) {
     int start = number * SLICE_RESULTS;
     return written.subList(start, Math.min(start + SLICE_RESULTS, written.size())).stream()
-        .map(one -> one instanceof POJONode node && node.getPojo() instanceof DeferredJson json ? json.render().forTable(json.result()) : one)
+        .map(one ->
+            one instanceof POJONode node && node.getPojo() instanceof DeferredJson json
+                ? json.render().forTable(json.result())
+                : one)
         .toList();
   }
 }

@@ -9,8 +9,6 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.AbstractList;
-import java.util.List;
 import muster.api.ApiJson;
 import muster.client.read.Reading;
 

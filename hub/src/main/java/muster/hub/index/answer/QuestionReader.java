@@ -1,7 +1,5 @@
 package muster.hub.index.answer;
 
-import org.jspecify.annotations.Nullable;
-import muster.hub.index.table.LiveTable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -18,6 +16,7 @@ import muster.hub.index.judge.QuerySource;
 import muster.hub.index.store.StoreView;
 import muster.hub.index.table.DoubtSearch;
 import muster.hub.index.table.KindTable;
+import muster.hub.index.table.LiveTable;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -27,6 +26,7 @@ import muster.proof.merge.RowCounter;
 import muster.proof.merge.RowSource;
 import muster.proof.merge.SelectedRows;
 import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link Query.Select}. A few series are read from the index. For more, it scans their
@@ -85,7 +85,8 @@ final class QuestionReader implements RowSource {
   @Override
   public void visit(Query.Select query, BiPredicate<Series, Rows> visitor) {
     Place after = query.page().after();
-    byte[] from = after == null || after.series() == null ? new byte[0] : IndexKeys.series(after.series());
+    byte[] from =
+        after == null || after.series() == null ? new byte[0] : IndexKeys.series(after.series());
     if (after != null) {
       from = walk(query, from, visitor);
       if (from == null) {
@@ -97,7 +98,8 @@ final class QuestionReader implements RowSource {
   }
 
   /** Returns the series at which it has given up, or null if the page is complete. */
-  private byte @Nullable [] walk(Query.Select query, byte[] from, BiPredicate<Series, Rows> visitor) {
+  private byte @Nullable [] walk(
+      Query.Select query, byte[] from, BiPredicate<Series, Rows> visitor) {
     byte[] prefix = IndexKeys.prefix(query.keys());
     byte[] first = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
     long left = scan.rowsToScan() / ROWS_FOR_A_SERIES;
@@ -138,7 +140,8 @@ final class QuestionReader implements RowSource {
   }
 
   /** Returns whether the visitor wants more. */
-  private boolean open(Query.Select query, int number, StoreView view, BiPredicate<Series, Rows> visitor) {
+  private boolean open(
+      Query.Select query, int number, StoreView view, BiPredicate<Series, Rows> visitor) {
     source.pace();
     if (!scan.settle(number, view)) {
       return true;
@@ -149,7 +152,8 @@ final class QuestionReader implements RowSource {
         undecided || states.mayBeInDoubt(number) ? table.doubtSearch(number) : DoubtSearch.NOWHERE;
     return visitor.test(
         series,
-        index.rowsOf(query, series, view, search, undecided ? null : first -> offerListed(number, first)));
+        index.rowsOf(
+            query, series, view, search, undecided ? null : first -> offerListed(number, first)));
   }
 
   private void offerListed(int series, FirstSlots first) {

@@ -17,7 +17,6 @@ import muster.proof.log.Op;
 import muster.proof.merge.DoubtedKey;
 import muster.proof.merge.FileCarriers;
 import muster.proof.merge.Filter;
-import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.RowCounter;
 import muster.proof.merge.RowSource;
@@ -78,7 +77,10 @@ final class TableScan {
 
   /** About how many rows {@link #run} would look at. */
   long rowsToScan() {
-    return KindTable.ZONE_ROWS * IntStream.range(0, Math.ceilDiv(states.rows(), KindTable.ZONE_ROWS)).filter(zone -> table.newestIn(zone) >= afterMillis).count();
+    return KindTable.ZONE_ROWS
+        * IntStream.range(0, Math.ceilDiv(states.rows(), KindTable.ZONE_ROWS))
+            .filter(zone -> table.newestIn(zone) >= afterMillis)
+            .count();
   }
 
   /** Judges every series. The counts are right only if none was judged before. */

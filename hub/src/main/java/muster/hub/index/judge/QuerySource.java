@@ -292,8 +292,11 @@ public final class QuerySource implements AutoCloseable {
     long number =
         batch == null
             ? Group.NO_BATCH
-            : batchNumbers.get(new BatchOnSegment(batch, address.segment()),
-                () -> new Decoder(store.required(IndexKeys.numberOf(address.segment(), batch))).varint());
+            : batchNumbers.get(
+                new BatchOnSegment(batch, address.segment()),
+                () ->
+                    new Decoder(store.required(IndexKeys.numberOf(address.segment(), batch)))
+                        .varint());
     int traits = Trait.of(unit, record, false) | (repeat ? Trait.REPEAT.bit() : 0);
     return new Posting(
         IndexKeys.series(Series.of(record)),
