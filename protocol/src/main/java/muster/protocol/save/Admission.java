@@ -33,6 +33,9 @@ public final class Admission {
   /** With such a queue for its cores or its downlink, a wide credit would only lengthen that. */
   private static final int LONG_QUEUE_MILLIS = 100;
 
+  /** For so long after its start, a hub that has yet to hear from every peer takes no backlogs. */
+  private static final long LINKING_MILLIS = 800;
+
   private static final long HOLDING_MEMORY_MILLIS = 1_000;
   private static final long NEWCOMER_WAIT_MILLIS = 5_000;
 
@@ -47,8 +50,9 @@ public final class Admission {
   private final Turn turn;
   private final BacklogRation ration;
   private final Placement placement;
+  private final long startedAtMillis;
   private int busyUnits;
-  private long downlinkFullAtMillis = Long.MIN_VALUE / 2;
+  private long downlinkFullAtMillis;
   private long heldAtMillis = Long.MIN_VALUE / 2;
 
   public Admission(
@@ -66,6 +70,9 @@ public final class Admission {
     this.turn = turn;
     this.ration = new BacklogRation(turn.millis());
     this.placement = new Placement(turn.millis());
+    this.startedAtMillis = turn.millis();
+    // Until the downlink has been measured, all the units that have waited could overflow it.
+    this.downlinkFullAtMillis = turn.millis();
   }
 
   /** Whether a unit's message may be taken now. If so, it is counted. */
@@ -85,7 +92,7 @@ public final class Admission {
       return false;
     }
     int bytes = append.run().byteSize();
-    if (isDiskBehind() || (isRationed(session) && !ration.hasRoom(turn.millis()))) {
+    if (isDiskBehind() || (append.behind() > 0 && isLinking()) || (isRationed(session) && !ration.hasRoom(turn.millis()))) {
       heldAtMillis = turn.millis();
       return false;
     }
@@ -100,6 +107,12 @@ public final class Admission {
   /** Why a session is kept waiting. */
   WaitReason reasonFor(UnitSession session) {
     return session.awaitsMemory || !isRationed(session) ? WaitReason.DISK : WaitReason.BUSY;
+  }
+
+  /** A path that is first timed behind a queue of backlogs would never show that queue. */
+  private boolean isLinking() {
+    return turn.millis() - startedAtMillis < LINKING_MILLIS
+        && logs.listings.heardPeers() + 1 < onDisk.roster().quorum().hubs().size();
   }
 
   private boolean isDiskBehind() {

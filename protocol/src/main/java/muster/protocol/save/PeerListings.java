@@ -20,12 +20,16 @@ final class PeerListings {
   /** Longer than the time between two inventories on the thinnest link. */
   private static final long HEARD_MILLIS = 4_000;
 
+  /** Units that have waited for the hubs come back within this time. */
+  private static final long AFTER_OUTAGE_MILLIS = 8_000;
+
   private final LogsOnDisk onDisk;
   private final Peers peers;
   private final Witnesses witnesses;
   private final LinkMonitor monitor;
   private final Turn turn;
   private final List<ReceivedInventory> heard = new ArrayList<>();
+  private long outageAtMillis;
 
   PeerListings(
       LogsOnDisk onDisk, Peers peers, Witnesses witnesses, LinkMonitor monitor, Turn turn) {
@@ -34,6 +38,7 @@ final class PeerListings {
     this.witnesses = witnesses;
     this.monitor = monitor;
     this.turn = turn;
+    this.outageAtMillis = turn.millis();
   }
 
   /** Takes the newest inventories of the peers that could store more now. */
@@ -51,6 +56,12 @@ final class PeerListings {
         heard.add(newest);
       }
     }
+    outageAtMillis = canSave() ? outageAtMillis : turn.millis();
+  }
+
+  /** Whether this hub has only just become able to save, as after its start. */
+  boolean isAfterOutage() {
+    return turn.millis() - outageAtMillis < AFTER_OUTAGE_MILLIS;
   }
 
   int heardPeers() {

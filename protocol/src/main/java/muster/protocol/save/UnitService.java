@@ -163,8 +163,12 @@ public final class UnitService {
       session.beginsToWait();
     }
     switch (message) {
-      case UnitMessage.Hello hello ->
-          session.share.began(hello.log().size(), (double) hello.bytesPerSecond(), turn.millis());
+      case UnitMessage.Hello hello -> {
+        session.share.began(hello.log().size(), (double) hello.bytesPerSecond(), turn.millis());
+        if (logs.listings.isAfterOutage()) {
+          session.share.excuseBacklog();
+        }
+      }
       case UnitMessage.Append append -> session.saw(append);
       default -> {}
     }

@@ -70,6 +70,11 @@ final class UnitShare {
     taken.set(bytesPerSecond, nowMillis);
   }
 
+  /** The hubs were away, and not the unit, so its backlog is no reason to give way to others. */
+  void excuseBacklog() {
+    oldRecords = 0;
+  }
+
   /** Learns from a batch that has just come how many records the unit has made since the last. */
   void saw(Append append, long nowMillis) {
     Run run = append.run();
