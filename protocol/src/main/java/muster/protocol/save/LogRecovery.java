@@ -26,6 +26,9 @@ public final class LogRecovery {
   /** What the transport says of its queues is up to this old. */
   private static final long MEASURE_AGE_MILLIS = 50;
 
+  /** Beyond a few resends. Bundles that go by different relays arrive no further out of order. */
+  private static final long OVERTAKEN_MILLIS = 1_000;
+
   private static final int MAX_DOUBLINGS = 1;
   private static final int THIN_BYTES_PER_MILLI = 16;
   private static final long ADOPT_EVERY_MILLIS = 1_000;
@@ -110,7 +113,7 @@ public final class LogRecovery {
       }
       boolean overdue =
           turn.millis() - log.savedAtMillis > patienceMillis && !onlyAwaitsItsTurn(log);
-      if (overdue || log.state == State.PAUSED || log.waiter() == null) {
+      if (overdue || isLost(log) || log.state == State.PAUSED || log.waiter() == null) {
         review(log, patienceMillis, overdue && mayAsk);
       }
     }
@@ -207,7 +210,7 @@ public final class LogRecovery {
   }
 
   private void goOnFrom(long held, LogCursor log, @Nullable Branch branch, long patienceMillis) {
-    if (held < log.next && turn.millis() >= timeoutAtMillis(log, patienceMillis)) {
+    if (held < log.next && (isLost(log) || turn.millis() >= timeoutAtMillis(log, patienceMillis))) {
       sender.giveUp(log);
       log.movedAtMillis = turn.millis();
       // Pulls have their chance first. If they bring nothing either, the records are pushed again.
@@ -230,6 +233,21 @@ public final class LogRecovery {
     long leavingMillis = Math.max(0, log.leftAtMillis - oldest.sentAtMillis());
     return turn.millis() - log.leftAtMillis
         < 3 * leavingMillis + oldest.bytes() / THIN_BYTES_PER_MILLI;
+  }
+
+  /**
+   * Whether a log's oldest flight went to too few peers, or far later ones have been saved (RFC
+   * 8985). Where cores are short, a timeout takes many times as long to show either.
+   */
+  private boolean isLost(LogCursor log) {
+    Flight oldest = log.flights.peekFirst();
+    if (oldest == null || !listings.canSave()) {
+      return false;
+    }
+    long leftAtMillis = Math.max(oldest.sentAtMillis(), Math.max(log.leftAtMillis, log.seenAtMillis));
+    return oldest.sentAtMillis() < listings.reachedAtMillis()
+        || (log.timeouts == 0
+            && sender.arrivedSentAtMillis - leftAtMillis > OVERTAKEN_MILLIS + 4 * monitor.distanceMillis());
   }
 
   /** A flight that may still be waiting for some uplink is not lost. */

@@ -65,6 +65,10 @@ public final class LogSender {
   private final UnsentRuns.Budget memory = new UnsentRuns.Budget();
   private final Map<Long, LogCursor> reads = new HashMap<>();
   private long lastRead;
+
+  /** When the newest flight that has arrived was sent. */
+  long arrivedSentAtMillis = Long.MIN_VALUE / 2;
+
   private long savedAtMillis = Long.MIN_VALUE / 2;
 
   public LogSender(
@@ -296,6 +300,7 @@ public final class LogSender {
       Flight flight = log.flights.removeFirst();
       window.arrived(flight.bytes());
       if (flight.timed()) {
+        arrivedSentAtMillis = Math.max(arrivedSentAtMillis, flight.sentAtMillis());
         window.timed(turn.millis() - flight.sentAtMillis());
       }
       log.movedAtMillis = turn.millis();
@@ -435,9 +440,11 @@ public final class LogSender {
   private int turnBytes() {
     long cheapBytes = Math.min(CHEAP_TURN_BYTES, window.bytes() / 2);
     // So each log has a turn about once a second.
-    cheapBytes = Math.min(cheapBytes, (long) window.bytesPerSecond() / Math.max(1, turns.size()));
+    long evenBytes = (long) window.bytesPerSecond() / Math.max(1, turns.size());
     return Math.clamp(
-        Math.max(cheapBytes, window.bytes() / TURNS_IN_A_WINDOW), MIN_TURN_BYTES, MAX_TURN_BYTES);
+        Math.min(evenBytes, Math.max(cheapBytes, window.bytes() / TURNS_IN_A_WINDOW)),
+        MIN_TURN_BYTES,
+        MAX_TURN_BYTES);
   }
 
   private long nextTurnBytes(LogCursor log) {

@@ -30,6 +30,8 @@ final class PeerListings {
   private final Turn turn;
   private final List<ReceivedInventory> heard = new ArrayList<>();
   private long outageAtMillis;
+  private boolean tooFewInReach = true;
+  private long reachedAtMillis = Long.MIN_VALUE;
 
   PeerListings(
       LogsOnDisk onDisk, Peers peers, Witnesses witnesses, LinkMonitor monitor, Turn turn) {
@@ -44,7 +46,9 @@ final class PeerListings {
   /** Takes the newest inventories of the peers that could store more now. */
   void refresh() {
     heard.clear();
+    int inReach = 0;
     for (Peer peer : peers.all()) {
+      inReach += peer.partner() && peer.reachable() ? 1 : 0;
       ReceivedInventory newest = witnesses.of(peer.hub()).newest();
       if (peer.partner()
           && peer.reachable()
@@ -56,12 +60,20 @@ final class PeerListings {
         heard.add(newest);
       }
     }
+    boolean tooFew = inReach + 1 < onDisk.roster().quorum().receipts();
+    reachedAtMillis = tooFewInReach && !tooFew ? turn.millis() : reachedAtMillis;
+    tooFewInReach = tooFew;
     outageAtMillis = canSave() ? outageAtMillis : turn.millis();
   }
 
   /** Whether this hub has only just become able to save, as after its start. */
   boolean isAfterOutage() {
     return turn.millis() - outageAtMillis < AFTER_OUTAGE_MILLIS;
+  }
+
+  /** When enough peers to save last came into reach. */
+  long reachedAtMillis() {
+    return reachedAtMillis;
   }
 
   int heardPeers() {
