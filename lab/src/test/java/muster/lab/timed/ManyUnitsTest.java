@@ -11,7 +11,6 @@ import muster.lab.report.RunReport;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManyUnitsTest {
   /** Stands for a JVM that is still compiling. With 900 units these hubs keep up. */
@@ -38,9 +37,6 @@ class ManyUnitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-fixes-taken-back.md",
-      withExceptions = AssertionError.class)
   void smallHubsThatStartColdKeepUpWithTenThousandUnits() {
     assertThat(run.records().saved()).isEqualTo(run.records().made());
     assertThat(run.completeShare()).isEqualTo(1);

@@ -110,8 +110,10 @@ public final class Bundler {
     List<UnitSession> sessions = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     List<Run> unnumbered = new ArrayList<>(0);
+    boolean awaited = false;
     for (Push push : logs.take(batching.bundleBytes(monitor.links().lossShare()), MAX_ENTRIES)) {
       UnitSession waiter = push.waiter();
+      awaited |= waiter != null;
       boolean signable = waiter != null && push.run().end() == push.run().head().size();
       (signable ? runs : unnumbered).add(push.run());
       if (signable) {
@@ -121,7 +123,7 @@ public final class Bundler {
       }
     }
     if (!unnumbered.isEmpty()) {
-      fanout.send(new Bundle(self(), Bundle.UNNUMBERED, unnumbered, List.of(), List.of()));
+      fanout.send(new Bundle(self(), Bundle.UNNUMBERED, unnumbered, List.of(), List.of()), awaited);
     }
     List<Entry> asked = new ArrayList<>();
     while (!asks.isEmpty() && sessions.size() < MAX_ENTRIES) {

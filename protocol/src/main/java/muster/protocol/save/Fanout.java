@@ -52,11 +52,17 @@ public final class Fanout {
         .orElse(0);
   }
 
+  void send(Bundle bundle) {
+    send(bundle, true);
+  }
+
   /**
    * A hub that has no direct link, or takes no pushes, pulls the records. It gets the manifest if
    * receipts are overdue. One with no link also gets it if it is to sign, or for the heartbeats.
+   *
+   * @param awaited whether any unit waits for it, so that bytes are worth spending on its speed
    */
-  void send(Bundle bundle) {
+  void send(Bundle bundle, boolean awaited) {
     int lacking = lacking(EnumSet.of(Feeding.PUSHED));
     boolean tooFew = lacking > 0;
     boolean needsOutrun = tooFew && lacking(EnumSet.of(Feeding.PUSHED, Feeding.CATCHING_UP)) > 0;
@@ -84,7 +90,7 @@ public final class Fanout {
       }
     }
     if (!pushedTo.isEmpty()) {
-      turn.emit(signers.address(pushedTo, bundle, receipts.getAsInt() - 1));
+      turn.emit(awaited ? signers.address(pushedTo, bundle, receipts.getAsInt() - 1) : new Effect.Broadcast(pushedTo, 0, bundle));
     }
   }
 

@@ -56,7 +56,9 @@ final class Broadcaster {
     List<Neighbour> near = new ArrayList<>(targets);
     near.removeAll(far);
     int farCopies = Math.min(1, far.size());
-    int copies = budget.take(message.length, near.size(), farCopies, nowMicros / 1000);
+    // What no save waits for takes the least of this hub's uplink: one copy, with no parity.
+    int copies =
+        hurried == 0 ? 1 : budget.take(message.length, near.size(), farCopies, nowMicros / 1000);
     int count =
         copies == targets.size()
             ? 1
@@ -67,7 +69,7 @@ final class Broadcaster {
       int to = (int) ((long) message.length * (index + 1) / count);
       ByteBuffer payload = ByteBuffer.wrap(message).slice(from, to - from);
       Chunk chunk = new Chunk(self, serial, index, count, List.of(), payload);
-      deal(chunk, far, farCopies, farCopies, nowMicros);
+      deal(chunk, far, farCopies, Math.min(farCopies, hurried), nowMicros);
       deal(chunk, near, copies, hurried, nowMicros);
     }
   }
@@ -125,13 +127,13 @@ final class Broadcaster {
       int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
       List<Neighbour> firstHand = targets.subList(0, copies);
       List<Neighbour> used =
-          share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
+          share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, true, nowMicros);
       sendPlain(chunk, firstHand, used, hurried, nowMicros);
     } else {
       List<Draw> draws = draw(targets, nowMicros);
       List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
       List<Neighbour> used =
-          share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), nowMicros);
+          share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), hurried > 0, nowMicros);
       sendPlain(chunk, drawn.subList(0, copies), used, copies, nowMicros);
     }
   }
@@ -149,7 +151,7 @@ final class Broadcaster {
 
   /** Shares the other hubs among the relays by their room, and returns the relays that got any. */
   private List<Neighbour> share(
-      Chunk chunk, List<Draw> relays, List<Neighbour> others, long nowMicros) {
+      Chunk chunk, List<Draw> relays, List<Neighbour> others, boolean hurried, long nowMicros) {
     List<Neighbour> rest = new ArrayList<>(others);
     Collections.shuffle(rest, random);
     double total = relays.stream().mapToDouble(Draw::weight).sum();
@@ -164,16 +166,16 @@ final class Broadcaster {
               : Math.min(rest.size(), (int) (share * rest.size()));
       if (upTo > dealt) {
         used.add(draw.relay());
-        handOver(chunk, draw.relay(), rest.subList(dealt, upTo), nowMicros);
+        handOver(chunk, draw.relay(), rest.subList(dealt, upTo), hurried, nowMicros);
       }
       dealt = upTo;
     }
     return used;
   }
 
-  private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, long nowMicros) {
+  private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, boolean hurried, long nowMicros) {
     byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
-    Outgoing sent = relay.send(chunk, bytes, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
+    Outgoing sent = relay.send(chunk, bytes, hurried && onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }
 }
