@@ -14,6 +14,8 @@ the first second. By then 0.4.1 had spread them all, and the window has spread 4
 - Once the hub has units again, a backlog gives way to the queue that the pacer keeps in a full uplink. Without that rule it reached 5,450.
 
 **Fix.** The test has passed, unchanged, since a hub sends fewer copies once its uplink has a queue, which bears on the first cause. Other changes came at the same time, and the margin was not measured.
-The other two causes remain.
+The test then failed again with any change of timing, so the uplink was counted. Of 625 kB/s, 380 were records, 75 parity and 55 inventories. The first window's seven copies cost two more seconds.
+A bundle that no unit waits for now goes in one copy, with no parity. Over four seeds, the others then held 26,310 to 27,210 of 27,500 records by second 15, where they had held 25,760 to 25,920.
+When the backlog also heeded its own uplink's queue less, all of eight seeds had ended by then.
 
 A returning crowd failed `ReturningCrowdTest` at first too, with a p99 of 640 to 930 ms against 700. It passes with the new pacer.

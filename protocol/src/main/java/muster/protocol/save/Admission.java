@@ -92,7 +92,9 @@ public final class Admission {
       return false;
     }
     int bytes = append.run().byteSize();
-    if (isDiskBehind() || (append.behind() > 0 && isLinking()) || (isRationed(session) && !ration.hasRoom(turn.millis()))) {
+    if (isDiskBehind()
+        || (append.behind() > 0 && isLinking())
+        || (isRationed(session) && !ration.hasRoom(turn.millis()))) {
       heldAtMillis = turn.millis();
       return false;
     }

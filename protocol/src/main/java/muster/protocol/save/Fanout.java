@@ -90,7 +90,10 @@ public final class Fanout {
       }
     }
     if (!pushedTo.isEmpty()) {
-      turn.emit(awaited ? signers.address(pushedTo, bundle, receipts.getAsInt() - 1) : new Effect.Broadcast(pushedTo, 0, bundle));
+      turn.emit(
+          awaited
+              ? signers.address(pushedTo, bundle, receipts.getAsInt() - 1)
+              : new Effect.Broadcast(pushedTo, 0, bundle));
     }
   }
 

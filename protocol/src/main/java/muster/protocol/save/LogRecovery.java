@@ -244,10 +244,12 @@ public final class LogRecovery {
     if (oldest == null || !listings.canSave()) {
       return false;
     }
-    long leftAtMillis = Math.max(oldest.sentAtMillis(), Math.max(log.leftAtMillis, log.seenAtMillis));
+    long leftAtMillis =
+        Math.max(oldest.sentAtMillis(), Math.max(log.leftAtMillis, log.seenAtMillis));
     return oldest.sentAtMillis() < listings.reachedAtMillis()
         || (log.timeouts == 0
-            && sender.arrivedSentAtMillis - leftAtMillis > OVERTAKEN_MILLIS + 4 * monitor.distanceMillis());
+            && sender.arrivedSentAtMillis - leftAtMillis
+                > OVERTAKEN_MILLIS + 4 * monitor.distanceMillis());
   }
 
   /** A flight that may still be waiting for some uplink is not lost. */

@@ -29,9 +29,6 @@ final class WindowGauge {
   private static final long LEAST_STRAINED_BYTES = 2 << 20;
   private static final double FIRST_STRAINED_SECONDS = 4;
 
-  /** With no units of its own to give way to, a backlog keeps so many times its usual queue. */
-  private static final int UNSHARED_UPLINK_QUEUES = 6;
-
   private static final int STRAINED_LAG_MILLIS = 40;
   private static final long STRAINED_MEMORY_MILLIS = 5_000;
 
@@ -59,16 +56,14 @@ final class WindowGauge {
     long lagMillis =
         Math.max(links.worst(rank, HubLoad::lagMillis), links.own().lagMillis() / 2)
             - 2 * syncWait.lagMillis();
+    // A queue in memory drops nothing, and receipts pass it.
+    long linkMillis =
+        Math.max(links.worst(rank, HubLoad::linkMillis), links.uplinkQueueMillis())
+            + links.meanSendWaitMillis(rank) / 2L;
     // A backlog that is hardly gaining on its unit's new records is in no position to give way.
     boolean backlogsOnly =
         sender.waitsWithBacklogsOnly()
             && sender.window.bytesPerSecond() > 2 * sender.ownLoad.writtenBytesPerSecond();
-    boolean sparesUplink = !backlogsOnly || sender.isSaving();
-    long uplinkMillis = links.uplinkQueueMillis() / (sparesUplink ? 1 : UNSHARED_UPLINK_QUEUES);
-    // A queue in memory drops nothing, and receipts pass it.
-    long linkMillis =
-        Math.max(links.worst(rank, HubLoad::linkMillis), uplinkMillis)
-            + links.meanSendWaitMillis(rank) / 2L;
     strainedAtMillis = lagMillis > STRAINED_LAG_MILLIS ? turn.millis() : strainedAtMillis;
     // Where cores are short, a smaller window would only make smaller and dearer bundles.
     boolean strained = turn.millis() - strainedAtMillis < STRAINED_MEMORY_MILLIS;

@@ -133,7 +133,12 @@ final class Broadcaster {
       List<Draw> draws = draw(targets, nowMicros);
       List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
       List<Neighbour> used =
-          share(chunk, draws.subList(0, copies), drawn.subList(copies, drawn.size()), hurried > 0, nowMicros);
+          share(
+              chunk,
+              draws.subList(0, copies),
+              drawn.subList(copies, drawn.size()),
+              hurried > 0,
+              nowMicros);
       sendPlain(chunk, drawn.subList(0, copies), used, copies, nowMicros);
     }
   }
@@ -173,9 +178,11 @@ final class Broadcaster {
     return used;
   }
 
-  private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, boolean hurried, long nowMicros) {
+  private void handOver(
+      Chunk chunk, Neighbour relay, List<Neighbour> onward, boolean hurried, long nowMicros) {
     byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
-    Outgoing sent = relay.send(chunk, bytes, hurried && onward.size() >= GUARDED_FROM_HUBS, nowMicros);
+    Outgoing sent =
+        relay.send(chunk, bytes, hurried && onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }
 }
