@@ -208,6 +208,10 @@ final class SaveWindow {
             2 * bytesPerMilli * allowedMillis,
             Math.max((double) now.firstBytes, floorBytes),
             MAX_BYTES);
+    if (growth < 0 && flyingBytes > 0) {
+      // Too little may arrive through a link that has faded to bring the window down.
+      shrinkTo(bytes + growth * Math.max(0, bytes / 2 - round.arrivedBytes));
+    }
     bytes = Math.min(bytes + Math.min(round.arrivedBytes, STEP_BYTES), boundBytes);
     lastRound = round;
     round = new Round(nowMillis, flyingBytes);

@@ -98,7 +98,12 @@ public final class Circuit {
    * @param pulling whether it takes no pushes, and so keeps any queue there on purpose
    */
   public void followDownlink(int queueMillis, boolean pulling, long nowMicros) {
-    sender.toldDownlink.sample(queueMillis, nowMicros);
+    // It takes any queue that all its senders have in their uplinks for its own. What reaches this
+    // hub shows whether other uplinks have one, unless the units' packets meet it too.
+    DownlinkQueue own = endpoint.downlink;
+    int uplinksMillis =
+        Math.max(own.sendersMillis(nowMicros), receiver.inward.usualMillis() - own.unitMillis());
+    sender.toldDownlink.sample(queueMillis > 2 * uplinksMillis ? queueMillis : 0, nowMicros);
     if (pulling && queueMillis > DownlinkQueue.QUEUE_MILLIS) {
       sender.pulledFullAtMicros = nowMicros;
     }

@@ -37,6 +37,14 @@ final class CongestionWindow {
   /** A damaged link loses up to a tenth for good, and up to half for moments. */
   private static final double HEAVY_LOSS = 0.25;
 
+  /**
+   * Heavy loss at a downlink with such a queue is no damage. It counts at once, up to that share, and
+   * halves the least window, since all hubs and units share that link.
+   */
+  private static final int OVERFLOWING_QUEUE_MILLIS = 80;
+
+  private static final double OVERFLOWING_LOSS = 0.4;
+
   private static final long EMPTY_MICROS = 1_000_000;
 
   private static final double LOSS_MEMORY_MICROS = 1_000_000;
@@ -87,8 +95,9 @@ final class CongestionWindow {
   /**
    * @param emptyRoundTripMicros the round trip less the queue on the way out
    * @param uplinkFull whether the queue is in this node's own link, which the pacer will drain
+   * @param downlinkMillis the queue that the other end is known to have on its downlink
    */
-  void review(long emptyRoundTripMicros, int queueMillis, boolean uplinkFull, long nowMicros) {
+  void review(long emptyRoundTripMicros, int queueMillis, boolean uplinkFull, int downlinkMillis, long nowMicros) {
     leastQueueMillis = Math.min(leastQueueMillis, queueMillis);
     long roundMicros = emptyRoundTripMicros + SLACK_MICROS;
     long elapsedMicros = nowMicros - roundSinceMicros;
@@ -103,6 +112,8 @@ final class CongestionWindow {
     crowded = full || nowMicros - fullAtMicros < CROWDED_MICROS;
     queuedAtMicros =
         leastQueueMillis > SHORT_QUEUE_MILLIS / 4 || loss > FULL_LOSS ? nowMicros : queuedAtMicros;
+    boolean overflows = downlinkMillis > OVERFLOWING_QUEUE_MILLIS && lostShare > HEAVY_LOSS;
+    loss = overflows ? Math.max(loss, Math.min(lostShare, OVERFLOWING_LOSS)) : loss;
     long next;
     if (isLossHeavy() && lostShare > HEAVY_LOSS) {
       next = Math.min(bytes, (long) (bytesPerMicro * emptyRoundTripMicros));
@@ -122,7 +133,7 @@ final class CongestionWindow {
               Math.max(Math.min(BURST_BYTES, bytes + bytes / 2), bytes - bytes / 8));
     }
     leastQueueMillis = Integer.MAX_VALUE;
-    bytes = Math.clamp(next, MIN_BYTES, MAX_BYTES);
+    bytes = Math.clamp(next, isLossHeavy() && downlinkMillis > OVERFLOWING_QUEUE_MILLIS ? MIN_BYTES / 2 : MIN_BYTES, MAX_BYTES);
     roundSinceMicros = nowMicros;
     roundArrivedBytes = 0;
     roundLostBytes = 0;

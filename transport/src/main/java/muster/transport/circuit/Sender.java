@@ -67,7 +67,7 @@ final class Sender {
   /** When the other hub was last known to be filling its own downlink. */
   long pulledFullAtMicros = Long.MIN_VALUE / 2;
 
-  /** The queue that the other hub says it has on its downlink. */
+  /** The queue that the other hub has on its downlink, as far as that is sure. */
   final RecentPeak toldDownlink = new RecentPeak(TOLD_MEMORY_MICROS);
 
   /** Whether the other hub's link is thinner than the live records, so that it cannot catch up. */
@@ -301,6 +301,7 @@ final class Sender {
         Math.max(0, roundTripMicros - 1000L * queueMillis),
         queueMillis,
         endpoint.uplink.isDraining(),
+        toldDownlink.millis(nowMicros),
         nowMicros);
     if (window.isCrowded()) {
       outward.keepBase(nowMicros);
@@ -325,19 +326,15 @@ final class Sender {
   }
 
   /**
-   * How much of the path's queue is in the other hub's downlink, which the origins' windows drain.
-   * What that hub tells includes any queue that all its senders have in their uplinks.
+   * How much of the path's queue is in the other hub's downlink, and left to the origins' windows to
+   * drain. An overflow cannot wait for them, and its losses may as well be those of this uplink.
    */
   private int downlinkMillis(long nowMicros) {
     int millis = toldDownlink.millis(nowMicros);
-    boolean there =
-        millis
-            > Math.max(
-                3 * SharedQueue.NOISE_MILLIS, 2 * endpoint.downlink.sendersMillis(nowMicros));
-    // An overflow is told by its losses, which may as well be those of this uplink.
-    return there && millis < DownlinkQueue.OVERFLOW_MILLIS
-        ? millis + Math.min(millis, TOLD_LATE_MILLIS)
-        : 0;
+    boolean overflows = millis >= DownlinkQueue.OVERFLOW_MILLIS || window.isLossHeavy();
+    return overflows || millis <= 3 * SharedQueue.NOISE_MILLIS
+        ? 0
+        : millis + Math.min(millis, TOLD_LATE_MILLIS);
   }
 
   private void joinGroup(ByteBuffer out, int from, boolean guarded, long nowMicros) {

@@ -33,6 +33,10 @@ final class UplinkRate {
 
   private static final double FULLY_USED = 0.8;
   private static final double KEEPING_UP = 0.95;
+
+  /** Of what was sent, on a link that has room. A damaged one loses the rest. */
+  private static final double DELIVERED = 0.9;
+
   private static final double BURST_SECONDS = 2;
   private static final double HEAVY_LOSS = 0.2;
   private static final double MIN_GROWTH = 0.01;
@@ -275,7 +279,14 @@ final class UplinkRate {
       use = Math.min(use, last.sentPerSecond() / linkBytesPerSecond);
     }
     boolean starting = growth == SLOW_START;
-    if (use > (starting ? WELL_USED : FULLY_USED)) {
+    // A buffer hides a round or two of excess, but deliveries then fall behind what was sent.
+    boolean keepsUp =
+        guessing
+            || sample.deliveredPerSecond()
+                >= DELIVERED * Math.min(sample.sentPerSecond(), last.sentPerSecond());
+    if (!keepsUp) {
+      growth = Math.max(MIN_GROWTH, growth / 2);
+    } else if (use > (starting ? WELL_USED : FULLY_USED)) {
       boolean wary = !starting && sample.queueMillis() > SharedQueue.NOISE_MILLIS;
       double onePacket = Packet.USUAL_BYTES / sample.seconds() / linkBytesPerSecond;
       growth = wary ? growth : Math.clamp(onePacket, growth, SLOW_START);
