@@ -64,6 +64,9 @@ public record Batching(
 
   private static final long MAX_STRAIN_MILLIS = 60;
 
+  /** Well under the time at which a sync counts as slow. */
+  private static final long MAX_COMMIT_MILLIS = 35;
+
   private static final long MIN_INVENTORY_MILLIS = 8;
 
   /** Each costs a packet and about 50 microseconds at either end, so a tenth of a core in all. */
@@ -120,6 +123,11 @@ public record Batching(
   public long inventoryMillis(long roundBytes) {
     long useful = Math.max(MIN_INVENTORY_MILLIS, roundTripMillis / 2) + strainMillis();
     return Math.max(useful, (long) updatingMillis(peers, roundBytes));
+  }
+
+  /** The least time between commits. A save waits for two, which adds no more than the lag does. */
+  public long commitMillis() {
+    return Math.clamp(lagMillis - USUAL_LAG_MILLIS, 0, MAX_COMMIT_MILLIS);
   }
 
   /** How long the shares of CPU and uplink that updates have take to pay for so many. */

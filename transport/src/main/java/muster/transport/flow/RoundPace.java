@@ -2,7 +2,7 @@ package muster.transport.flow;
 
 /**
  * How long a hub's socket rests between rounds of reading and sending. Each round wakes several
- * threads with cold caches, so rounds are further apart where distance hides the wait.
+ * threads with cold caches, so rounds are further apart where distance or lag hides the wait.
  * journal/peak-on-full-cores.md has the gain. For one thread.
  */
 public final class RoundPace {
@@ -10,10 +10,16 @@ public final class RoundPace {
   private static final long FAR_NANOS = 3_000_000;
   private static final long FAR_ROUND_TRIP_MILLIS = 50;
 
+  /** While most hubs lag, a rest is that part of the lag, and at most this. */
+  private static final int LAG_FOR_EACH_REST = 4;
+
+  private static final long STRAINED_NANOS = 6_000_000;
+
   /** With less traffic there is CPU to spare. */
   private static final double BUSY_BYTES_PER_SECOND = 1_000_000;
 
   private LinkState seen = LinkState.UNMEASURED;
+  private long restNanos = NEAR_NANOS;
   private boolean slow;
 
   @SuppressWarnings("ReferenceEquality") // A state is replaced only every few rounds.
@@ -21,8 +27,12 @@ public final class RoundPace {
     if (links != seen) {
       seen = links;
       slow = links.arrivingBytesPerSecond() >= BUSY_BYTES_PER_SECOND && mostAreFar(links);
+      long strainedNanos = links.median(HubLoad::lagMillis) * 1_000_000L / LAG_FOR_EACH_REST;
+      restNanos = Math.clamp(strainedNanos, slow ? FAR_NANOS : NEAR_NANOS, STRAINED_NANOS);
+      // Where all else waits for the cores as well, nothing is hastened by ending a rest.
+      slow &= restNanos == FAR_NANOS;
     }
-    return slow ? FAR_NANOS : NEAR_NANOS;
+    return restNanos;
   }
 
   /** Whether the last rest is long enough to be worth ending for what a save waits for. */

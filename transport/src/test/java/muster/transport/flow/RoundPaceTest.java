@@ -23,6 +23,25 @@ class RoundPaceTest {
     assertThat(pace.isSlow()).isFalse();
   }
 
+  @Test
+  void restsGrowWithTheLagOfMostHubsAndNothingEndsThem() {
+    long shortNanos = pace.restNanos(lagging(0, 0, 900));
+    long longerNanos = pace.restNanos(lagging(0, 16, 16));
+
+    assertThat(shortNanos).isEqualTo(pace.restNanos(LinkState.UNMEASURED));
+    assertThat(longerNanos).isGreaterThan(shortNanos);
+    assertThat(pace.restNanos(lagging(900, 900, 900))).isBetween(longerNanos, 10_000_000L);
+    assertThat(pace.isSlow()).isFalse();
+  }
+
+  private static LinkState lagging(int own, int second, int third) {
+    return new LinkState(1e9, load(own), Map.of(1, load(second), 2, load(third)));
+  }
+
+  private static HubLoad load(int lagMillis) {
+    return new HubLoad(Feeding.PUSHED, 1e9, 0, 0, lagMillis);
+  }
+
   private static LinkState links(double bytesPerSecond, long... roundTripsMillis) {
     Map<Integer, PathState> paths = new HashMap<>();
     for (long millis : roundTripsMillis) {
