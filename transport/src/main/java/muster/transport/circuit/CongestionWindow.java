@@ -38,7 +38,7 @@ final class CongestionWindow {
   private static final double HEAVY_LOSS = 0.25;
 
   /**
-   * Heavy loss at a downlink with such a queue is no damage. It counts at once, up to that share, and
+   * Heavy loss at a downlink that has such a queue, and brings less than the least window, is no damage. It counts at once, up to that share, and
    * halves the least window, since all hubs and units share that link.
    */
   private static final int OVERFLOWING_QUEUE_MILLIS = 80;
@@ -112,7 +112,9 @@ final class CongestionWindow {
     crowded = full || nowMicros - fullAtMicros < CROWDED_MICROS;
     queuedAtMicros =
         leastQueueMillis > SHORT_QUEUE_MILLIS / 4 || loss > FULL_LOSS ? nowMicros : queuedAtMicros;
-    boolean overflows = downlinkMillis > OVERFLOWING_QUEUE_MILLIS && lostShare > HEAVY_LOSS;
+    boolean tooThin =
+        downlinkMillis > OVERFLOWING_QUEUE_MILLIS && bytesPerMicro * roundMicros < MIN_BYTES;
+    boolean overflows = tooThin && lostShare > HEAVY_LOSS;
     loss = overflows ? Math.max(loss, Math.min(lostShare, OVERFLOWING_LOSS)) : loss;
     long next;
     if (isLossHeavy() && lostShare > HEAVY_LOSS) {
@@ -133,7 +135,7 @@ final class CongestionWindow {
               Math.max(Math.min(BURST_BYTES, bytes + bytes / 2), bytes - bytes / 8));
     }
     leastQueueMillis = Integer.MAX_VALUE;
-    bytes = Math.clamp(next, isLossHeavy() && downlinkMillis > OVERFLOWING_QUEUE_MILLIS ? MIN_BYTES / 2 : MIN_BYTES, MAX_BYTES);
+    bytes = Math.clamp(next, isLossHeavy() && tooThin ? MIN_BYTES / 2 : MIN_BYTES, MAX_BYTES);
     roundSinceMicros = nowMicros;
     roundArrivedBytes = 0;
     roundLostBytes = 0;

@@ -35,7 +35,7 @@ final class UplinkRate {
   private static final double KEEPING_UP = 0.95;
 
   /** Of what was sent, on a link that has room. A damaged one loses the rest. */
-  private static final double DELIVERED = 0.9;
+  private static final double DELIVERED = 0.8;
 
   private static final double BURST_SECONDS = 2;
   private static final double HEAVY_LOSS = 0.2;
