@@ -89,6 +89,7 @@ final class SaveWindow {
   private double floorBytes = MIN_BYTES;
   private long queuedAtMillis = Long.MIN_VALUE / 2;
   private long overTargetAtMillis = Long.MIN_VALUE / 2;
+  private long underTargetAtMillis;
   private long arrivedBytes;
   private double bytesPerMilli;
   private double usualMillis = 200;
@@ -115,6 +116,7 @@ final class SaveWindow {
   SaveWindow(long nowMillis) {
     round = new Round(nowMillis, 0);
     lastRound = round;
+    underTargetAtMillis = nowMillis;
   }
 
   long bytes() {
@@ -256,6 +258,11 @@ final class SaveWindow {
     if (excessMillis > 0) {
       overTargetAtMillis = nowMillis;
       excessMillis *= givesWay ? 2 : 1;
+    } else {
+      underTargetAtMillis = nowMillis;
+    }
+    // By then a delay that is only a longer way has put more in flight.
+    if (nowMillis - underTargetAtMillis > usualMillis) {
       long usedBytes = Math.max(round.mostFlyingBytes, lastRound.mostFlyingBytes);
       shrinkTo(Math.max(now.firstBytes / 2.0, USE * (double) usedBytes));
     }

@@ -56,9 +56,12 @@ final class WindowGauge {
     long lagMillis =
         Math.max(links.worst(rank, HubLoad::lagMillis), links.own().lagMillis() / 2)
             - 2 * syncWait.lagMillis();
+    // This hub's units wait in its uplink. A longer route looks the same, so only backlogs heed it.
+    int uplinkMillis =
+        sender.waitsWithBacklogsOnly() && sender.isSaving() ? links.uplinkQueueMillis() / 2 : 0;
     // A queue in memory drops nothing, and receipts pass it.
     long linkMillis =
-        Math.max(links.worst(rank, HubLoad::linkMillis), links.uplinkQueueMillis())
+        Math.max(links.worst(rank, HubLoad::linkMillis), uplinkMillis)
             + links.meanSendWaitMillis(rank) / 2L;
     // A backlog that is hardly gaining on its unit's new records is in no position to give way.
     boolean backlogsOnly =

@@ -37,6 +37,9 @@ final class UplinkRate {
   /** Of what was sent, on a link that has room. A damaged one loses the rest. */
   private static final double DELIVERED = 0.8;
 
+  /** Below this, so few packets end a round that chance could leave a link overflowing. */
+  private static final double FEW_PACKETS_BYTES_PER_SECOND = 100e3;
+
   private static final double BURST_SECONDS = 2;
   private static final double HEAVY_LOSS = 0.2;
   private static final double MIN_GROWTH = 0.01;
@@ -301,7 +304,11 @@ final class UplinkRate {
 
   /** Cuts the rate and drains. False if the delay proves to be a longer path. */
   private boolean meetQueue(Sample sample) {
-    double delivered = Math.max(sample.deliveredPerSecond(), sample.lastlyDeliveredPerSecond());
+    boolean byChance =
+        sample.lastlyDeliveredPerSecond() < FEW_PACKETS_BYTES_PER_SECOND
+            && sample.lostOver(HEAVY_LOSS);
+    double delivered =
+        Math.max(sample.deliveredPerSecond(), byChance ? 0 : sample.lastlyDeliveredPerSecond());
     int riseMillis = sample.queueMillis() - last.queueMillis();
     // A quarter of what the last round's drain should have taken off the queue.
     double tellingMillis = 1000 * sample.seconds() * drain / 4;
