@@ -18,7 +18,7 @@ final class WindowGauge {
   private static final long MOST_FIRST_BYTES = 64 << 10;
 
   /** A longer way starts with as much for each such time. */
-  private static final long FIRST_MILLIS = 400;
+  private static final long FIRST_MILLIS = 160;
 
   /**
    * All hubs together may have so long's worth of records on the way to one whose cores are full,

@@ -38,8 +38,9 @@ final class CongestionWindow {
   private static final double HEAVY_LOSS = 0.25;
 
   /**
-   * Heavy loss at a downlink that has such a queue, and brings less than the least window, is no damage. It counts at once, up to that share, and
-   * halves the least window, since all hubs and units share that link.
+   * Heavy loss at a downlink that has such a queue, and brings less than the least window, is no
+   * damage. It counts at once, up to that share, and halves the least window, since all hubs and
+   * units share that link.
    */
   private static final int OVERFLOWING_QUEUE_MILLIS = 80;
 
@@ -97,7 +98,12 @@ final class CongestionWindow {
    * @param uplinkFull whether the queue is in this node's own link, which the pacer will drain
    * @param downlinkMillis the queue that the other end is known to have on its downlink
    */
-  void review(long emptyRoundTripMicros, int queueMillis, boolean uplinkFull, int downlinkMillis, long nowMicros) {
+  void review(
+      long emptyRoundTripMicros,
+      int queueMillis,
+      boolean uplinkFull,
+      int downlinkMillis,
+      long nowMicros) {
     leastQueueMillis = Math.min(leastQueueMillis, queueMillis);
     long roundMicros = emptyRoundTripMicros + SLACK_MICROS;
     long elapsedMicros = nowMicros - roundSinceMicros;

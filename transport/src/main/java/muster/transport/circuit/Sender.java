@@ -326,8 +326,8 @@ final class Sender {
   }
 
   /**
-   * How much of the path's queue is in the other hub's downlink, and left to the origins' windows to
-   * drain. An overflow cannot wait for them, and its losses may as well be those of this uplink.
+   * How much of the path's queue is in the other hub's downlink, and left to the origins' windows
+   * to drain. An overflow cannot wait for them, and its losses may as well be those of this uplink.
    */
   private int downlinkMillis(long nowMicros) {
     int millis = toldDownlink.millis(nowMicros);

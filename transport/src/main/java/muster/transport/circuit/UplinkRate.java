@@ -38,7 +38,7 @@ final class UplinkRate {
   private static final double DELIVERED = 0.8;
 
   /** Below this, so few packets end a round that chance could leave a link overflowing. */
-  private static final double FEW_PACKETS_BYTES_PER_SECOND = 100e3;
+  private static final double FEW_PACKETS_BYTES_PER_SECOND = 70e3;
 
   private static final double BURST_SECONDS = 2;
   private static final double HEAVY_LOSS = 0.2;
