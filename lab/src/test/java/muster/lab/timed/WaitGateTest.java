@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class WaitGateTest {
   @ParameterizedTest
-  @ValueSource(ints = {50, 61, 132, 13, 4, 95, 6, 8})
+  @ValueSource(ints = {50, 61, 132, 13, 4, 95, 6, 8, 698, 733, 857})
   void aDrawnNetworkGetsOverItsFaultInTime(int draw) throws IOException {
     assertDrawInTime(draw);
   }
