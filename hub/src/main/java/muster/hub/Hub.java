@@ -269,6 +269,7 @@ public final class Hub implements AutoCloseable {
     folder.requireUsablePath();
     NativeLibraries.load();
     NativeTls.install();
+    CompileAhead.begin();
     Deque<AutoCloseable> opened = new ArrayDeque<>();
     try {
       return new Hub(folder, options, parts, opened);

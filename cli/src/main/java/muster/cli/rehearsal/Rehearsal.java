@@ -19,12 +19,12 @@ import muster.hub.Hub;
 import muster.hub.HubFolder;
 
 /**
- * Runs a small cluster, the everyday commands and some load in one JVM. The build records which
- * classes that needs and which methods are hot, in an archive from which later JVMs start several
- * times sooner.
+ * Runs a small cluster, the everyday commands and some load. The build records which classes that
+ * needs and which methods are hot, in an archive from which later commands start several times
+ * sooner. Hub 0 is a {@link RecordedHub}, which makes the same for hubs.
  */
 public final class Rehearsal {
-  private static final int HUBS = 4;
+  private static final int HUBS = 6;
   private static final int UNITS = 120;
   private static final int LEDGER_ROWS = 30_000;
 
@@ -37,30 +37,30 @@ public final class Rehearsal {
 
   private Rehearsal() {}
 
-  /** The one argument is an empty folder to work in. */
+  /** The arguments are an empty folder to work in, and where to write the hubs' archive. */
   public static void main(String[] arguments)
       throws IOException, ExecutionException, InterruptedException {
     Path work = Path.of(arguments[0]);
     Path records = Files.writeString(work.resolve("records"), RECORDS);
     Path proof = work.resolve("proof");
     run("--help");
-    RehearsedCatchUp.play(
-        init(work.resolve("late"), RehearsedCatchUp.HUBS, RehearsedCatchUp.UNITS, 0));
-    ClusterFolder cluster = init(work.resolve("cluster"), HUBS, UNITS, 1);
-    try (Hub _ = Hub.start(HubFolder.open(cluster.hub(0)));
-        Hub _ = Hub.start(HubFolder.open(cluster.hub(1)));
+    ClusterFolder cluster = init(work.resolve("cluster"));
+    try (Hub _ = Hub.start(HubFolder.open(cluster.hub(1)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(2)));
-        Hub _ = Hub.start(HubFolder.open(cluster.hub(3)))) {
+        Hub _ = Hub.start(HubFolder.open(cluster.hub(3)));
+        Hub _ = Hub.start(HubFolder.open(cluster.hub(4)));
+        RecordedHub _ = RehearsedCatchUp.ofRecordedHub(cluster, Path.of(arguments[1]));
+        Hub _ = RehearsedCatchUp.fromRecordedHub(cluster, 5)) {
       run("append", cluster.unit(0), records, "--json");
-      run("query", cluster.hub(1), "--kind=road", "--fresh=10s", "-o", proof);
-      run("query", cluster.hub(1), "--kind=road", "--key=R12", "--json");
-      run("query", cluster.hub(1), "--unit=u0");
+      run("query", cluster.hub(0), "--kind=road", "--fresh=10s", "-o", proof);
+      run("query", cluster.hub(0), "--kind=road", "--key=R12", "--json");
+      run("query", cluster.hub(0), "--unit=u0");
       run("prove", cluster.hub(0), "-o", work.resolve("bare"));
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
       decide(cluster, work.resolve("token"));
       importLedger(work.resolve("ledger.csv"), cluster.unit(0));
-      RehearsedLoad.play(cluster, HUBS, UNITS);
+      RehearsedLoad.play(cluster, UNITS);
       // On a busy machine the verdict may be at_risk, for which the command would fail.
       HubClient.open(cluster.hub(0)).sample(null, 8);
     }
@@ -106,16 +106,15 @@ public final class Rehearsal {
     }
   }
 
-  private static ClusterFolder init(Path folder, int hubs, int units, int liars)
-      throws IOException {
-    int port = FreePorts.consecutive(hubs);
+  private static ClusterFolder init(Path folder) throws IOException {
+    int port = FreePorts.consecutive(HUBS);
     run(
         "init",
         folder,
-        "--hubs=" + hubs,
-        "--units=" + units,
+        "--hubs=" + HUBS,
+        "--units=" + UNITS,
         "--crashes=1",
-        "--liars=" + liars,
+        "--liars=1",
         "--base-port=" + port);
     return new ClusterFolder(folder);
   }

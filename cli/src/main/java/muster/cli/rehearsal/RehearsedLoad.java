@@ -47,15 +47,15 @@ final class RehearsedLoad {
     checker = new Checker(cluster, Stream::parallel);
   }
 
-  static void play(ClusterFolder cluster, int hubs, int units)
+  static void play(ClusterFolder cluster, int units)
       throws IOException, ExecutionException, InterruptedException {
     RehearsedLoad load = new RehearsedLoad(NodeFolder.open(cluster.hub(0)).cluster());
     List<Callable<Long>> jobs = new ArrayList<>();
     for (int i = 0; i < units; i++) {
       int unit = i;
-      jobs.add(() -> load.write(cluster.unit(unit), 1 + unit / 2));
+      jobs.add(() -> load.write(cluster.unit(unit), unit % 3, 1 + unit / 2));
     }
-    for (int i = 0; i < hubs; i++) {
+    for (int i : List.of(0, 0, 0, 1)) {
       Path hub = cluster.hub(i);
       jobs.add(() -> load.read(hub));
     }
@@ -66,9 +66,10 @@ final class RehearsedLoad {
     }
   }
 
-  private long write(Path folder, int pauseMillis) throws IOException, InterruptedException {
+  private long write(Path folder, int hub, int pauseMillis) throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom();
     try (Unit unit = Unit.open(folder)) {
+      unit.useHubs(List.of(hub));
       while (System.nanoTime() - endNanos < 0) {
         unit.submit(record(random));
         Thread.sleep(pauseMillis);

@@ -9,17 +9,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import muster.hub.CompileAhead;
 
 /**
  * Command lines for child JVMs. The flags are in the {@code .options} files beside this class,
  * which the launcher script reads too.
  */
 public final class Jvm {
-  /** Names the hubs' start-up archive, if the build made one. */
-  private static final String ARCHIVE_PROPERTY = "muster.archive";
-
   private static final List<String> INHERITED_PROPERTIES =
       List.of(
+          CompileAhead.ARCHIVE_PROPERTY,
           "java.library.path",
           "java.io.tmpdir",
           "com.amazon.corretto.crypto.provider.useExternalLib");
@@ -38,7 +37,7 @@ public final class Jvm {
         command.add("-D" + name + "=" + value);
       }
     }
-    String archive = System.getProperty(ARCHIVE_PROPERTY);
+    String archive = System.getProperty(CompileAhead.ARCHIVE_PROPERTY);
     if (archive != null) {
       command.add("-XX:AOTCache=" + archive);
     }

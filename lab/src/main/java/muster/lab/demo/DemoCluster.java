@@ -85,6 +85,7 @@ final class DemoCluster implements Closeable {
       ProcessBuilder builder = HubProcess.builder(DemoHub.class, folder.hub(hub).toString());
       // Under so light a load, the optimising compiler costs more CPU than it saves.
       builder.command().add(1, "-XX:TieredStopAtLevel=1");
+      builder.command().add(builder.command().indexOf("-cp"), "-XX:-AOTCompileEagerly");
       hubs.add(builder.redirectError(folder.hub(hub).resolve(BackgroundHubs.LOG).toFile()).start());
     }
     return List.copyOf(hubs);
