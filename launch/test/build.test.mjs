@@ -1,8 +1,8 @@
 // What a build holds, and what its launcher runs from which jar.
 import assert from 'node:assert/strict';
 import { execFileSync, spawnSync } from 'node:child_process';
-import { cpSync, mkdtempSync, readdirSync, realpathSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
+import { cpSync, mkdtempSync, readdirSync, readFileSync, realpathSync, rmSync } from 'node:fs';
+import { getPriority, tmpdir } from 'node:os';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { HANG_GUARD } from '../../checker/test/hang.mjs';
@@ -72,6 +72,27 @@ test('the start-up archive serves the product and the lab', () => {
 
   muster(0, ['--version']);
   muster(0, ['sim', '--help']);
+});
+
+test('a hub starts from its own archive, prepares for load, and lowers only its optimizing compiler', async () => {
+  const muster = launcher(BUILD, { MUSTER_JAVA_OPTIONS: `-XX:AOTMode=on -Xlog:async:stall -Xlog:class+init:file=${work}/init-%p` });
+  await init(muster, 'ahead');
+  let pid;
+  try {
+    muster(0, ['up', 'ahead']);
+    pid = Number(readFileSync(`${work}/ahead/hubs/h0/pid`, 'utf8'));
+    const niceness = (name) =>
+      readdirSync(`/proc/${pid}/task`)
+        .map((thread) => readFileSync(`/proc/${pid}/task/${thread}/stat`, 'utf8'))
+        .find((stat) => stat.includes(`(${name} Compiler`))
+        .split(') ')[1].split(' ')[16];
+
+    assert.match(readFileSync(`/proc/${pid}/maps`, 'utf8'), /lib\/hub\.aot/);
+    assert.ok(Number(niceness('C2')) >= 6 && Number(niceness('C1')) <= getPriority());
+  } finally {
+    muster(0, ['down', 'ahead']);
+  }
+  assert.match(readFileSync(`${work}/init-${pid}`, 'utf8'), /Initializing 'muster\/protocol\/repair\/OpenPull'/);
 });
 
 test("the lab's commands are in the help, and run by their names", () => {

@@ -19,7 +19,7 @@ public final class CompileAhead {
   public static final String ARCHIVE_PROPERTY = "muster.archive";
 
   /** About a quarter of another thread's share of a full core. */
-  private static final int OPTIMIZING_NICENESS = Integer.getInteger("x.nice", 6);
+  private static final int OPTIMIZING_NICENESS = 6;
 
   private static final int PRIO_PROCESS = 0;
 
@@ -40,19 +40,17 @@ public final class CompileAhead {
       return;
     }
     lowerOptimizingCompiler();
-    long t = System.nanoTime();
-    for (String name : Boolean.getBoolean("x.noinit") ? List.<String>of() : Files.readAllLines(classesOf(Path.of(archive)))) {
+    for (String name : Files.readAllLines(classesOf(Path.of(archive)))) {
       try {
         Class.forName(name);
       } catch (ClassNotFoundException | LinkageError _) {
         // Another JVM or another machine has no use for it.
       }
     }
-    System.err.println("INIT " + (System.nanoTime() - t) / 1e9);
   }
 
   /** The JVM's own flag would lower the quick compiler too, which a cold hub cannot wait for. */
-  private static void lowerOptimizingCompiler() throws IOException {
+  private static void lowerOptimizingCompiler() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
@@ -65,6 +63,8 @@ public final class CompileAhead {
           return;
         }
       }
+    } catch (IOException _) {
+      // A thread has just ended. The compiler's would have been listed before it.
     }
   }
 }
