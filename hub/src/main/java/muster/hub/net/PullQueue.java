@@ -8,13 +8,16 @@ import muster.protocol.wire.Wire;
 import muster.transport.circuit.TrafficClass;
 
 /**
- * One connection's pulls of one class. The disk is read for one of them at a time, and only when
- * the last answer has nearly left, so a slow hub holds little memory and cannot crowd out the
+ * One connection's pulls of one class. The disk is read for two of them at a time, and only when
+ * an earlier answer has nearly left, so a slow hub holds little memory and cannot crowd out the
  * others. The node's loop makes the calls.
  */
 final class PullQueue {
   /** Enough to keep a fast link busy while the next answer is read. */
   private static final int UNSENT_BYTES = 256 << 10;
+
+  /** With one, a fast link would stand idle while each answer passes between three threads. */
+  private static final int AT_ONCE = 2;
 
   private final Links links;
   private final Remote remote;
@@ -22,7 +25,7 @@ final class PullQueue {
   private final TrafficClass trafficClass;
   private final Executor donors;
   private final ArrayDeque<Pull> waiting = new ArrayDeque<>(0);
-  private boolean serving;
+  private int serving;
 
   PullQueue(
       Links links, Remote remote, CircuitHandle line, TrafficClass trafficClass, Executor donors) {
@@ -47,8 +50,8 @@ final class PullQueue {
   }
 
   private void serveNext() {
-    if (!serving && !waiting.isEmpty()) {
-      serving = true;
+    if (serving < AT_ONCE && !waiting.isEmpty()) {
+      serving++;
       Pull pull = waiting.remove();
       donors.execute(() -> answer(pull));
     }
@@ -67,7 +70,7 @@ final class PullQueue {
             links
                 .threads()
                 .onLoop(() -> {
-                  serving = false;
+                  serving--;
                   serveNext();
                 }));
   }
