@@ -3,10 +3,14 @@ package muster.hub;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import javax.management.JMException;
+import javax.management.JMRuntimeException;
+import javax.management.ObjectName;
 import muster.io.os.Libc;
 
 /**
@@ -39,13 +43,37 @@ public final class CompileAhead {
     if (archive == null) {
       return;
     }
+    awaitQuickCompiler(Path.of(archive).resolveSibling("hub.directives"));
+    Path classes = classesOf(Path.of(archive));
+    if (!Files.exists(classes)) {
+      // This hub is the one that is being recorded.
+      return;
+    }
     lowerOptimizingCompiler();
-    for (String name : Files.readAllLines(classesOf(Path.of(archive)))) {
+    for (String name : Files.readAllLines(classes)) {
       try {
         Class.forName(name);
       } catch (ClassNotFoundException | LinkageError _) {
         // Another JVM or another machine has no use for it.
       }
+    }
+  }
+
+  /**
+   * Makes each thread wait for what it asks of the quick compiler. Or else the JVM would queue all
+   * the archive's methods at once, and search that queue for each of them, which costs several
+   * times what compiling does. The flag for such a file would put a line in the log that is not JSON.
+   */
+  private static void awaitQuickCompiler(Path directives) {
+    try {
+      ManagementFactory.getPlatformMBeanServer()
+          .invoke(
+              new ObjectName("com.sun.management:type=DiagnosticCommand"),
+              "compilerDirectivesAdd",
+              new Object[] {new String[] {"\"" + directives + "\""}},
+              new String[] {String[].class.getName()});
+    } catch (JMException | JMRuntimeException _) {
+      // Only HotSpot has that command, and only HotSpot uses the archive.
     }
   }
 

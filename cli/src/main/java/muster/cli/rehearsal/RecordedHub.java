@@ -41,6 +41,7 @@ final class RecordedHub implements AutoCloseable {
             builder.command().indexOf("-cp"),
             List.of(
                 "-XX:AOTCacheOutput=" + archive,
+                "-D" + CompileAhead.ARCHIVE_PROPERTY + "=" + archive,
                 "-XX:-AOTCompileEagerly",
                 "-Xlog:async:stall",
                 "-Xlog:class+init:file=\"" + log + "\"::filecount=0"));
