@@ -103,7 +103,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The JVM and the kernel
 
-[start-up](start-up.md), [cold-starts](cold-starts.md), [cpu-and-warm-up](cpu-and-warm-up.md), [collector](collector.md),
+[start-up](start-up.md), [cold-starts](cold-starts.md), [compiling-ahead](compiling-ahead.md), [cpu-and-warm-up](cpu-and-warm-up.md), [collector](collector.md),
 [compilers-and-pauses](compilers-and-pauses.md), [one-core-stalls](one-core-stalls.md), [short-time-slices](short-time-slices.md)
 
 ## Measurements

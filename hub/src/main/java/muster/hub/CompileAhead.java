@@ -62,7 +62,8 @@ public final class CompileAhead {
   /**
    * Makes each thread wait for what it asks of the quick compiler. Or else the JVM would queue all
    * the archive's methods at once, and search that queue for each of them, which costs several
-   * times what compiling does. The flag for such a file would put a line in the log that is not JSON.
+   * times what compiling does. The flag for such a file would put a line in the log that is not
+   * JSON.
    */
   private static void awaitQuickCompiler(Path directives) {
     try {

@@ -14,8 +14,8 @@ import muster.hub.Hub;
 import muster.hub.HubFolder;
 
 /**
- * Empty hubs that fetch from full ones. Large frames take other paths through the transport and the store
- * than live ones do, and a catch-up is over before the JVM would find them for itself.
+ * Empty hubs that fetch from full ones. Large frames take other paths through the transport and the
+ * store than live ones do, and a catch-up is over before the JVM would find them for itself.
  */
 final class RehearsedCatchUp {
   private static final int UNITS = 12;

@@ -66,7 +66,8 @@ final class RehearsedLoad {
     }
   }
 
-  private long write(Path folder, int hub, int pauseMillis) throws IOException, InterruptedException {
+  private long write(Path folder, int hub, int pauseMillis)
+      throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom();
     try (Unit unit = Unit.open(folder)) {
       unit.useHubs(List.of(hub));

@@ -8,8 +8,8 @@ import muster.protocol.wire.Wire;
 import muster.transport.circuit.TrafficClass;
 
 /**
- * One connection's pulls of one class. The disk is read for two of them at a time, and only when
- * an earlier answer has nearly left, so a slow hub holds little memory and cannot crowd out the
+ * One connection's pulls of one class. The disk is read for two of them at a time, and only when an
+ * earlier answer has nearly left, so a slow hub holds little memory and cannot crowd out the
  * others. The node's loop makes the calls.
  */
 final class PullQueue {
