@@ -387,19 +387,23 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     while (!stopped && outbox.failure() == null) {
       syncWanted.acquireUninterruptibly();
       awaitBatch(syncMillis);
-      syncWanted.drainPermits();
-      syncUrgent.drainPermits();
       long startNanos = System.nanoTime();
-      try {
-        if (!stopped) {
-          outbox.sync();
-        }
-      } catch (IOException kept) {
-        // The outbox keeps the cause, and the tick wakes those who wait to hear it.
-      }
+      SyncTurns.OF_PROCESS.run(this::sync);
       syncMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       handle(TICK);
       wipeMore();
+    }
+  }
+
+  private void sync() {
+    syncWanted.drainPermits();
+    syncUrgent.drainPermits();
+    try {
+      if (!stopped) {
+        outbox.sync();
+      }
+    } catch (IOException kept) {
+      // The outbox keeps the cause, and the tick wakes those who wait to hear it.
     }
   }
 
