@@ -35,6 +35,7 @@ public final class Citations {
    */
   public static List<String> labelsOf(FieldRecord row) {
     if (row.op() != Op.ADD
+        || (row.details().row() == null && row.details().name().isEmpty())
         || row.details().role() == RecordRole.TAKE
         || row.valueText().equals("0")) {
       return List.of();

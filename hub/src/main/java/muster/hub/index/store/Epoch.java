@@ -90,7 +90,8 @@ final class Epoch {
       Stream<Pair> series =
           postings
               .sortedSeries()
-              .mapMulti((key, out) -> {
+              .mapMulti((listed, out) -> {
+                byte[] key = listed.key();
                 if (IndexKeys.isRequest(key)) {
                   out.accept(new Pair(key, Objects.requireNonNull(postings.newest(key))));
                 } else if (IndexKeys.isSpellings(key)) {
@@ -98,7 +99,7 @@ final class Epoch {
                       .forEach(spelt ->
                           out.accept(new Pair(IndexKeys.spelling(key, spelt), new byte[0])));
                 } else {
-                  writeSeries(key, earlier, dice, tuning, scratch, out);
+                  writeSeries(listed, earlier, dice, tuning, scratch, out);
                 }
               });
       store.write(Stream.concat(series, Stream.concat(Stream.of(progress), pairs.pairs())));
@@ -114,13 +115,14 @@ final class Epoch {
   }
 
   private void writeSeries(
-      byte[] series,
+      PostingTable.Listed listed,
       StoreView earlier,
       SplittableRandom dice,
       Tuning tuning,
       Encoder scratch,
       Consumer<Pair> out) {
-    int work = postings.copy(series, scratch) + POSTINGS_PER_CHUNK;
+    byte[] series = listed.key();
+    int work = postings.copy(listed.head(), scratch) + POSTINGS_PER_CHUNK;
     byte[] added = scratch.take();
     SeriesReader reader = new SeriesReader(earlier, series, added);
     long leaves =

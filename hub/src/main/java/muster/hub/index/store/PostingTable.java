@@ -72,7 +72,11 @@ final class PostingTable {
 
   /** Writes the postings of a series end to end, newest first. Returns how many there are. */
   int copy(byte[] series, Encoder out) {
-    int head = (int) slots[slotOf(series, hash(series))];
+    return copy((int) slots[slotOf(series, hash(series))], out);
+  }
+
+  /** The same for a {@link Listed#head}. */
+  int copy(int head, Encoder out) {
     int count = 0;
     for (int node = head == NONE ? NONE : arena.getInt(head);
         node != NONE;
@@ -97,11 +101,17 @@ final class PostingTable {
         .toList();
   }
 
+  /** A series, and its node, which spares a look-up. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Listed(byte[] key, int head) {}
+
   /** Every series that has postings, in key order. */
-  Stream<byte[]> sortedSeries() {
+  Stream<Listed> sortedSeries() {
     long[] nodes = seriesNodes().asLongStream().toArray();
     sort(nodes, 0, nodes.length, 0);
-    return Arrays.stream(nodes).mapToObj(node -> bytesOf((int) node & NODE_MASK));
+    return Arrays.stream(nodes)
+        .mapToInt(node -> (int) node & NODE_MASK)
+        .mapToObj(head -> new Listed(bytesOf(head), head));
   }
 
   void clear() {
