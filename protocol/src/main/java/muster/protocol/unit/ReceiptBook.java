@@ -50,6 +50,18 @@ final class ReceiptBook {
     } catch (MalformedException e) {
       return false;
     }
+    synchronized (checks.lockOf(manifestRoot)) {
+      return addUnder(manifestRoot, message, own, standings, roster, doubt);
+    }
+  }
+
+  private boolean addUnder(
+      Hash manifestRoot,
+      Receipts message,
+      Entry own,
+      Map<Hash, Standing> standings,
+      Roster roster,
+      IntConsumer doubt) {
     boolean added = false;
     long holders = byHub.values().stream().filter(held -> held.size >= own.size()).count();
     for (Receipt receipt : message.receipts()) {

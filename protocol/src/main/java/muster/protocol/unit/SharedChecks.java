@@ -2,6 +2,7 @@ package muster.protocol.unit;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import muster.proof.claim.Receipt;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.VerifyingKey;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedChecks {
   private final Recent<Checked, Boolean> receipts = new Recent<>(32_768);
   private final Recent<Entry, Roster> rosters = new Recent<>(8);
+  private final Object[] locks = Stream.generate(Object::new).limit(256).toArray();
 
   /** The checked roster whose log ends at {@code entry}, if it is remembered. */
   public @Nullable Roster roster(Entry entry) {
@@ -26,6 +28,14 @@ public final class SharedChecks {
   /** Remembers a roster that has been checked against its authority's signature. */
   public void remember(Roster roster) {
     rosters.put(roster.entry(), roster);
+  }
+
+  /**
+   * To be held while a manifest's receipts are checked. All its units get them at one moment, and
+   * would otherwise each find none checked yet.
+   */
+  Object lockOf(Hash manifestRoot) {
+    return locks[Math.floorMod(manifestRoot.hashCode(), locks.length)];
   }
 
   boolean verifies(Receipt receipt, Hash cluster, VerifyingKey key, Hash manifestRoot) {
