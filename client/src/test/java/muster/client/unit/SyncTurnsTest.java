@@ -21,7 +21,7 @@ class SyncTurnsTest {
             turns.run(() -> {
               second.start();
               while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
-                Thread.yield();
+                Thread.onSpinWait();
               }
               synced.add("first");
               throw new IllegalStateException();
