@@ -58,6 +58,7 @@ public final class HubClient implements HubReads {
   private final boolean remote;
   private final ReadRequests reads = new ReadRequests();
 
+  private volatile Reading.@Nullable CutOff lastCutOff;
   private volatile RecordOpener opener = opener(null);
 
   /** {@code timeout} bounds connecting and each silence, beyond any wait that a read asks for. */
@@ -149,8 +150,7 @@ public final class HubClient implements HubReads {
   @Override
   public Reading query(Question question, ReadOptions options) throws IOException {
     Reading page =
-        connection.read(
-            options, question.cursor(), (hub, asked) -> reads.query(hub, question, asked));
+        read(options, question.cursor(), (hub, asked) -> reads.query(hub, question, asked));
     ProtectedJson.open(page.results(), opener);
     ProtectedJson.compareAgain(page.results(), question);
     return question.subject() instanceof Question.Keyed keyed && keyed.history()
@@ -172,6 +172,20 @@ public final class HubClient implements HubReads {
                 json(
                     ReadRequests.openChanges(hub, "/v1/changes", filter, since, asked),
                     Changes.class)));
+  }
+
+  private Reading read(
+      ReadOptions options, @Nullable String cursor, ReadConnection.Read<Reading> read)
+      throws IOException {
+    Reading reading = connection.read(options, cursor, read);
+    lastCutOff = reading.cutOff();
+    return reading;
+  }
+
+  /** Whether the last answer came from a hub that is too far cut off to have records saved. */
+  public boolean saidItCannotSave() {
+    Reading.CutOff said = lastCutOff;
+    return said != null && !said.canSave();
   }
 
   private Changes opened(Changes page) throws IOException {
@@ -249,7 +263,7 @@ public final class HubClient implements HubReads {
 
   @Override
   public Reading prove(ReadOptions options) throws IOException {
-    return connection.read(options, null, reads::prove);
+    return read(options, null, reads::prove);
   }
 
   /**
@@ -313,7 +327,7 @@ public final class HubClient implements HubReads {
     Map<Optional<Evidence>, ShortReply.Outcome> outcomes = new ConcurrentHashMap<>();
     try {
       Reading label =
-          connection.read(
+          read(
               options.withConfirmable(true),
               null,
               (hub, asked) -> {

@@ -20,4 +20,9 @@ public final class KeptClient {
     }
     return client;
   }
+
+  /** See {@link HubClient#saidItCannotSave}. */
+  public synchronized boolean saidItCannotSave() {
+    return client != null && client.saidItCannotSave();
+  }
 }

@@ -13,6 +13,7 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
 import muster.cli.source.ProofFiles;
+import muster.cli.write.AskedHub;
 import muster.cli.write.SendOptions;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
@@ -116,16 +117,17 @@ public final class CountCommand implements Callable<Integer> {
       return adopt(adopt);
     }
     CountRequest request = request();
+    AskedHub asked = new AskedHub(hub);
     try (Submitter submitter = sending.submitter(unit, output)) {
       Settled counted;
-      try (SubmitterLog log = new SubmitterLog(submitter)) {
+      try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
         Counter counter = new Counter(log);
         counted =
             hub == null
                 ? counter.count(request, null, fresh)
-                : Hubs.use(hub, client -> counter.count(request, client, fresh));
+                : asked.use(client -> counter.count(request, client, fresh));
       }
-      Sent sent = sending.await(submitter, counted.from(), counted.to());
+      Sent sent = sending.await(submitter, counted.from(), counted.to(), asked);
       int saving = sent.print(output);
       if (hub != null && sent.saved()) {
         tellDoubts(submitter, request.found(), hub);

@@ -13,6 +13,7 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
+import muster.cli.write.AskedHub;
 import muster.cli.write.SendOptions;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
@@ -24,7 +25,6 @@ import muster.client.decision.Item;
 import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
 import muster.client.outbox.IdInUseException;
-import muster.client.read.HubClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -111,17 +111,18 @@ public final class DecideCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CurrencyOptions.checkedWait(fresh);
+    AskedHub asked = new AskedHub(hub);
     if (cancel != null) {
-      return cancel(cancel);
+      return cancel(cancel, asked);
     }
     Terms terms = terms();
     try (Submitter submitter = sending.submitter(unit, output)) {
       if (dryRun) {
-        return tryOut(terms, submitter);
+        return tryOut(terms, submitter, asked);
       }
       Dispatcher.Recorded recorded;
-      try (SubmitterLog log = new SubmitterLog(submitter, this::openHub)) {
-        recorded = new Dispatcher(unit, log).decide(terms, this::openHub, fresh);
+      try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
+        recorded = new Dispatcher(unit, log).decide(terms, asked, fresh);
       }
       warnOfUnread(terms, recorded.ruling());
       // The verdict is shown once it is on this unit's disk: a truck need not wait for receipts.
@@ -130,10 +131,7 @@ public final class DecideCommand implements Callable<Integer> {
         output.out().flush();
       }
       return finish(
-          recorded.ruling(),
-          recorded.ruling().decision().cannotBeSavedThere()
-              ? sending.awaitWhileCutOff(submitter, recorded.from(), recorded.to())
-              : sending.await(submitter, recorded.from(), recorded.to()));
+          recorded.ruling(), sending.await(submitter, recorded.from(), recorded.to(), asked));
     } catch (IdInUseException e) {
       throw CommandFailure.badInput(
           String.valueOf(e.getMessage()),
@@ -141,10 +139,10 @@ public final class DecideCommand implements Callable<Integer> {
     }
   }
 
-  private int tryOut(Terms terms, Submitter submitter) throws IOException {
+  private int tryOut(Terms terms, Submitter submitter, AskedHub asked) throws IOException {
     Ruling ruling;
-    try (SubmitterLog log = new SubmitterLog(submitter, this::openHub)) {
-      ruling = new Dispatcher(unit, log).dryRun(terms, this::openHub, fresh);
+    try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
+      ruling = new Dispatcher(unit, log).dryRun(terms, asked, fresh);
     }
     warnOfUnread(terms, ruling);
     if (output.json()) {
@@ -163,7 +161,7 @@ public final class DecideCommand implements Callable<Integer> {
             read -> output.progress("This token may not read " + read + ", which is left out."));
   }
 
-  private int cancel(String cancelled) throws IOException {
+  private int cancel(String cancelled, AskedHub asked) throws IOException {
     if (ref != null
         || dryRun
         || override != null
@@ -180,10 +178,10 @@ public final class DecideCommand implements Callable<Integer> {
     }
     try (Submitter submitter = sending.submitter(unit, output)) {
       Cancellation.Cancelled done;
-      try (SubmitterLog log = new SubmitterLog(submitter, this::openHub)) {
+      try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
         done =
             new Cancellation(log, cancelled, takenBy, received)
-                .cancel(hub == null ? null : openHub(), fresh);
+                .cancel(hub == null ? null : asked.open(), fresh);
       }
       done.returned().forEach(take -> output.progress("Putting back " + take.text() + "."));
       if (!done.receiptsChecked()) {
@@ -194,7 +192,7 @@ public final class DecideCommand implements Callable<Integer> {
         output.progress(
             "warning: %s also took stock under this ref. That take stands.".formatted(other));
       }
-      return sending.await(submitter, done.from(), done.to()).print(output);
+      return sending.await(submitter, done.from(), done.to(), asked).print(output);
     }
   }
 
@@ -220,13 +218,6 @@ public final class DecideCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was decided or recorded.");
     }
-  }
-
-  private HubClient openHub() throws IOException {
-    if (hub == null) {
-      throw new IOException("No hub was asked.");
-    }
-    return Hubs.use(hub, client -> client);
   }
 
   private int finish(Ruling ruling, Sent sent) throws IOException {

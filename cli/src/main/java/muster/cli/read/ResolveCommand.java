@@ -10,6 +10,7 @@ import muster.api.Words;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
+import muster.cli.write.AskedHub;
 import muster.cli.write.SendOptions;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
@@ -60,14 +61,16 @@ public final class ResolveCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
+    AskedHub asked = new AskedHub(hub);
     try (Submitter submitter = sending.submitter(unit, output)) {
       Settled resolution;
-      try (SubmitterLog log = new SubmitterLog(submitter)) {
-        resolution = Hubs.use(hub, client -> resolver.resolve(log, client, fresh));
+      try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
+        resolution = asked.use(client -> resolver.resolve(log, client, fresh));
       }
       output.progress(
           "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
-      return finish(resolution, sending.await(submitter, resolution.from(), resolution.to()));
+      return finish(
+          resolution, sending.await(submitter, resolution.from(), resolution.to(), asked));
     }
   }
 

@@ -89,19 +89,20 @@ final class DispatchRoutes {
   JsonReply answer(String path, InputStream body, Duration fresh, Saving saving, Saving whileCutOff)
       throws IOException {
     unit.requireNotRevoked();
+    Saving afterRead =
+        (from, to) -> (client.saidItCannotSave() ? whileCutOff : saving).await(from, to);
     return switch (path) {
-      case DECIDE -> decide(body, fresh, saving, whileCutOff);
-      case RESOLVE -> resolve(body, fresh, saving);
-      case CANCEL -> cancel(body, fresh, saving);
+      case DECIDE -> decide(body, fresh, afterRead);
+      case RESOLVE -> resolve(body, fresh, afterRead);
+      case CANCEL -> cancel(body, fresh, afterRead);
       case BEGIN_COUNT -> beginCount(body, fresh);
-      case COUNT -> count(body, fresh, saving);
+      case COUNT -> count(body, fresh, afterRead);
       case CARRY -> carry(body, saving);
       default -> throw new IllegalArgumentException(path + " is no route");
     };
   }
 
-  private JsonReply decide(InputStream body, Duration fresh, Saving saving, Saving whileCutOff)
-      throws IOException {
+  private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields =
         new RequestFields(
             body, "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
@@ -129,9 +130,7 @@ final class DispatchRoutes {
     } finally {
       deciding.release();
     }
-    Sent sent =
-        (recorded.ruling().decision().cannotBeSavedThere() ? whileCutOff : saving)
-            .await(recorded.from(), recorded.to());
+    Sent sent = saving.await(recorded.from(), recorded.to());
     return new JsonReply(
         isNoGo(recorded.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
         DecisionText.json(recorded.ruling(), sent));

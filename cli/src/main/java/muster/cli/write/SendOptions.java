@@ -31,9 +31,9 @@ public final class SendOptions {
     return submitter.await(from, to, patience());
   }
 
-  /** The same, when a hub has said that it cannot save them. Only {@code --wait} waits for that. */
-  public Sent awaitWhileCutOff(Submitter submitter, long from, long to) throws IOException {
-    return wait == null
+  /** The same after a read. If that hub cannot save them, only {@code --wait} waits for it. */
+  public Sent await(Submitter submitter, long from, long to, AskedHub read) throws IOException {
+    return wait == null && read.saidItCannotSave()
         ? Sent.onceAccepted(time -> submitter.await(from, to, time), USUAL_WAIT)
         : await(submitter, from, to);
   }

@@ -8,7 +8,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import muster.cli.shell.CommandFailure;
-import muster.client.decision.Dispatcher;
 import muster.client.decision.OwnLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
@@ -29,16 +28,16 @@ public final class SubmitterLog implements OwnLog, AutoCloseable {
   private final ScheduledExecutorService door =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("door").factory());
 
-  private final Dispatcher.@Nullable HubOpener read;
+  private final AskedHub read;
 
   public SubmitterLog(Submitter submitter) {
-    this(submitter, null);
+    this(submitter, new AskedHub(null));
   }
 
   /**
    * If the unit's own hubs are slow to answer and the one that is read is cut off, it goes there.
    */
-  public SubmitterLog(Submitter submitter, Dispatcher.@Nullable HubOpener read) {
+  public SubmitterLog(Submitter submitter, AskedHub read) {
     this.submitter = submitter;
     this.read = read;
     Duration gap = Submitter.TURN;
@@ -65,7 +64,7 @@ public final class SubmitterLog implements OwnLog, AutoCloseable {
   /** In a cut, dialling the far side's hubs in turn takes many seconds. */
   private void seekNearHub(CountDownLatch done) {
     try {
-      if (read == null || done.await(HOME_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+      if (done.await(HOME_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
         return;
       }
       String name = read.open().nameIfCutOff();

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,9 @@ class CutOffHubTest {
               .json();
       assertThat(made.at("/cut_off/can_save").asBoolean(true)).isFalse();
       assertThat(made.path("state").asText()).isEqualTo("accepted");
+      HubClient asked = cluster.client(0);
+      asked.query(Question.ofKey("road", "R12"), ReadOptions.RECENT);
+      assertThat(asked.saidItCannotSave()).as("which spares any writer its wait").isTrue();
 
       cluster.hub(0).close();
       cluster.start(0, UnaryOperator.identity());

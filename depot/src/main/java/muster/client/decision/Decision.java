@@ -160,11 +160,6 @@ public record Decision(
     return unmet.stream().anyMatch(one -> ROOM_FOR_NEWS.equals(one.what));
   }
 
-  /** Whether the hub that was read has said that it can have no record saved. */
-  public boolean cannotBeSavedThere() {
-    return unheard != null && unheard.cutOff != null && !unheard.cutOff.canSave();
-  }
-
   /** As a dispatcher before 0.5 records it, whatever its hub attests. */
   Decision withoutCompleteAsOf() {
     return with(verdict, null, unmet, override, refuted, despite, unheard);
