@@ -112,7 +112,7 @@ public record Batching(
    */
   public long unitMillis(long receiptBytes) {
     long strained = UNIT_MILLIS + UNIT_MILLIS_FOR_LAG * (lagMillis - 2 * USUAL_LAG_MILLIS);
-    return Math.clamp(Math.max(Math.max(strained, UNIT_MILLIS + surgeMillis()), toFit(receiptBytes)), UNIT_MILLIS, MAX_UNIT_MILLIS);
+    return Math.clamp(Math.max(strained, toFit(receiptBytes)), UNIT_MILLIS, MAX_UNIT_MILLIS);
   }
 
   /**
@@ -153,12 +153,7 @@ public record Batching(
   /** Waiting for more costs little beside the queues that it shortens. */
   private long strainMillis() {
     long millis = Math.max(lagMillis - USUAL_LAG_MILLIS, queueMillis - USUAL_QUEUE_MILLIS);
-    return Math.clamp(Math.max(2 * millis, surgeMillis() / 4), 0, MAX_STRAIN_MILLIS);
-  }
-
-  /** Beyond the peak, 3 ms for each 1,000 records a second. */
-  private long surgeMillis() {
-    return (long) Math.clamp(3 * (recordsPerSecond - 25_000) / 1000, 0, 150);
+    return Math.clamp(2 * millis, 0, MAX_STRAIN_MILLIS);
   }
 
   private long toFit(long bytes) {
