@@ -50,6 +50,7 @@ These are single runs on a quiet machine of 32 cores, in this order, with the lo
 
 The host took 4 to 6% of the cores in the last two, and its disk [slowed down](index-after-a-catch-up.md#why-writes-fall-after-12-gb). So they do not rank those options.
 Before the other changes, gathering by the rate gave 1,256/3,744 and 3,236/14,015, against 1,103/2,132 without it. It showed no gain in either series, and was not kept.
+The commit "Have units gather for longer beyond the peak's rate" has it.
 
 Under `bench/rank` the units took 6.0 cores for 9.7, in one pair. The host took 18% in the second run, so its latencies say nothing.
 
