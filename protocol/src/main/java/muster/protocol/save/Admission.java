@@ -13,6 +13,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Hello;
 import muster.transport.flow.HubLoad;
+import muster.transport.rate.RateMeter;
 
 /**
  * Says whose records the hub accepts now, and gives each unit its credit. That depends on this
@@ -36,6 +37,10 @@ public final class Admission {
   /** For so long after its start, a hub that has yet to hear from every peer takes no backlogs. */
   private static final long LINKING_MILLIS = 800;
 
+  /** Units that come back more often than this are a crowd. */
+  private static final double CROWD_PER_SECOND = 8;
+
+  private static final long CROWD_MEMORY_MILLIS = 500;
   private static final long HOLDING_MEMORY_MILLIS = 1_000;
   private static final long NEWCOMER_WAIT_MILLIS = 5_000;
 
@@ -50,6 +55,7 @@ public final class Admission {
   private final Turn turn;
   private final BacklogRation ration;
   private final Placement placement;
+  private final RateMeter returns;
   private final long startedAtMillis;
   private int busyUnits;
   private long downlinkFullAtMillis;
@@ -70,6 +76,7 @@ public final class Admission {
     this.turn = turn;
     this.ration = new BacklogRation(turn.millis());
     this.placement = new Placement(turn.millis());
+    this.returns = new RateMeter(CROWD_MEMORY_MILLIS, turn.millis());
     this.startedAtMillis = turn.millis();
     // Until the downlink has been measured, all the units that have waited could overflow it.
     this.downlinkFullAtMillis = turn.millis();
@@ -172,6 +179,11 @@ public final class Admission {
   /** A unit that says hello may be comparing hubs, so it is told if it would be held here too. */
   void welcome(UnitSession session, long waitMillis) {
     double bytesPerSecond = session.share.bytesPerSecond(turn.millis());
+    returns.add(bytesPerSecond == 0 ? 1 : 0, turn.millis());
+    // A crowd's first batches would overflow the downlink before any queue could show.
+    if (returns.perSecond(turn.millis()) > CROWD_PER_SECOND) {
+      downlinkFullAtMillis = turn.millis();
+    }
     boolean wouldWait =
         (bytesPerSecond == 0 || bytesPerSecond >= Hello.BUSY_BYTES_PER_SECOND)
             && (turn.millis() - heldAtMillis < HOLDING_MEMORY_MILLIS || logs.isFull());

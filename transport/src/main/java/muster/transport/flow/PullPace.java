@@ -26,7 +26,10 @@ final class PullPace {
   /** So much may always wait in the link, since its queue may be none of this hub's doing. */
   private static final int LEAST_QUEUED_BYTES = 2 << 10;
 
-  /** In the first round with no queue. It doubles with each further one, up to 1. */
+  /**
+   * In the first round that the pace limits with no queue. It doubles with each further one, up to
+   * 1.
+   */
   private static final double FIRST_GROWTH = 0.04;
 
   /** A little over the time between two rounds of asking. */
@@ -67,10 +70,8 @@ final class PullPace {
     if (now.queueMillis() > QUEUE_MILLIS) {
       linkBytesPerSecond = now.fullBytesPerSecond();
       growth = FIRST_GROWTH;
-    } else {
-      if (nowMillis - heldAtMillis < roundMillis || !isOpen(nowMillis)) {
-        linkBytesPerSecond *= 1 + growth * rounds;
-      }
+    } else if (nowMillis - heldAtMillis < roundMillis || !isOpen(nowMillis)) {
+      linkBytesPerSecond *= 1 + growth * rounds;
       growth = Math.min(1, growth * StrictMath.pow(2, rounds));
     }
     double targetMillis = Math.max(TARGET_MILLIS, now.roundTripMillis() / 8.0);
