@@ -18,6 +18,7 @@ import muster.client.decision.GroundsReader.ForbiddenRead;
 import muster.client.decision.GroundsReader.Read;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.IdInUseException;
+import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubReads;
 import muster.client.read.Names;
@@ -76,6 +77,9 @@ final class Decider {
   /** The last that the hub showed, though the ruling may not be able to rest on it. */
   private @Nullable Grounds shown;
 
+  /** Whether the hub was in reach, and refused some question. */
+  private boolean wasRefused;
+
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
     this.terms = terms;
     this.known = known;
@@ -91,9 +95,18 @@ final class Decider {
   Ruling decide(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
     Ruling ruling = ruleOnRead(opener, fresh);
     Decision made = ruling.decision();
-    return terms.override() == null || made.unmet().isEmpty()
-        ? ruling
-        : ruling.with(made.refutedBy(refutedOtherwise(made), terms.despite()));
+    if (terms.override() == null || made.unmet().isEmpty()) {
+      return ruling;
+    }
+    List<Decision.Unmet> refuted = refutedOtherwise(made);
+    if (wasRefused && terms.judged().size() > 1) {
+      // A key that may not be read must not hide what the hub would say of the others.
+      for (Item item : terms.judged()) {
+        Decider alone = new Decider(terms.on(item), known, checker);
+        refuted.addAll(alone.decide(opener, fresh).decision().refuted());
+      }
+    }
+    return ruling.with(made.refutedBy(refuted, terms.despite()));
   }
 
   /** An override must heed all that the dispatcher knows, with or without a proof of it. */
@@ -138,6 +151,7 @@ final class Decider {
       terms = terms.withoutRead(e.item);
       return ruleOnRead(opener, fresh);
     } catch (IOException | UncheckedIOException e) {
+      wasRefused = e instanceof ApiException;
       return unread(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       return unread(

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.read.Question;
 import muster.client.read.Reading;
+import muster.client.read.Reading.CutOff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,7 @@ public record Decision(
       List<String> silent,
       List<String> unoffered,
       @Nullable List<String> refusals,
-      Reading.@Nullable CutOff cutOff) {
+      @Nullable CutOff cutOff) {
     public Unheard {
       silent = List.copyOf(silent);
       unoffered = List.copyOf(unoffered);

@@ -254,6 +254,18 @@ public record Terms(
     return judged().isEmpty() ? List.of(this) : Stream.concat(required, taken).toList();
   }
 
+  /** Only the requirements and takes on that key. */
+  Terms on(Item item) {
+    return new Terms(
+        ref,
+        requirements.stream().filter(one -> one.item().equals(item)).toList(),
+        List.of(),
+        takes.stream().filter(one -> one.item().equals(item)).toList(),
+        override,
+        List.of(),
+        oneHub);
+  }
+
   /** With nothing else to read, and nothing waived. */
   Terms only(List<Requirement> required, List<Take> taken) {
     return new Terms(ref, required, List.of(), taken, null, List.of(), oneHub);

@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import muster.api.secret.RecordOpener;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
+import muster.client.read.ApiException;
+import muster.client.read.HubReads;
+import muster.client.read.Question;
+import muster.client.read.ShortRequest;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.roster.KeyArea;
 import muster.proof.roster.ReleaseLevel;
@@ -157,6 +164,41 @@ class OverrideTest {
     assertThat(decide(terms.withDespite(List.of("supply:water=50"))).tookStock()).isTrue();
     desk.flush();
     assertThat(cluster.hub.view().sum(Keys.one("supply", "water"))).isEqualTo(-20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKindThatMayNotBeReadHidesNoClosure(boolean shortProofs) throws Exception {
+    team.save(SET.formatted("R1", "closed"));
+    cluster.hub.giveShortProofs(shortProofs);
+    hub = () -> forbidding("bridge");
+    List<String> both = List.of("bridge:B1:state=open", OPEN);
+
+    Decision stopped = override(both);
+
+    assertThat(stopped.verdict()).isEqualTo(Decision.NO_GO);
+    assertThat(stopped.refuted()).extracting(Decision.Unmet::what).containsOnly(OPEN);
+    assertThat(override(both, OPEN).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  /** The hub, which refuses any request that has a question on that kind. */
+  private HubReads forbidding(String kind) {
+    InvocationHandler refusing =
+        (_, method, arguments) -> {
+          Object asked = arguments == null ? null : arguments[0];
+          boolean names =
+              asked instanceof ShortRequest request
+                  ? request.queries().stream()
+                      .anyMatch(query -> kind.equals(Query.decode(query.toArray()).kind()))
+                  : asked instanceof Question question && question.toString().contains(kind);
+          if (names) {
+            throw new ApiException(403, "This token may not read the kind " + kind + ".");
+          }
+          return method.invoke(cluster.hub, arguments);
+        };
+    return (HubReads)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {HubReads.class}, refusing);
   }
 
   @Test
