@@ -29,6 +29,9 @@ As they were built, over draws 1 to 60, the three took 566, 295 and 13 to 523, 2
 
 The last two changes show only where cores are short. With five hubs, 900 units and 6,000 records a second, the longest stall went from 11.2 to 7.6 s, and at half the speed from 21.4 to 12.5. They were not measured apart.
 
+A returning crowd overflows a thin downlink in the same way: 88 units made a hub with 11 Mbit/s drop 3,500 packets in two seconds. So a hub also gives the least credit while more than eight units come back in a second.
+Over draws 1 to 24 of `crowd`, the sum of stalls went from 89 to 82 s, and failures from 3 to 2. Other changes fell between those runs. Draw 2 still stalls.
+
 ## What lost
 
 - **One copy of every busy bundle:** 400, 194 and 9. The relays' uplinks are as thin as the origin's.

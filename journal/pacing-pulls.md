@@ -24,11 +24,16 @@ On the satellite link of 5,000 kB/s, `DownlinkQueue`'s first such reading was 4,
 | `CatchUpTest`'s satellite | 1.37, 1.49, 1.69 | 1.38, 1.35, 1.55 |
 | Its downlink of 64 kbit/s | 2.08, 1.86, 2.02, 2.03 | 2.09, 1.89, 2.04, 2.08 |
 | A hub with 0.3 of a core, in seconds | 49, 49 | 51, 51 |
+| `rejoin-12.json` | 1.90 | 1.83 |
+
+**`rejoin-12.json` still misses its 1.3 in the simulator.** Its bytes are 1.11, and others' p99 is as usual. The simulator's one thread for the index takes 24 µs a record, and commits wait for it. That is 25 s, and about 8 more while cold, against the link's 19.4.
+A real hub lets its index fall behind. On real processes, a hub with 150 Mbit/s kept its link full from its fourth second: 500,000 records in 1.39 times the least time, of which its start is 0.16, and 1.10 times the bytes. That is one run of five hubs on four busy cores.
 
 ## Wrong guesses
 
 - **That the pace should be charged for each answer's true size.** A photo's bytes were charged a second after they had filled the queue, so they counted twice, and the link then stood idle. The satellite took 1.45, 1.43, 1.52 and 1.63 with that, and 1.38, 1.37, 1.49 and 1.50 without.
 - **That what has come of an unfinished answer may always leave the window.** At 64 kbit/s five donors were then resending at once, and answers took 30 s. It leaves only a window that has outgrown its first size.
+- **That any round with no queue may quicken the probing.** A hub whose disk paused its pulls came back at far above its link's rate, and 11,862 packets were dropped in `rejoin-12.json`. Only rounds that the pace limits count now, and none was.
 - **That smaller pulls would help a thin link.** With 2 or 4 kB it took 1.9 to 2.4. Half of that link is acknowledgments and inventories.
 - **That a hub which is near may take pushes whenever it is gaining.** On a link that overflows, the inventories that would show it the gap are lost too.
 

@@ -29,15 +29,16 @@ class SheddingTest {
     });
   }
 
+  /** A unit bears with saves of 200 ms, which is about what turns of 100 ms would cost it. */
   @ParameterizedTest
-  @ValueSource(ints = {97, 100})
+  @ValueSource(ints = {194, 200})
   void aHubThatAlwaysRunsLateLosesItsUnitsUntilItRecovers(int turnMillis) {
     write(20, turnMillis, List.of());
-    write(50, turnMillis, List.of(stage.hub(0)));
+    write(25, turnMillis, List.of(stage.hub(0)));
 
     assertThat(acceptedBy).last().isEqualTo(stage.hub(1));
 
-    write(400, turnMillis, List.of());
+    write(200, turnMillis, List.of());
     assertThat(acceptedBy).last().isEqualTo(stage.hub(0));
     stage.settle();
   }
