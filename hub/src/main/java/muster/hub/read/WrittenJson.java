@@ -9,15 +9,33 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
+import java.util.List;
 import muster.api.ApiJson;
 import muster.client.read.Reading;
 
 /** A JSON value that is already UTF-8. It can be written only to a stream of bytes. */
 @SuppressWarnings("ArrayRecordComponent") // Up to a megabyte, passed on uncopied; never compared.
 public record WrittenJson(byte[] utf8) implements JsonSerializable {
-  /** A hub's own page, with {@link TableResults}. */
+  /** A hub's own page, with results that can be looked into. Each is parsed as it is taken. */
   public static Reading forTable(Reading page) {
-    return page.withPage(new TableResults(page.results()), page.cursor());
+    List<JsonNode> written = page.results();
+    return page.withPage(
+        new AbstractList<>() {
+          @Override
+          public JsonNode get(int index) {
+            return written.get(index) instanceof POJONode node
+                    && node.getPojo() instanceof DeferredJson json
+                ? json.render().forTable(json.result())
+                : readable(written.get(index));
+          }
+
+          @Override
+          public int size() {
+            return written.size();
+          }
+        },
+        page.cursor());
   }
 
   /** The most JSON that {@link #forTable} parses at once for this page. */
