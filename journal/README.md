@@ -48,7 +48,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [console-and-decide](console-and-decide.md), [reading-by-one-release](reading-by-one-release.md),
 [query-index](query-index.md), [bounded-reads](bounded-reads.md), [bounds-on-readers](bounds-on-readers.md), [questions](questions.md),
 [question-speed](question-speed.md), [following-changes](following-changes.md), [what-followers-cost](what-followers-cost.md), [whole-tables](whole-tables.md),
-[reading-from-exports](reading-from-exports.md), [moving-readers](moving-readers.md), [console](console.md)
+[reading-from-exports](reading-from-exports.md), [wide-reads](wide-reads.md), [moving-readers](moving-readers.md), [console](console.md)
 
 ## Access and privacy
 

@@ -70,3 +70,16 @@ carried record, the outbox's *watermarks*, the history's `ShortHash`, and the si
 - `Outbox` lost only the methods that look at it from outside. It is still long, but its other parts share three locks, whose order keeps records safe. Splitting it would have put that order in several files.
 - Of the 200 longest runs of alike lines, those in the product are options, constructors, `equals` and parameter lists. The nearest to logic is that `OwnLog`, `ImportingUnit` and `UnitHandle` each pass
   the same two calls on to a unit. They append in three different ways, and users' programs name the first two.
+
+## No cycles, and the index in ten packages
+
+Packages had eleven tangles. Those outside the index ended by moving about twenty classes, mostly small records that a lower package named. `hub.index` had 116 files in one package.
+Its split needed six cuts: the store no longer owns the cache of verdicts, a fold no longer knows of scopes, a read's source no longer starts lookups, and so on. The cost is that nearly 600 members became public.
+Leaving the judging classes in one package was forced: verdicts, links and sheets call each other.
+
+| Word | It now means only | The other meanings became |
+|---|---|---|
+| Report | A unit's record, in the protocol and the hub | `InventoryUpdate`, `HandOverNotice`, `ErasureNotice`, `StatusDocument`, `SampleSummary` |
+| Ledger | A depot's spreadsheet | `LogsOnDisk` in the protocol, and `WrittenLog` in the history checker |
+
+What a scenario or a command prints is still called its report, since `report.json` is in the manual.
