@@ -37,13 +37,13 @@ The last row ends the cold start, but those hubs took 12 s to link up, and not 7
 
 ## Why eager compiling had always failed
 
-[Three](cpu-and-warm-up.md) [earlier](compilers-and-pauses.md) trials of `AOTCompileEagerly` were the worst of their rounds. The JVM queues thousands of methods at once, and
+[Two](cpu-and-warm-up.md) [earlier](compilers-and-pauses.md) trials of `AOTCompileEagerly` on one core were the worst of their rounds. The JVM queues thousands of methods at once, and
 searches the whole queue to choose each next one. A run of C1 then cost over 1 ms where it needs 0.2, and the methods that the load needed waited among the others.
 
 | One hub among stand-ins, on one core of a busy machine | C1's CPU | Ready after, s | Worst p99 to a receipt in the first seconds, ms |
 |---|---|---|---|
-| Eager, with the queue | 5.8 s | 10.2 | Collapsed |
-| Not eager | 1.2 s | 4.2 | 151 |
+| Eager, with the queue ("Compile a hub's code ahead, from an archive of its own") | 5.8 s | 10.2 | Collapsed |
+| Not eager, and whoever asks C1 waits for it | 1.2 s | 4.2 | 151 |
 | **Eager, and whoever asks C1 waits for it** | 1.3 s | 4.5 | 70 |
 
 The first row had a log of compilations on, and a faster ramp, but twenty hubs showed the same: 5.6 to 7.7 s of C1. With the wait, the JVM's own thread hands over one method at a time, and a busy
@@ -54,7 +54,7 @@ thread's request goes next. A method also has its C1 code by the time that its t
 - **Hubs have an archive of their own,** from one real hub process in the rehearsal. The shared one named the hot methods of units, imports and checkers too. It adds 69 MB to a build.
 - **A hub initializes that hub's classes before it starts,** in 0.2 s, since a method is compiled only once its classes are. A thread in the background would hide that time, but two threads that
   enter a cycle of initializers from opposite ends deadlock.
-- An idle hub has then compiled all within 3 s, for 2 s more of CPU and 30 MB more of memory. The demo's hubs do without.
+- An idle hub has then compiled all within 5 s, for 2 s more of CPU and 30 MB more of memory. The demo's hubs do without.
 - **Commands** have the higher threshold for C2. Medians of seven on a busy machine, as seconds and seconds of CPU:
 
 | | As it was | Only C1 | **C2 after 2^15 calls** (2^14 was kept) |
@@ -83,4 +83,12 @@ C2's CPU in the first 10 s at the peak, on two cores, was 5.2 and 5.6 s as it wa
 ## Catch-up
 
 An empty hub wrote an even 400 MB/s with half of its four cores idle, and took 9.2 s for 4 million records under a profiler. We suspected the disk, but each of the three donors gave one answer at a time: read it, wait for the socket's
-round, send it, and tell the loop. With two under way it wrote 700 MB/s.
+round, send it, and tell the loop. With two under way, two runs wrote up to 715 and 570 MB/s, and fetched 3 million records in 6.3 and 6.8 s.
+Those had no profiler and other compiler settings, and the second kept its data in memory, so the change was not timed by itself.
+
+The target of 4.5 s for 4 million is missed. Little is written in the first 2 s, and the rest takes about 21 s of CPU on four cores: decoding and hashing 6.2, the loop 3.8, packets 3.2, commits 2.8 and compilers 4.1.
+
+## What is left
+
+- The last form, eager with the wait, has run only as one hub among stand-ins, on a busy machine. Twenty hubs have not been timed with it, nor has a hub that starts straight into the peak.
+- Compiling ahead does not reach the target of 150/500. With the cold start gone, one core was still 93% busy at the peak, and the median record waited 100 to 250 ms to be accepted.
