@@ -38,8 +38,18 @@ Over draws 1 to 24 of `crowd`, the sum of stalls went from 89 to 82 s, and failu
 - **Remembering the uplink's queue when copies are counted:** 385, 183 and 6.
 - **Taking a queue with loss for overflow, and stopping pushes after 0.3 s of that:** 262 and 148, against 267 and 156, over draws 31 to 60. It was not worth a rule.
 
+## Draws that were not tuned on
+
+These compare the build before the window was mended for overload and pulls were paced with one that has all of it, so the gain is not this page's alone.
+
+| Draws | Failed | Sum of hangovers | Sum of stalls | Missed the goal |
+|---|---|---|---|---|
+| `power_cut` 2001 to 2030 | 11, now 6 | 398, now 276 | 148, now 136 | 22, now 19 |
+| `crowd` 2001 to 2015 | 5, now 0 | 78, now 80 | 64, now 55 | 6, now 8 |
+
 ## What is left
 
-- **Thirty units at a hub with 1 Mbit/s.** The least credit of each is 3 kB, which together is three times what the link queues. The link is full of useful records, but some unit loses its packets again and again. Draws 43 and 47 show it.
+- **Thirty units at a hub with 1 Mbit/s.** The least credit of each is 3 kB, which together is three times what the link queues. The link is full of useful records, but some unit loses its packets again and again. Draws 43 and 47 show it, and `WaitGateTest` expects the first to fail.
 - **The goal of 1.3 times the ideal and 2 s** is missed in three draws of four. The ideal begins when the power returns, and a simulated hub takes 1.6 s to listen and 0.3 s to link.
+- **When 4,000 of 5,000 units return,** their backlogs are saved in 1.8 s. But the p99 of those that stayed is 348 ms, against their usual 110.
 - **Cold hubs at half their warm capacity** save little more than arrives once every unit is back, and the last units wait 4 to 8 s for a handshake.

@@ -51,9 +51,18 @@ class WaitGateTest {
     assertDrawInTime(83);
   }
 
+  @Test
+  @ExpectedToFail(value = "journal/after-a-power-cut.md", withExceptions = AssertionError.class)
+  void thirtyUnitsAreAllSavedSoonAtAThinHubAfterAPowerCut() throws IOException {
+    assertInTime(SmallDraw.of(FaultFamily.POWER_CUT, 43));
+  }
+
   /** The network and the fault are those of {@code muster sim waits} with this number. */
   private static void assertDrawInTime(int number) throws IOException {
-    SmallDraw draw = SmallDraw.of(FaultFamily.ofSeed(number), number);
+    assertInTime(SmallDraw.of(FaultFamily.ofSeed(number), number));
+  }
+
+  private static void assertInTime(SmallDraw draw) throws IOException {
     ObjectNode scenario = new ObjectMapper().readValue(draw.text(), ObjectNode.class);
     Playback playback = new Playback(draw.quorum(), Hardware.MEASURED, 1);
     List<String> verdicts = new ArrayList<>();
