@@ -64,7 +64,10 @@ A clerk accepts a list only if her file is the right one. The test also demands 
 | `APART`, mostly with no hub | 470 | 600 | 1,430 | 0 | 6,136 of 25,286 |
 | `ROUGH` | 1,404 | 261 | 830 | 5 | 20,397 of 40,422 |
 
-This run was before that fix too, and the two of the five that we read have that cause. After it, the 1,875 `ROUGH` seeds from 10,625, which have all five, gave 1,046, 203, 626 and 0. The other habits have since run only on the seeds of CI.
+This run was before that fix too, and the two of the five that we read have that cause. After it, the 1,875 `ROUGH` seeds from 10,625, which have all five, gave 1,046, 203, 626 and 0.
+
+All of them ran again at 9c1f18f0, with `-Dledger.seeds=2500`. None of the 10,000 was wrong in silence. `CAREFUL` had 1,657 right and 843 wrong in doubt, and none of its 28,699 imports was refused.
+The 15,000 stories of `LedgerModelTest` passed too. Of its 2,500 `MENDED` ones, 49 were excused, as corrections among rows that nothing tells apart.
 
 The doubts of `CAREFUL` and `FORGETFUL` are all from dated goods that a count found before they were entered. The test allows no other there.
 The first runs found [two](bugs/two-clerks-equal-loads-pass-for-one.md) [bugs](bugs/rival-row-loses-its-time.md), and that a misnamed ledger was not compared with another unit's sheet.
