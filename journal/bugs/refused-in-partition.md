@@ -100,6 +100,15 @@ One fix was tried, and not kept. The unit scaled its credit by the time that its
 On the side that cannot save it gained nothing at 1.2 s. A connection that opens late because of a cut would also multiply the credit for as long as it lasts.
 
 **Since then** the hub's intake, the pacer and the [unit's rules](../when-a-unit-leaves.md) have been replaced. A unit now fills a link whose answers take 3 s, and `starved-partition` had no violation in four simulated seeds.
-The three scenarios have yet to be run again on real processes.
+
+**On real processes, with that flow control** (a5a652a0), once each on a quiet machine of 32 cores. The first two shared it, each on cores of its own.
+
+| Scenario | Cores | 0.4.1 | a5a652a0 |
+|---|---|---|---|
+| `twelve-lost` | 10 | 3 `refused_in_partition` | 4 |
+| `island-lost` | 4 | Did not end in 175 s | 21 |
+| `eclipse` | 32 | Not run | No violation, though the cores were 92% busy |
+
+In both failures the cores were full, compilers took a third of the hubs' CPU, and the units made their records up to 6.7 s late. Thousands of records waited as `busy`. The ration of backlogs and the window have changed again since, and these have not been run again.
 
 **Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds`, which now passes. The quiet unit's wait has no test.

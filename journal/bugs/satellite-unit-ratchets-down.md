@@ -1,6 +1,6 @@
 # A unit whose path grows longer slows to a few kB a second
 
-Status: fixed
+Status: open
 
 **Found by** `satellite-units.json` on real processes. The busiest unit waited 17 to 52 s to be accepted, on a link of 5 Mbit/s that carried 5 to 15 kB/s. The simulator did not show it.
 
@@ -27,4 +27,7 @@ Twelve units whose delay rises from 10 to 300 ms, with 5% loss, in eight simulat
 The second seemed to lengthen the tail of the small `thin-links`, from 2,170 to 2,550 ms at the median of 42 seeds, whose error is about 150. Two narrower forms gave 2,190 and 2,400. One left these units up to 7.3 s,
 and the other failed `FadeTest`, so neither was kept.
 
-**Test.** `DamagedLinksTest.unitsThatChangeToASatelliteKeepTheirSpeed`.
+**What is left.** Two more real runs were made, on four cores that were full, and of which other work took 43% and 21%. The busiest unit waited 33 and 12.6 s. We did not trace those, so the hubs' lack of CPU may be the cause,
+or another fault of the pacer. The scenario has yet to be played on a quiet machine.
+
+**Test.** `DamagedLinksTest.unitsThatChangeToASatelliteKeepTheirSpeed`, for the part that is fixed.

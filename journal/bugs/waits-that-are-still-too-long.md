@@ -8,6 +8,13 @@ Status: open
 |---|---|---|
 | `overload-59` | All downlinks are offered three times what they carry. Units within their fair share wait 4 to 10 s, for a limit of 2.4 | A hub with only light units takes its peers' full downlinks for its own uplink. Its pacer falls to 17 kB/s of 8 MB/s, and its window to the floor, while the busiest hub keeps seven times that window |
 | `fade-72` | All downlinks fade to 68 kbit/s for 12 s. A record waits up to 13 s to be accepted, for a limit of about 2 | Hubs send each other about as many repeated packets as the links carry, so a unit's own get no room |
-| `nat-83` | The downlink of a hub behind NAT fades. A unit at it waits 17 s | Not traced |
+| `nat-83` | The downlink of a hub behind NAT fades to 150 kbit/s. Light units at it wait about 10 s | They can reach no other hub, and with a busier one they write about as much as the link carries. [Three other causes](../hubs-behind-nat.md) are mended |
 
-**Test.** `WaitGateTest` has each, and expects it to fail.
+Two whole scenarios miss their targets for report-to-proof, in one simulated run each.
+
+| Scenario | p50 / p99, ms | Target | Where the tail is |
+|---|---|---|---|
+| `thin-links` | 820 / 2,585 | 800 / 1,500 | A hundred units return. Each hub spreads their backlogs with its whole first window, and the relays' uplinks overflow for 5 s. At other times the p99 is 1,470 |
+| `blackout` | 180 / 746 | 500 | Half of the slowest proofs are of the ten seconds in which 18 hubs return. The others follow the start of a lie or an outage |
+
+**Test.** `WaitGateTest` has each draw, and expects it to fail.

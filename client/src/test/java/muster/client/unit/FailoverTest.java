@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a unit changes hubs, and when it must not. Times are simulated. */
 class FailoverTest {
@@ -356,6 +357,25 @@ class FailoverTest {
       rig.runFor(1_000);
     }
     assertThat(longestMillis).isLessThan(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/returned-hub-is-asked-late.md",
+      withExceptions = AssertionError.class)
+  void aHubThatWasDownIsSoonFoundThoughTheOthersAskForPatience() {
+    rig.handle(new UnitEvent.UseHubs(List.of(0, 1, 2)));
+    rig.scripts.get(1).down = true;
+    for (int liar : List.of(0, 2)) {
+      rig.scripts.get(liar).signers = List.of();
+      rig.scripts.get(liar).patienceMillis = 25_000;
+      rig.scripts.get(liar).candid = true;
+    }
+    writeFor(10_000);
+
+    rig.scripts.get(1).down = false;
+
+    assertThat(rig.runUntilSaved()).isLessThan(5_000);
   }
 
   @Test

@@ -47,7 +47,7 @@ class WaitGateTest {
   @ExpectedToFail(
       value = "journal/bugs/waits-that-are-still-too-long.md",
       withExceptions = AssertionError.class)
-  void aUnitLeavesAHiddenHubWhoseDownlinkFades() throws IOException {
+  void lightUnitsKeepTheirShareOfAHiddenHubsFadedDownlink() throws IOException {
     assertDrawInTime(83);
   }
 
