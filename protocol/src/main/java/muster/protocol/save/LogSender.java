@@ -144,6 +144,7 @@ public final class LogSender {
   }
 
   void reviewShare() {
+    assert SendingRules.hold(this, turns);
     long carriedBytes = intake.addedBytes() - intake.acceptedBytes() + window.arrivedBytes();
     share.review(onDisk.stored(), carriedBytes, turns.heavyLogs(), turn.millis());
   }
@@ -540,6 +541,8 @@ public final class LogSender {
   }
 
   private void launch(LogCursor log, Run run) {
+    assert run.start() <= log.next && log.next < run.end() : "no log is sent beyond a hole";
+    assert window.flyingBytes() < 3 * window.bytes() + MIN_TURN_BYTES : "the window bounds all";
     if (log.flights.isEmpty()) {
       log.movedAtMillis = turn.millis();
     }
