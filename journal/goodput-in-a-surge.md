@@ -46,7 +46,28 @@ Each row has one rule switched off in the final build. Goodput of the draws is a
 The last two also changed nothing in 30 fades, of which 10 or 11 failed with them and without. Nor did halving the least congestion window at a thin downlink that overflows.
 All three are still in, since the transport's own tests were not played without them. They are the next to try deleting. The other loops have not been switched off.
 
-RESULTS
+## Where it stands
+
+Records saved a second in the surge, and the p99 of units within their fair share. The cores are cold, and their three loads are 1.3, 4 and 20 times what they can take.
+
+| Limit | At the capacity | Twice | Four times | Four times, before; in 0.4.1 | The ideal |
+|---|---|---|---|---|---|
+| Downlinks | 677; 1.4 s | 718; 2.7 s | 758; 3.0 s | 410; 690 | 769 |
+| Uplinks | Not measured | 785; 2.5 s | 799; 2.7 s | 827; 808 | 913 |
+| Cores | 706; 4.7 s | 689; 7.7 s | 662 | 369; 741 | 773 |
+
+So goodput no longer falls with load. On cores it is still a tenth under 0.4.1's, and on uplinks 3% under the last build's.
+`GoodputGateTest` has a smaller cluster, where cores gave 644 and 562 at 1.25 and 4 times: 87%, for a target of 90%.
+
+**The target of 1 s for light units is missed.** In one traced run at twice the uplinks, their worst wait was under 1 s from the ninth second of the surge on. Most of the tail is in the first three,
+while the flood that was already under way drains. The judge also counts units up to the *ideal's* even share, which in the draws is a quarter over ours.
+
+Of 16 overload draws on unseen seeds, from 100301, 15 still fail: 13 by fair share, 6 by accepting, 2 by a hangover just over its limit, and none by a stall. Their goodput is 0.79 of the ideal.
+Seven tuning draws had 0.48 before, and six of them stalled. **Accepting is the price.** A unit a little over its share now waits up to six times its limit at a full hub, where the worst of those seven was twice.
+
+`sync-all`, with syncs of 2 s, now accepts in 1.4 s for a limit of 1.1, and its hangover is 18 s for a limit of 5. `slow-answers` still takes 21 s to accept, for a limit of 10: by arithmetic, five round trips of slow start.
+
+On real processes, one pair of runs of `one-machine-peak.json` for 25 s gave report-to-proof of 1,157 / 4,140 ms with the first version of this window, and 1,401 / 7,666 without. The final build has not been raced.
 
 ## What lost
 

@@ -99,6 +99,8 @@ With the new pacer and the new rules for units too, which 0.4.1's runs lack, as 
 
 ## What remains
 
+[Goodput in a surge](goodput-in-a-surge.md) has what was later done about overload.
+
 - **Overload still fails the judge of waits,** in five draws of five, by `fair_share` and `accepting`. Where downlinks are full, units take 60 to 90% of each with what they
   send, whatever the ration says, since each may always have 32 KiB unanswered. That queue is not the windows' doing, yet they shrink to 4 to 10 kB for it, and the pacers to
   30 to 60 kB/s. The next things to try are a credit below 32 KiB, and a floor for the window while units cause the queue.

@@ -6,8 +6,8 @@ Status: open
 
 | Draw | How it shows | What the trace shows |
 |---|---|---|
-| `overload-59` | All downlinks are offered three times what they carry. Units within their fair share wait 4 to 10 s, for a limit of 2.4 | A hub with only light units takes its peers' full downlinks for its own uplink. Its pacer falls to 17 kB/s of 8 MB/s, and its window to the floor, while the busiest hub keeps seven times that window |
-| `fade-72` | All downlinks fade to 68 kbit/s for 12 s. A record waits up to 13 s to be accepted, for a limit of about 2 | Hubs send each other about as many repeated packets as the links carry, so a unit's own get no room |
+| `overload-59` | All downlinks are offered three times what they carry. Units within their fair share wait longer than their limit, and some wait too long to be accepted | The flood of the first second takes two or three more to drain. A unit a little over its share is accepted only as fast as it is saved. [Most overload draws](../goodput-in-a-surge.md#where-it-stands) fail so |
+| `fade-72` | All downlinks fade to 68 kbit/s for 12 s. Records wait several times their limit of about 2 s to be accepted | In like draws, inventories and repeated packets alone overflow such a link, and [the acknowledgments that would stop them are lost too](../goodput-in-a-surge.md#fades) |
 | `nat-83` | The downlink of a hub behind NAT fades to 150 kbit/s. Light units at it wait about 10 s | They can reach no other hub, and with a busier one they write about as much as the link carries. [Three other causes](../hubs-behind-nat.md) are mended |
 
 Two whole scenarios miss their targets for report-to-proof, in one simulated run each.

@@ -53,7 +53,7 @@ class CreditTest {
 
   @Test
   void aHubCannotStopABacklogWithACreditOfNothing() {
-    rig.deliver(new Credit(Credit.FIRST_BYTES, 0, 0, 60));
+    rig.deliver(new Credit(0, 0, 0, 60));
     rig.append(Records.of("old", 100, 1_000));
 
     assertThat(rig.runUntilSaved()).isLessThan(1_000);

@@ -40,6 +40,8 @@ class GoodputGateTest {
     // The run ends in the surge.
     assertThat(run.violations()).allMatch(it -> it.kind().matches("not_saved|not_proved"));
     Waits.Overload surge = requireNonNull(run.waits().overload());
-    assertThat(surge.savedPerS()).as("%s: %s", limit, surge).isGreaterThan(share * surge.idealPerS());
+    assertThat(surge.savedPerS())
+        .as("%s: %s", limit, surge)
+        .isGreaterThan(share * surge.idealPerS());
   }
 }
