@@ -11,16 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** In a surge, hubs go on saving most of what they could. Time is virtual. */
 class GoodputGateTest {
-  private static final String SURGE =
-      """
-      {"version": 1, "name": "surge", "seed": 1, "duration_s": 20, "settle_s": 1,
-       "hubs": 5, "hub_cores": 1, "units": 40, "reach": 3, "skew": {"units": 0.8, "hubs": 0.7},
-       "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "skew": 0, "bytes": [1000, 1000]}],
-       "rate": [[0, 80], [5.9, 80], [6, %d]], "reads": [],
-       "links": [{"on": "h*", "delay_ms": 40, "jitter_ms": 4, "loss_pct": 1, "up_mbit": %d, "down_mbit": %d},
-                 {"on": "u*", "delay_ms": 10, "jitter_ms": 4, "loss_pct": 1, "up_mbit": 20}]}
-      """;
-
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       delimiter = '|',
@@ -33,9 +23,19 @@ class GoodputGateTest {
           """)
   void atFourTimesTheCapacity(
       String limit, int upMbit, int downMbit, double cpuFactor, int capacity, double share) {
+    String scenario =
+        """
+        {"version": 1, "name": "surge", "seed": 1, "duration_s": 20, "settle_s": 1,
+         "hubs": 5, "hub_cores": 1, "units": 40, "reach": 3, "skew": {"units": 0.8, "hubs": 0.7},
+         "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "skew": 0, "bytes": [1000, 1000]}],
+         "rate": [[0, 80], [5.9, 80], [6, %d]], "reads": [],
+         "links": [{"on": "h*", "delay_ms": 40, "jitter_ms": 4, "loss_pct": 1, "up_mbit": %d, "down_mbit": %d},
+                   {"on": "u*", "delay_ms": 10, "jitter_ms": 4, "loss_pct": 1, "up_mbit": 20}]}
+        """
+            .formatted(4 * capacity, upMbit, downMbit);
     RunReport run =
         new Playback(BudgetOptions.quorum(5, 2, 0), new Hardware(cpuFactor, 200, 1), 1)
-            .play(SURGE.formatted(4 * capacity, upMbit, downMbit));
+            .play(scenario);
 
     // The run ends in the surge.
     assertThat(run.violations()).allMatch(it -> it.kind().matches("not_saved|not_proved"));
