@@ -1,6 +1,6 @@
 # Six simulated tests passed by the luck of their timing
 
-Status: four were wrong, and are replaced. Two had found a product with no margin.
+Status: four were wrong, and are replaced. Two had found a product with no margin. A seventh is open.
 
 One more message from a hub to a unit that says hello shifts every random delay after it. That alone failed six tests. Each was traced with that message in place.
 
@@ -15,7 +15,7 @@ One more message from a hub to a unit that says hello shifts every random delay 
 | `CatchUpTest`, both ways | The holder's uplink was two thirds used for three seconds | See [its note](backlogs-beside-units-that-stayed.md) |
 
 **A seventh turned up later.** `SheddingTest` froze a hub for 80 ms of each 100, and wanted its unit gone in 5 s. The hub quoted 75 ms, and with its slow answers that is about the 200 ms which a unit bears by design.
-So 5 seeds of 12 stayed for 30 s, before the day's changes as after them. It now freezes the hub for 180 ms of each 200, for the same 5 s, and all of 20 seeds left in time. That is an easier case, and nothing tests the milder one.
+So 5 seeds of 12 stayed for 30 s, before the day's changes as after them. That is open: the case is now played on twelve seeds, and expected to fail. With 180 ms of each 200, all of 20 seeds left in time.
 
 **`LastCopyTest` showed no hole in safety.** Only a hub that has yet to follow a forced change gives up records on its word. Such a hub's receipts count for nothing in the new epoch, and it
 settles only once it holds all that `R` hubs list. So a record that was saved after the change still holds it up. My first guess, that a hub which can prove has followed, was wrong: it proves by another hub's inventory.

@@ -6,6 +6,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.TrafficClass;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's pulls of one class. The disk is read for two of them at a time, and only when an
@@ -19,12 +20,21 @@ final class PullQueue {
   /** With one, a fast link would stand idle while each answer passes between three threads. */
   private static final int AT_ONCE = 2;
 
+  private static final class Reply {
+    boolean ready;
+    byte @Nullable [] frame;
+  }
+
   private final Links links;
   private final Remote remote;
   private final CircuitHandle line;
   private final TrafficClass trafficClass;
   private final Executor donors;
   private final ArrayDeque<Pull> waiting = new ArrayDeque<>(0);
+
+  /** They leave in this order, since the asker takes an answer that is passed over for lost. */
+  private final ArrayDeque<Reply> replies = new ArrayDeque<>(0);
+
   private int serving;
 
   PullQueue(
@@ -53,15 +63,30 @@ final class PullQueue {
     if (serving < AT_ONCE && !waiting.isEmpty()) {
       serving++;
       Pull pull = waiting.remove();
-      donors.execute(() -> answer(pull));
+      Reply reply = new Reply();
+      synchronized (replies) {
+        replies.add(reply);
+      }
+      donors.execute(() -> answer(pull, reply));
     }
   }
 
-  private void answer(Pull pull) {
+  private void answer(Pull pull, Reply reply) {
     Message answer = links.hooks().outgoing(remote, links.donor().apply(pull));
-    if (answer != null) {
+    byte[] frame = answer == null ? null : Frames.encode(answer);
+    synchronized (replies) {
+      reply.frame = frame;
+      reply.ready = true;
+      while (!replies.isEmpty() && replies.getFirst().ready) {
+        send(replies.remove().frame);
+      }
+    }
+  }
+
+  private void send(byte @Nullable [] frame) {
+    if (frame != null) {
       links.hubTraffic().messagesOut.increment();
-      line.send(trafficClass, Frames.encode(answer), false);
+      line.send(trafficClass, frame, false);
     }
     line.whenUnder(
         UNSENT_BYTES,

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
@@ -104,18 +103,10 @@ final class Convergence {
   /** After a declared loss, a destroyed hub may have had a needed share, so it is forced out. */
   private void giveUpDestroyedHubs() {
     Roster roster = world.authority.roster();
-    int forced = roster.lastForcedEpoch();
-    List<SimHub> gone =
-        world.hubs.stream()
-            .filter(world::isDestroyed)
-            .filter(not(world.serving()::contains))
-            .toList();
-    if (forced > 0
-        && !world.attachments.areHandedOver()
-        && IntStream.range(forced, roster.quorum().epoch())
-            .mapToObj(roster::quorum)
-            .flatMap(quorum -> roster.hubs().stream().filter(hub -> quorum.contains(hub.id())))
-            .anyMatch(info -> gone.stream().anyMatch(hub -> hub.is(info)))) {
+    if (roster.lastForcedEpoch() > 0
+        && !comesTrue(world.attachments::areHandedOver)
+        && world.attachments.awaitOnlyDestroyedHubs()) {
+      world.rarePaths.reach("a destroyed hub held up the hand-over of shares");
       world.authority.declareLoss(survivors().getFirst());
       awaitTold(world.retired());
       settle();
@@ -230,13 +221,20 @@ final class Convergence {
   }
 
   private void await(String otherwise, BooleanSupplier condition) {
+    if (!comesTrue(condition)) {
+      throw new BrokenPromise(otherwise);
+    }
+  }
+
+  private boolean comesTrue(BooleanSupplier condition) {
     long deadline = world.scheduler.millis() + SETTLE_MILLIS;
     while (!condition.getAsBoolean()) {
       if (world.scheduler.millis() > deadline) {
-        throw new BrokenPromise(otherwise);
+        return false;
       }
       world.scheduler.runFor(1);
     }
+    return true;
   }
 
   private boolean isSeenByAPeer(SimHub hub) {

@@ -82,6 +82,20 @@ final class SimAttachments implements Uploader.Source {
             .anyMatch(hub -> hub.shares.callsDone(world.authority.roster()));
   }
 
+  /** Whether some honest hub would say so, but for retired hubs that can never answer. */
+  boolean awaitOnlyDestroyedHubs() {
+    Roster roster = world.authority.roster();
+    return honestSurvivors().stream()
+        .map(hub -> hub.shares.awaitedHubs())
+        .anyMatch(awaited ->
+            !awaited.isEmpty()
+                && awaited.stream()
+                    .allMatch(id ->
+                        !roster.quorum().contains(id)
+                            && world.isDestroyed(
+                                world.hubOf(Objects.requireNonNull(roster.hub(id))))));
+  }
+
   /** For when the retired hubs are gone. A declared loss or an abandoned branch may lose files. */
   void checkKept() {
     Roster roster = world.authority.roster();

@@ -50,6 +50,10 @@ final class SimShares implements AttachmentHost {
     return hub.running() && node != null && wanted.equals(roster) && node.awaitedHubs().isEmpty();
   }
 
+  List<Integer> awaitedHubs() {
+    return node == null ? List.of() : node.awaitedHubs();
+  }
+
   /** Does nothing while the hub is off, frozen or not yet enrolled. */
   void run(Consumer<AttachmentNode> input) {
     HubView view = hub.view();

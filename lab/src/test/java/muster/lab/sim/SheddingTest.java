@@ -8,17 +8,26 @@ import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a unit leaves a hub that works. The unit's home is hub 0. */
 class SheddingTest {
-  private final ScriptedCluster stage = new ScriptedCluster(5, 1, 1);
-  private final SimUnit unit = stage.unit(0);
+  private ScriptedCluster stage;
+  private SimUnit unit;
   private final List<Machine> acceptedBy = new ArrayList<>();
 
   @BeforeEach
-  void overhear() {
+  void begin() {
+    begin(1);
+  }
+
+  private void begin(int seed) {
+    stage = new ScriptedCluster(5, 1, 1, seed);
+    unit = stage.unit(0);
+    acceptedBy.clear();
     unit.move(List.of(0, 1));
     stage.world.network.tamper((from, frame) -> {
       Message message = Wire.decode(frame);
@@ -29,16 +38,26 @@ class SheddingTest {
     });
   }
 
-  /** A unit bears with saves of 200 ms, which is about what turns of 100 ms would cost it. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/tests-that-passed-by-luck.md",
+      withExceptions = AssertionError.class)
+  void aHubThatIsFrozenForEightyMillisecondsOfEachHundredAlwaysLosesItsUnits() {
+    for (int seed = 1; seed <= 12; seed++) {
+      begin(seed);
+      aHubThatAlwaysRunsLateLosesItsUnitsUntilItRecovers(100);
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {194, 200})
+  @ValueSource(ints = {97, 194, 200})
   void aHubThatAlwaysRunsLateLosesItsUnitsUntilItRecovers(int turnMillis) {
     write(20, turnMillis, List.of());
-    write(25, turnMillis, List.of(stage.hub(0)));
+    write(Math.min(50, 5_000 / turnMillis), turnMillis, List.of(stage.hub(0)));
 
     assertThat(acceptedBy).last().isEqualTo(stage.hub(1));
 
-    write(200, turnMillis, List.of());
+    write(400, turnMillis, List.of());
     assertThat(acceptedBy).last().isEqualTo(stage.hub(0));
     stage.settle();
   }
