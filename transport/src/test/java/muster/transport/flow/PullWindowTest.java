@@ -23,6 +23,7 @@ class PullWindowTest {
   private double othersBytesPerSecond;
   private long roundTripMillis = 160;
   private boolean queueIsMeasured = true;
+  private boolean queuePasses;
   private long nowMillis;
   private double linkFreeAtMillis;
   private double processorFreeAtMillis;
@@ -45,6 +46,13 @@ class PullWindowTest {
 
     assertThat(settledBytesPerSecond()).isBetween(3.7e6, 4.1e6);
     assertThat(mostQueueMillis).isLessThan(100);
+  }
+
+  @Test
+  void aQueueThatPassesInEachRoundDoesNotSlowIt() {
+    queuePasses = true;
+
+    assertThat(settledBytesPerSecond()).isGreaterThan(0.9 * linkBytesPerSecond);
   }
 
   @Test
@@ -93,6 +101,9 @@ class PullWindowTest {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += TICK_MILLIS) {
       bytes += carry();
       double queueMillis = Math.max(0, linkFreeAtMillis - nowMillis - TICK_MILLIS);
+      if (queuePasses && nowMillis % roundTripMillis < 2 * roundTripMillis / 3) {
+        queueMillis += 100;
+      }
       double lagMillis = Math.max(0, processorFreeAtMillis - nowMillis);
       mostQueueMillis = Math.max(mostQueueMillis, queueMillis);
       mostLagMillis = Math.max(mostLagMillis, lagMillis);
