@@ -33,6 +33,7 @@ import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Filter;
@@ -185,6 +186,31 @@ class AuditModelTest {
     cluster.change(new RosterChange.Erase(List.of(ErasedKey.of("road", "R1")), List.of()));
 
     assertThat(onlyFinding(cluster).whyUnknown()).contains("erased");
+  }
+
+  @Test
+  void aCarriedDecisionCountsOnceEvenIfItCannotBeChecked() throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    MemoryUnit desk = cluster.enrol("desk");
+    cluster.change(RosterChange.ProtectKind.erasable("road", List.of()));
+    desk.decide("T", List.of("road:R1:state=open"), List.of());
+    desk.flush();
+    FieldRecord made = desk.log().records().getLast();
+    MemoryUnit heir = cluster.enrol("heir");
+    heir.appendCarried(
+        null,
+        List.of(
+                made.with(made.details().withOrigin(desk.log().idAt(0)))
+                    .withRecordKey(made.recordKey()))
+            .iterator());
+    heir.flush();
+    cluster.change(new RosterChange.Erase(List.of(ErasedKey.of("decision", "T")), List.of()));
+    Run run = new Run(cluster, null);
+
+    run.list(true);
+
+    assertThat(run.audit.totals().get(Of.UNCHECKED)).isOne();
+    assertThat(run.audit.totals().decisions()).isOne();
   }
 
   /** It is made with no hub, after the desk has reported R1 open. */

@@ -27,6 +27,9 @@ final class HubRace<T> {
   /** How long a probe may take. It grows with each that is late, in case the link is just slow. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** Between requests to a hub that is unavailable, while all the others are silent. */
+  private static final Duration ASK_AGAIN = Duration.ofSeconds(1);
+
   /** A hub that is cut off has others with it, so several more are asked at once. */
   private static final int SECOND_OPINIONS = 4;
 
@@ -47,6 +50,7 @@ final class HubRace<T> {
     boolean probing;
     boolean replaced;
     boolean ended;
+    boolean hasRefused;
     @Nullable T answer;
     @Nullable Throwable failure;
 
@@ -149,10 +153,17 @@ final class HubRace<T> {
   private long watch() {
     long waitNanos = Long.MAX_VALUE;
     for (Attempt attempt : attempts) {
+      long quietNanos = RunningClock.PROCESS.nanos() - attempt.quietSinceNanos;
+      if (attempt.failure instanceof ApiException && awaitsOnlySilentHubs()) {
+        if (quietNanos >= ASK_AGAIN.toNanos()) {
+          ask(attempt);
+        } else {
+          waitNanos = Math.min(waitNanos, ASK_AGAIN.toNanos() - quietNanos);
+        }
+      }
       if (attempt.ended || attempt.replaced) {
         continue;
       }
-      long quietNanos = RunningClock.PROCESS.nanos() - attempt.quietSinceNanos;
       // On a thin link, a probe waits behind the very answer that is coming.
       long leftNanos =
           attempt.hub.openingNanos()
@@ -181,6 +192,18 @@ final class HubRace<T> {
     }
     Attempt attempt = new Attempt(untried.next());
     attempts.add(attempt);
+    ask(attempt);
+  }
+
+  /** They may take a minute to fail, in which a hub that has just started comes to serve. */
+  private boolean awaitsOnlySilentHubs() {
+    return attempts.stream().allMatch(a -> a.replaced)
+        && attempts.stream().anyMatch(a -> !a.ended && !a.hasRefused);
+  }
+
+  private void ask(Attempt attempt) {
+    attempt.ended = false;
+    attempt.failure = null;
     start(() -> {
       try {
         T answer = call.at(attempt.hub);
@@ -202,6 +225,8 @@ final class HubRace<T> {
   private void failed(Attempt attempt, Throwable failure) {
     attempt.ended = true;
     attempt.failure = failure;
+    attempt.hasRefused |= failure instanceof ApiException;
+    attempt.quietSinceNanos = RunningClock.PROCESS.nanos();
     if (!isFinal(failure)) {
       replace(attempt);
     }

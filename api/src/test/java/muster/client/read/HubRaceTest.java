@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,32 @@ class HubRaceTest {
     assertThat(race.run().hub()).isNotSameAs(hubs.getFirst());
     raceOver.complete(() -> closed.complete(true));
     assertThat(closed).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void anUnavailableHubIsAskedAgainWhileTheOthersAreSilent() throws IOException {
+    var silence = new CompletableFuture<String>();
+    var requests = new AtomicInteger();
+    ReadConnection.Call<Boolean> probe =
+        _ -> {
+          throw new IOException("no answer");
+        };
+    var race =
+        new HubRace<String>(
+            hubs.subList(0, 2),
+            new HubRace.Rules<>(_ -> true, probe, Duration.ofMillis(1), NEVER),
+            hub -> {
+              if (!hub.equals(hubs.getFirst())) {
+                return silence.completeOnTimeout("too late", 1, TimeUnit.MINUTES).join();
+              }
+              if (requests.incrementAndGet() == 1) {
+                throw new ApiException(503, "starting");
+              }
+              return "started";
+            });
+
+    assertThat(race.run().answer()).isEqualTo("started");
+    silence.complete("too late");
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import muster.api.secret.RecordOpener;
@@ -19,6 +20,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Report;
 import muster.proof.scratch.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the decisions of a period as they are listed, a few megabytes at a time. Call {@link
@@ -58,8 +60,11 @@ public final class DecisionAudit {
   private final List<Report> batch = new ArrayList<>();
   private long batchBytes;
 
-  /** The valid decisions of the ref at hand, so that one which was carried counts once. */
-  private final Set<RecordId> counted = new HashSet<>();
+  /** Any record can claim an origin, so a copy must also say the same, as far as that is known. */
+  private record Counted(RecordId identity, long timeMillis, @Nullable Decision checked) {}
+
+  /** The decisions of the ref at hand, so that one which was carried counts once. */
+  private final Set<Counted> counted = new HashSet<>();
 
   private String ref = "";
 
@@ -142,6 +147,9 @@ public final class DecisionAudit {
     batch.clear();
     batchBytes = 0;
     for (FileDecisions.Finding finding : findings) {
+      if (isCopyOfCounted(finding)) {
+        continue;
+      }
       if (finding instanceof FileDecisions.Holds valid) {
         count(valid);
       } else {
@@ -152,14 +160,21 @@ public final class DecisionAudit {
     listener.progress(totals.decisions(), "decision");
   }
 
-  private void count(FileDecisions.Holds valid) {
-    if (!valid.ref().equals(ref)) {
-      ref = valid.ref();
+  private boolean isCopyOfCounted(FileDecisions.Finding finding) {
+    if (!finding.ref().equals(ref)) {
+      ref = finding.ref();
       counted.clear();
     }
-    if (!counted.add(valid.record().identity())) {
-      return;
-    }
+    Report record = Objects.requireNonNull(finding.record());
+    Decision checked =
+        finding instanceof FileDecisions.Holds valid
+            ? valid.checked().overridden().decision()
+            : null;
+    return !(finding instanceof FileDecisions.Fails)
+        && !counted.add(new Counted(record.identity(), record.timeMillis(), checked));
+  }
+
+  private void count(FileDecisions.Holds valid) {
     String verdict = valid.checked().ruling().decision().verdict();
     if (verdict.equals(Decision.NO_GO)) {
       totals.add(Of.NO_GOES);
