@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -205,14 +206,19 @@ class UnitLineTest implements LinkHooks {
   /** Several messages each way, so that some are under way whenever a direction moves. */
   private void exchange(int bytes) throws Exception {
     List<Append> messages = Stream.generate(() -> append(exchanges++, bytes)).limit(4).toList();
+    // A unit always reads. A link that nobody reads soon takes no packets, and so no
+    // acknowledgment.
+    var answers =
+        new FutureTask<List<Message>>(() -> List.of(receive(), receive(), receive(), receive()));
+    Thread.startVirtualThread(answers);
     for (Message message : messages) {
       link.send(List.of(Wire.encode(message)));
       hub.run(network -> network.toUnit(session, message));
     }
     for (Message message : messages) {
       assertThat(hub.await(Event.class)).isEqualTo(new Event.FromUnit(session, message));
-      assertThat(receive()).isEqualTo(message);
     }
+    assertThat(answers.get()).isEqualTo(messages);
     Thread.sleep(5);
   }
 
