@@ -138,6 +138,9 @@ final class CircuitLink implements Connector.Link {
           poll();
           room.await();
         }
+        if (Wire.isRecordPart(frame)) {
+          circuit.resendInOrder();
+        }
         if (!Wire.isUploadPart(frame)) {
           circuit.send(TrafficClass.CONTROL, frame, true, nowMicros());
         } else if (circuit.queuedBytes(TrafficClass.BULK) < MAX_UNSENT_BYTES) {

@@ -74,6 +74,14 @@ public final class Circuit {
     return message;
   }
 
+  /**
+   * From now on, the earliest lost piece of control goes again first. It is for a unit that queues
+   * more than a thin link soon carries: its hub takes no message until it has all before it.
+   */
+  public void resendInOrder() {
+    sender.queue(TrafficClass.CONTROL).resendsInOrder = true;
+  }
+
   /** Drops the live messages that have not begun to leave. */
   public void dropUnsentLive() {
     endpoint.tally.add(Tally.DROPPED, sender.queue(TrafficClass.LIVE).dropUnstarted());

@@ -46,6 +46,12 @@ final class Piece {
     this.length = length;
   }
 
+  boolean isBefore(Piece other) {
+    return message.serial == other.message.serial
+        ? offset < other.offset
+        : message.serial - other.message.serial < 0;
+  }
+
   void write(ByteBuffer out) {
     int first = message.trafficClass.rank << CLASS_SHIFT | (message.serial & (PART - 1));
     if (length == message.bytes.length) {

@@ -15,6 +15,10 @@ final class SendQueue {
   private final ArrayDeque<Piece> deferred = new ArrayDeque<>(0);
 
   private long abandonedAtMicros = Long.MIN_VALUE;
+
+  /** Whether lost pieces go again in the order of their messages, and not of their losses. */
+  boolean resendsInOrder;
+
   private int bytes;
   private int nextSerial;
 
@@ -36,7 +40,12 @@ final class SendQueue {
     if (piece.message.queuedAtMicros < abandonedAtMicros) {
       deferred.add(piece);
     } else {
+      ArrayDeque<Piece> later = new ArrayDeque<>(0);
+      while (resendsInOrder && !lost.isEmpty() && piece.isBefore(lost.getLast())) {
+        later.push(lost.removeLast());
+      }
       lost.add(piece);
+      lost.addAll(later);
       bytes += piece.length;
     }
   }
