@@ -76,7 +76,12 @@ final class SaveWindow {
       long floorBytes,
       long wayMillis,
       double need,
-      boolean backlogsOnly) {}
+      boolean backlogsOnly) {
+    Measures {
+      firstBytes = Math.min(firstBytes, MAX_BYTES);
+      floorBytes = Math.min(floorBytes, MAX_BYTES);
+    }
+  }
 
   private double bytes = MIN_BYTES;
   private double boundBytes = MIN_BYTES;

@@ -55,6 +55,16 @@ class SaveWindowTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"65536, 100000000", "100000000, 0"})
+  void noMeasureTakesItPastItsLimit(long firstBytes, long floorBytes) {
+    var measures = new SaveWindow.Measures(0, 100, firstBytes, floorBytes, 0, 1, false);
+    window.review(measures, 0);
+    window.review(measures, 1_000);
+
+    assertThat(window.bytes()).isLessThanOrEqualTo(32 << 20);
+  }
+
+  @ParameterizedTest
   @CsvSource({"20, 100", "1000, 100", "30000, 100", "1000, 1300"})
   void itFillsALinkAndKeepsItsQueueShort(int kilobytesPerSecond, int way) {
     bytesPerMilli = kilobytesPerSecond;
