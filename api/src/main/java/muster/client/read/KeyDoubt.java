@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
@@ -75,6 +76,9 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     UNSURE_NAME,
     @JsonProperty("disputed_move")
     DISPUTED_MOVE,
+    /** Only in a hub's list. No proof has it. */
+    @JsonProperty("unmatched_id")
+    UNMATCHED_ID,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,
@@ -92,6 +96,17 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         keys.exact()
             ? keys.text() + " may have more doubts than are named here."
             : "There may be more doubts than are named here. Read a key by itself to see its own.");
+  }
+
+  /** A record lists an unknown id at the place where this copy's original was queued. */
+  public static KeyDoubt unmatchedId(Series series, RecordId copy) {
+    return new KeyDoubt(
+        series.kind(),
+        series.key(),
+        Cause.UNMATCHED_ID,
+        ("%s: a correction may have missed a record, by listing the id that it had before its unit"
+                + " encrypted it. Supersede it by its present id, %s.")
+            .formatted(series.key(), copy.text()));
   }
 
   /** What the answer to a {@link Query.Doubts} on these keys says. */

@@ -56,6 +56,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -729,11 +730,7 @@ class AwayUnitTest extends OnAFreshCluster {
   void norDoesOneThatASuccessorWrites() throws IOException {
     protect("--seal=u1");
     List<RecordId> ids = queueAReportAndACorrection();
-    site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
-    site.sign("add", "--request", site.keygen("heir"), "--name=u0").exitedWith(0);
-    site.submit("h0").exitedWith(0);
-    site.join("heir", 0).exitedWith(0);
-    muster("carry", site.dir("u0"), site.dir("heir")).exitedWith(0);
+    carryToAnHeir();
     site.append("heir", "60s", correcting(ids.getLast(), 300)).exitedWith(0);
 
     assertThat(site.total("h1")).isEqualTo(300);
@@ -753,6 +750,38 @@ class AwayUnitTest extends OnAFreshCluster {
     assertNoRootWasSent("backup", ids);
   }
 
+  @ParameterizedTest
+  @CsvSource({"log, false", "set, false", "add, false", "log, true"})
+  void anOldIdThatAnotherUnitListsPutsTheKeyInDoubtUntilThePresentOneIsListed(
+      String op, boolean isCarried) throws IOException {
+    protect("--erasable");
+    String report = "{'kind':'casualty','key':'%s','op':'" + op + "','value':%d,'name':'n'%s}";
+    RecordId old;
+    try (Unit unit = away()) {
+      unit.append(record(REPORT.replace("C-1", "C-0")));
+      old = unit.append(record(report.formatted("C-1", 7, "")));
+    }
+    if (isCarried) {
+      carryToAnHeir();
+    } else {
+      muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    }
+    assertThat(query().out()).doesNotContain("unmatched_id");
+
+    site.append("u1", "60s", report.formatted("C-2", 7, ",'supersedes':['" + old + "']"))
+        .exitedWith(0);
+
+    JsonNode doubts = query().json().path("doubts");
+    assertThat(doubts).hasSize(1).isEqualTo(query("--key=C-1").json().path("doubts"));
+    assertThat(doubts.at("/0/key").asText()).isEqualTo("C-1");
+    assertThat(doubts.at("/0/cause").asText()).isEqualTo("unmatched_id");
+
+    String present = doubts.at("/0/text").asText().replaceAll(".* |\\.$", "");
+    site.append("u1", "60s", report.formatted("C-1", 0, ",'supersedes':['" + present + "']"))
+        .exitedWith(0);
+    assertThat(query().out()).doesNotContain("unmatched_id");
+  }
+
   @Test
   void aRetryOfACorrectionIsStillOneOnceItHasBeenSealed() throws IOException {
     protect("--erasable");
@@ -769,6 +798,14 @@ class AwayUnitTest extends OnAFreshCluster {
 
     assertThat(query().out()).doesNotContain("reused_id");
     assertThat(opened()).filteredOn(entry -> !entry.path("superseded").asBoolean()).hasSize(1);
+  }
+
+  private void carryToAnHeir() throws IOException {
+    site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--request", site.keygen("heir"), "--name=u0").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("heir", 0).exitedWith(0);
+    muster("carry", site.dir("u0"), site.dir("heir")).exitedWith(0);
   }
 
   private List<RecordId> queueAReportAndACorrection() throws IOException {

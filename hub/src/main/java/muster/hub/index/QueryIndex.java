@@ -20,6 +20,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import muster.hub.index.answer.DeniedSupersedes;
 import muster.hub.index.answer.FieldScan;
 import muster.hub.index.answer.Lookup;
@@ -31,6 +32,7 @@ import muster.hub.index.format.HeldRecord;
 import muster.hub.index.format.Tuning;
 import muster.hub.index.judge.CoveredEntries;
 import muster.hub.index.judge.CoveredEntries.Growth;
+import muster.hub.index.judge.MissedCopies;
 import muster.hub.index.judge.QuerySource;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
@@ -431,6 +433,23 @@ public final class QueryIndex implements AutoCloseable {
     return ofLimitedUnit
         ? read(frontier, roster, Duration.ZERO, source -> DeniedSupersedes.in(answer, source))
         : Map.of();
+  }
+
+  /**
+   * The first few {@link MissedCopies} of each series. It throws as {@link #answer} does, at once.
+   */
+  public Map<Series, List<RecordId>> missedCopies(
+      List<Series> among, int limit, Frontier frontier, Roster roster) {
+    return roster.protections().isEmpty() || among.isEmpty()
+        ? Map.of()
+        : read(
+            frontier,
+            roster,
+            Duration.ZERO,
+            source ->
+                among.stream()
+                    .collect(
+                        Collectors.toMap(one -> one, one -> MissedCopies.in(one, limit, source))));
   }
 
   /** Among those that were indexed while their kinds were protected. It never waits. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import muster.client.read.Names;
 import muster.hub.index.QueryIndex;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -19,6 +21,7 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 
@@ -62,7 +65,8 @@ final class PageDoubts {
               doubts, Place.seriesOf(after), Place.seriesOf(values.next()), frontier, roster);
       indexed = KeyDoubt.firstIn(found, keys, names).stream();
     }
-    Stream<KeyDoubt> onPage = KeyDoubt.among(values).stream();
+    Stream<KeyDoubt> onPage =
+        Stream.concat(KeyDoubt.among(values).stream(), unmatchedIds(seriesIn(values)));
     return listed(Stream.concat(indexed, cutShort(onPage, keys)));
   }
 
@@ -71,8 +75,10 @@ final class PageDoubts {
     Keys keys = query.keys();
     return listed(
         cutShort(
-            Objects.requireNonNull(rows.summary()).doubted().stream()
-                .flatMap(key -> onKey(Keys.one(keys.kind(), key))),
+            Stream.concat(
+                Objects.requireNonNull(rows.summary()).doubted().stream()
+                    .flatMap(key -> onKey(Keys.one(keys.kind(), key))),
+                unmatchedIds(seriesIn(rows))),
             keys));
   }
 
@@ -101,10 +107,31 @@ final class PageDoubts {
     return listed(Stream.concat(named.stream(), more.stream()));
   }
 
+  Stream<KeyDoubt> onKey(Keys key) {
+    List<Series> all =
+        Stream.of(Op.SET, Op.ADD, Op.LOG)
+            .map(op -> new Series(key.kind(), key.text(), op))
+            .toList();
+    return Stream.concat(unmatchedIds(all), signedOnKey(key));
+  }
+
+  /** The merge has no such doubt, so it is this hub's word alone. */
+  private Stream<KeyDoubt> unmatchedIds(List<Series> among) {
+    Map<Series, List<RecordId>> missed = index.missedCopies(among, KeyDoubt.ROWS, frontier, roster);
+    return among.stream()
+        .flatMap(series ->
+            missed.getOrDefault(series, List.of()).stream()
+                .map(copy -> KeyDoubt.unmatchedId(series, copy)));
+  }
+
+  private static List<Series> seriesIn(Answer answer) {
+    return answer.results().stream().map(Result::series).distinct().toList();
+  }
+
   /**
    * Look-alike keys that sort first could fill the list, so the key's own rows are asked for too.
    */
-  Stream<KeyDoubt> onKey(Keys key) {
+  private Stream<KeyDoubt> signedOnKey(Keys key) {
     Answer first = ask(new Query.Doubts(key, firstRows));
     Stream<KeyDoubt> doubts = KeyDoubt.firstIn(first, key, names).stream();
     if (first.next() == null) {

@@ -1,11 +1,14 @@
 package muster.hub.index.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.RecordLink;
@@ -90,6 +93,48 @@ public final class Relations implements AutoCloseable {
   public boolean mayBeFlagged(byte[] series, long unit, long first, long last) {
     return isFlagged(series, unit, first, last)
         || (hasFlagsOfUnknownSeries() && hasFlagIn(IndexKeys.unknownSeries(), unit, first, last));
+  }
+
+  /**
+   * The first flagged slot of a series, from this one on, at which a record has listed an id that
+   * the hub then lacked.
+   */
+  public @Nullable Slot nextListedUnseen(byte[] series, Slot from) {
+    Slot unseen = nextFlag(IndexKeys.unknownSeries(), from);
+    while (unseen != null) {
+      Slot own = nextFlag(series, unseen);
+      if (own == null || own.equals(unseen)) {
+        return own;
+      }
+      unseen = nextFlag(IndexKeys.unknownSeries(), own);
+    }
+    return null;
+  }
+
+  /** The ids at a slot that any record lists as superseded. */
+  public Stream<RecordId> listedAt(Slot slot) {
+    return Stream.iterate(
+        nextListed(slot, IndexKeys.superseded(slot)),
+        Objects::nonNull,
+        id -> nextListed(slot, IndexKeys.link(IndexKeys.superseded(id), Integer.MAX_VALUE, 0)));
+  }
+
+  private @Nullable RecordId nextListed(Slot slot, byte[] from) {
+    byte[] prefix = IndexKeys.superseded(slot);
+    byte[] key = seekerFor(prefix).moveTo(from);
+    return key != null && IndexKeys.startsWith(key, prefix)
+        ? new RecordId(slot.unit(), slot.position(), Hash.fromBytes(key, prefix.length))
+        : null;
+  }
+
+  private @Nullable Slot nextFlag(byte[] series, Slot from) {
+    byte[] prefix = IndexKeys.flags(series);
+    byte[] key = seekerFor(prefix).moveTo(IndexKeys.flag(series, from));
+    if (key == null || !IndexKeys.startsWith(key, prefix)) {
+      return null;
+    }
+    ByteBuffer slot = ByteBuffer.wrap(key).position(prefix.length);
+    return new Slot(slot.getLong(), slot.getLong());
   }
 
   public boolean hasKeys(byte[] prefix) {
