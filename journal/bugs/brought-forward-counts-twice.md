@@ -1,6 +1,6 @@
 # A balance that is brought forward counts twice
 
-Status: fixed
+Status: fixed in part
 
 **Found by** an independent test of depot work. Every release has it.
 
@@ -19,8 +19,15 @@ at the foot of a page doubles its own sheet. So a depot's very first opening bal
 | For any key whose sum is of unequal rows | 0.12% to 11% |
 | For two such keys, and for most keys that both have | 0.00% to 0.02% |
 
-The last is built, on what the outbox has. One bare `water,70` cannot be told from a delivery of 70, and that is in the limits.
+The last was built first, on what the outbox has, and let a lone `water,70` count twice. A wrong sum costs more than one `--accept`, so one key is now enough, if its sum is of several rows.
+By the table, that asks about between the second and the first row's share of clean new sheets. The worst case has 20 keys and five round sizes. Later versions of a sheet are never asked, so a ledger that only grows is not refused.
+
+One key is compared only with the last import that has it, and with the total of all. Against each of a month of daily files, some day would nearly always match. The total was missed at first:
+once February's balance is left out, as the message advises, March's balance is the sum of no single sheet.
+
+**What is left.** The rows that a balance sums up may be at another unit, in forms, or gone from the outbox. Then `water,70` has the very bytes of a delivery, and the unit holds nothing that tells them apart.
+Only asking about every key of every new sheet would end that. A balance of one row is the same as a second equal load. With `--hub` the unit could compare the key's sum there, which is not built.
 
 **Cost.** With [the fix for edited reports](new-column-reopens-road.md), the importer grew by about 160 lines, where it should shrink. The pattern of words takes about 10 µs for a row of six cells, in a loop on a busy machine.
 
-**Tests.** `NamedSheetsTest.aBalanceThatIsBroughtForwardNeedsAWord` and the four after it.
+**Tests.** `NamedSheetsTest.aBalanceThatIsBroughtForwardNeedsAWord` and the six after it. `soIsOneOfALedgerThatAnotherUnitImported` is expected to fail.

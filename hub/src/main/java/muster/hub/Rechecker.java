@@ -1,15 +1,24 @@
 package muster.hub;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.client.read.ReadOptions;
 import muster.hub.index.Caller;
 import muster.hub.index.QueryIndex;
 import muster.io.os.BackgroundJobs;
+import muster.proof.log.Frontier;
+import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.merge.Series;
+import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 
@@ -50,11 +59,26 @@ final class Rechecker implements AutoCloseable {
     try {
       boolean more = true;
       while (more && System.nanoTime() - startNanos < TURN_NANOS) {
-        more = job.work().step((query, at, roster) -> index.answer(query, at, roster, INDEX_WAIT));
+        more = job.work().step(this::answer);
       }
     } finally {
       node.accept(new Event.Rechecked(job.lane(), (System.nanoTime() - startNanos) / 1_000));
     }
+  }
+
+  /** A go rests on a key's doubts, so those are not vouched for while they leave one out. */
+  private Answer answer(Query query, Frontier at, Roster roster) {
+    Answer answer = index.answer(query, at, roster, INDEX_WAIT);
+    if (query instanceof Query.Doubts(Keys keys, _, _) && keys.exact()) {
+      List<Series> all =
+          Stream.of(Op.SET, Op.ADD, Op.LOG)
+              .map(op -> new Series(keys.kind(), keys.text(), op))
+              .toList();
+      if (!index.missedCopies(all, 1, at, roster).values().stream().allMatch(List::isEmpty)) {
+        throw new IllegalStateException("A correction may have missed a record of this key.");
+      }
+    }
+    return answer;
   }
 
   /** Returns once nothing reads the index. */

@@ -28,6 +28,7 @@ import muster.api.secret.Encrypter;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.cli.source.TransferFiles;
+import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Ruling;
@@ -780,6 +781,42 @@ class AwayUnitTest extends OnAFreshCluster {
     site.append("u1", "60s", report.formatted("C-1", 0, ",'supersedes':['" + present + "']"))
         .exitedWith(0);
     assertThat(query().out()).doesNotContain("unmatched_id");
+  }
+
+  @Test
+  void thatDoubtStopsATruckAndNoHubConfirmsThatThereIsNone() throws IOException {
+    site.sign("set", "--crashes=0", "--liars=1").exitedWith(0);
+    protect("--erasable");
+    String report = "{'kind':'casualty','key':'%s','op':'set','value':{'state':'fit'}%s}";
+    RecordId old;
+    try (Unit unit = away()) {
+      old = unit.append(record(report.formatted("C-1", "")));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    decideOnC1("T-1", "--fresh=60s").exitedWith(0);
+    site.append("u1", "60s", report.formatted("C-2", ",'supersedes':['" + old + "']"))
+        .exitedWith(0);
+
+    JsonNode noGo = decideOnC1("T-2", "--fresh=60s", "--one-hub").exitedWith(1).json();
+    assertThat(noGo.findPath("unmet").toString()).contains(Decision.MATCHED_IDS, "present id");
+    JsonNode override = decideOnC1("T-3", "--fresh=5s", "--override=urgent").exitedWith(4).json();
+    assertThat(override.findPath("confirmed_by")).isEmpty();
+
+    Path proof = root.resolve("decisions.proof");
+    muster("query", site.dir("h1"), "--kind=decision", "--fresh=60s", "-o", proof).exitedWith(0);
+    assertThat(muster("verify", proof, "--trust", site.trust).out()).doesNotContain("INVALID");
+  }
+
+  private Ran decideOnC1(String ref, String... options) {
+    Stream<Object> command =
+        Stream.of(
+            "decide",
+            site.dir("u1"),
+            "--hub=" + site.dir("h0"),
+            "--ref=" + ref,
+            "--require=casualty:C-1:state=fit",
+            "--json");
+    return muster(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   @Test

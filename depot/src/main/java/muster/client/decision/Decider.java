@@ -21,7 +21,9 @@ import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubReads;
+import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
+import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.check.CheckedProof;
@@ -30,6 +32,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
 import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +147,7 @@ final class Decider {
     }
     try {
       records = hub.opener(known.folder().key());
-      return unlessNewsIsRefused(rule(hub, fresh), hub);
+      return unlessNewsIsRefused(unlessAnIdIsUnmatched(rule(hub, fresh), hub), hub);
     } catch (IdInUseException e) {
       throw e;
     } catch (ForbiddenRead e) {
@@ -157,6 +160,30 @@ final class Decider {
       return unread(
           "The hub's proof is not valid: " + e.getMessage() + ". Ask another hub of this cluster.");
     }
+  }
+
+  /**
+   * No signed answer has this doubt. A hub that hid it would gain nothing, since others do not
+   * confirm the doubts on such a key.
+   */
+  private Ruling unlessAnIdIsUnmatched(Ruling ruling, HubReads hub) throws IOException {
+    Grounds grounds = ruling.grounds();
+    if (grounds == null || !ruling.decision().meetsItsTerms()) {
+      return ruling;
+    }
+    for (Keys keys : terms.judged().stream().map(Item::keys).distinct().toList()) {
+      List<KeyDoubt> doubts =
+          grounds.verdict().roster().protection(keys.kind()) == null
+              ? null
+              : hub.query(Question.ofKey(keys.kind(), keys.text()), ReadOptions.RECENT).doubts();
+      for (KeyDoubt doubt : Objects.requireNonNullElse(doubts, List.<KeyDoubt>of())) {
+        if (doubt.cause() == KeyDoubt.Cause.UNMATCHED_ID) {
+          var unmet = new Decision.Unmet(Decision.MATCHED_IDS, doubt.text());
+          return ruling.with(ruling.decision().lacking(unmet, terms.override()));
+        }
+      }
+    }
+    return ruling;
   }
 
   /** A unit whose word meets a requirement may be trying to take that back. */
@@ -180,9 +207,11 @@ final class Decider {
     return refused.isEmpty()
         ? ruling
         : ruling.with(
-            made.withoutRoom(
-                "it rests on the word of %s, whose newer reports hubs would refuse; make room, settle the key with `muster resolve`, or give --override REASON"
-                    .formatted(Words.some(refused)),
+            made.lacking(
+                new Decision.Unmet(
+                    Decision.ROOM_FOR_NEWS,
+                    "it rests on the word of %s, whose newer reports hubs would refuse; make room, settle the key with `muster resolve`, or give --override REASON"
+                        .formatted(Words.some(refused))),
                 terms.override()));
   }
 

@@ -69,6 +69,9 @@ public record Decision(
   /** Likewise. It is one hub's word, so an auditor cannot work it out. */
   public static final String ROOM_FOR_NEWS = "room for news";
 
+  /** Likewise, since no proof has the doubt {@code unmatched_id}. */
+  public static final String MATCHED_IDS = "matched ids";
+
   /** A condition that failed, and why, in words. */
   public record Unmet(String what, String why) {}
 
@@ -146,19 +149,18 @@ public record Decision(
         unheard);
   }
 
-  /** What a go becomes if it lacks {@link #ROOM_FOR_NEWS}. */
-  Decision withoutRoom(String why, @Nullable String reason) {
+  /** What a go becomes if it lacks {@link #ROOM_FOR_NEWS} or {@link #MATCHED_IDS}. */
+  Decision lacking(Unmet byHubsWord, @Nullable String reason) {
     return with(
-        reason == null ? NO_GO : OVERRIDE,
-        List.of(new Unmet(ROOM_FOR_NEWS, why)),
-        reason,
-        refuted,
-        despite,
-        unheard);
+        reason == null ? NO_GO : OVERRIDE, List.of(byHubsWord), reason, refuted, despite, unheard);
   }
 
-  boolean lacksRoom() {
-    return unmet.stream().anyMatch(one -> ROOM_FOR_NEWS.equals(one.what));
+  /** The condition that failed by a hub's word alone, if one did. */
+  @Nullable Unmet unmetByHubsWord() {
+    return unmet.stream()
+        .filter(one -> ROOM_FOR_NEWS.equals(one.what) || MATCHED_IDS.equals(one.what))
+        .findFirst()
+        .orElse(null);
   }
 
   /** As a dispatcher before 0.5 records it, whatever its hub attests. */

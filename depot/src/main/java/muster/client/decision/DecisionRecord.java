@@ -162,9 +162,10 @@ public final class DecisionRecord {
     }
     Terms terms = termsOf(recorded, occasion);
     Ruling again = decideAgain(terms, occasion, file, rosters, checker, opener);
+    Decision.Unmet byHubsWord = recorded.unmetByHubsWord();
     Decision expected =
-        recorded.lacksRoom() && again.decision().unmet().isEmpty()
-            ? again.decision().withoutRoom("", recorded.override())
+        byHubsWord != null && again.decision().meetsItsTerms()
+            ? again.decision().lacking(byHubsWord, recorded.override())
             : again.decision();
     // The dispatcher may have known of more reports than its proof has. They only stand in its way.
     expected = expected.refutedBy(recorded.refuted(), recorded.despite());

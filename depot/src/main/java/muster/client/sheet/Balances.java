@@ -2,6 +2,7 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,10 +17,19 @@ final class Balances {
   /** A sheet opens with its balances. */
   private static final int TOP_LINES = 10_000;
 
-  /** Of a key in another import, beside its first row here. It is mixed if its loads differ. */
+  /** Of a key in other imports, beside its first row here. It is mixed if its loads differ. */
   private record Sum(TableRow first, BigInteger amount, BigInteger load, boolean isMixed) {
     Sum plus(Sum next) {
       return new Sum(first, amount.add(next.amount), load, isMixed || !load.equals(next.load));
+    }
+
+    boolean isFirstRow() {
+      return amount.signum() != 0 && amount.toString().equals(first.value());
+    }
+
+    /** A sum that is one load looks like the next equal load. */
+    boolean isOfSeveral() {
+      return isMixed || !amount.equals(load);
     }
   }
 
@@ -27,8 +37,8 @@ final class Balances {
   private final SortedRows worded;
   private final Map<String, TableRow> firstRows = new HashMap<>();
 
-  /** The lines of first rows that another import has under the same name. */
-  private final Set<Long> countedOnce = new HashSet<>();
+  /** The lines of first rows that are listed, or that another import has under the same name. */
+  private final Set<Long> settled = new HashSet<>();
 
   Balances(SheetComparison with) {
     this.with = with;
@@ -48,21 +58,35 @@ final class Balances {
   /** The others are the imports of its kind whose rows will still count. */
   void list(OwnRecords own, List<KnownImport> others) throws IOException {
     Map<Integer, Map<String, Sum>> sums = new TreeMap<>();
+    Map<String, Sum> totals = new TreeMap<>();
+    Map<String, Integer> lastOwners = new HashMap<>();
     RowOwners owners = new RowOwners(others);
     if (!firstRows.isEmpty() && !others.isEmpty()) {
       own.visitKept((record, _) -> {
         int owner = owners.indexOf(record);
         TableRow first = owner < 0 || record.op() != Op.ADD ? null : firstRows.get(record.key());
         if (first != null && first.name().equals(record.details().name())) {
-          countedOnce.add(first.number());
+          settled.add(first.number());
         } else if (first != null) {
           BigInteger amount = new BigInteger(record.valueText());
-          sums.computeIfAbsent(owner, _ -> new TreeMap<>())
-              .merge(first.key(), new Sum(first, amount, amount, false), Sum::plus);
+          Sum load = new Sum(first, amount, amount, false);
+          sums.computeIfAbsent(owner, _ -> new TreeMap<>()).merge(first.key(), load, Sum::plus);
+          totals.merge(first.key(), load, Sum::plus);
+          lastOwners.put(first.key(), owner);
         }
       });
     }
-    sums.forEach((owner, its) -> listIfOpensWith(its, others.get(owner)));
+    sums.forEach((owner, its) -> {
+      boolean opensWithMost = opensWithMost(its.values());
+      its.forEach((key, sum) -> {
+        if (opensWithMost || (sum.isOfSeveral() && owner.equals(lastOwners.get(key)))) {
+          listIfFirstRow(sum, "import " + others.get(owner).text());
+        }
+      });
+    });
+    totals.values().stream()
+        .filter(Sum::isOfSeveral)
+        .forEach(sum -> listIfFirstRow(sum, "all earlier imports"));
     KnownImport last = with.last();
     long unseenMillis =
         last == null || with.earlier().hasWhole(last) ? Long.MIN_VALUE : last.about().lastMillis();
@@ -72,7 +96,7 @@ final class Balances {
           (row, olds) -> {
             if (row != null
                 && olds.isEmpty()
-                && !countedOnce.contains(row.number())
+                && !settled.contains(row.number())
                 && with.rows().timeOf(row) > unseenMillis) {
               list(row, "by its words");
             }
@@ -80,16 +104,16 @@ final class Balances {
     }
   }
 
-  /** One key, or a sum of equal loads, matches by chance too often. */
-  private void listIfOpensWith(Map<String, Sum> sums, KnownImport other) {
-    List<Sum> shared = sums.values().stream().filter(sum -> sum.amount.signum() != 0).toList();
-    List<Sum> equal =
-        shared.stream().filter(sum -> sum.amount.toString().equals(sum.first.value())).toList();
-    if (2 * equal.size() > shared.size() && equal.stream().filter(Sum::isMixed).count() > 1) {
-      equal.stream()
-          .map(Sum::first)
-          .filter(row -> !with.rows().isBalance(row) && !countedOnce.contains(row.number()))
-          .forEach(row -> list(row, "as the sum of import " + other.text()));
+  /** Among many earlier imports, one key or a sum of equal loads matches by chance too often. */
+  private static boolean opensWithMost(Collection<Sum> sums) {
+    List<Sum> equal = sums.stream().filter(Sum::isFirstRow).toList();
+    return 2L * equal.size() > sums.stream().filter(sum -> sum.amount.signum() != 0).count()
+        && equal.stream().filter(Sum::isMixed).count() > 1;
+  }
+
+  private void listIfFirstRow(Sum sum, String source) {
+    if (sum.isFirstRow() && !with.rows().isBalance(sum.first) && settled.add(sum.first.number())) {
+      list(sum.first, "as the sum of " + source);
     }
   }
 

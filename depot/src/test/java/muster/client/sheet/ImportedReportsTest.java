@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
@@ -83,6 +84,50 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(u0.refusal(edited, options)).contains("Line 2 may only have been", "\"closed\"");
     u0.agree(edited, options);
     assertThat(site.sureValues()).startsWith("R12=").contains(tidied);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "opne, set --sheet roads",
+    "opn, set",
+    "poen, set --sheet roads --older skip",
+    "oopen, set --sheet roads",
+    "open, set --sheet roads --whole-row",
+    "op, set --sheet roads",
+    "open (says Ram), set --sheet roads"
+  })
+  void norDoesASlipThatIsMended(String slip, String options) throws IOException {
+    u0.load(site.table("roads.csv", "k,v~R12," + slip), options);
+    u0.report("R12", "closed");
+    TableFile mended = site.table("roads.csv", "k,v~R12,open");
+    assertThat(u0.refusal(mended, options.replace(" --whole-row", "")))
+        .contains("Line 2 may only have been tidied", "\"closed\"");
+  }
+
+  @Test
+  void norOneInARowThatWasLeftOut() throws IOException {
+    u0.load("R12,opne~R13,open", "set --sheet roads");
+    u0.report("R12", "closed");
+    u0.load("R12,opne~R13,slow", "set --sheet roads --older skip");
+    assertThat(u0.refusal("R12,open~R13,slow", "set --sheet roads")).contains("tidied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"slow, open", "missing, found", "120, 130", "{a}, {road}"})
+  void anotherWordOrFigureIsANewReport(String old, String changed) throws IOException {
+    u0.load("R12," + old, "set --sheet roads");
+    u0.report("R12", "closed");
+    u0.load("R12," + changed, "set --sheet roads");
+    assertThat(site.sureValues()).isEqualTo("R12=" + changed);
+  }
+
+  /** It has the very shape of the cases above: see journal/bugs/new-column-reopens-road.md. */
+  @Test
+  @ExpectedToFail
+  void anotherWordForTheSameStateReopensNoRoad() throws IOException {
+    u0.load("R12,passable", "set --sheet roads");
+    u0.report("R12", "closed");
+    assertThat(u0.refusal("R12,open", "set --sheet roads")).contains("R12");
   }
 
   @ParameterizedTest

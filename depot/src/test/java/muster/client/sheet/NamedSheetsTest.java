@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sheets and rows that the user names. */
 class NamedSheetsTest extends OnAnImportSite {
@@ -238,7 +239,28 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(u0.refusal("water,70~rice,13~soap,10~water,6", "add --sheet february"))
         .contains("Line 2 looks", "Line 3 looks", "Line 4 looks", "(the sheet january)")
         .doesNotContain("Line 5");
-    u0.load("water,70~rice,12~soap,10", "add --sheet february");
+    u0.load("water,71~rice,12~soap,5", "add --sheet february");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"water,100~water,-30", "water,35~water,35~rice,4"})
+  void soIsALoneBalanceEachMonth(String january) throws IOException {
+    u0.load(january, "add --sheet january");
+    String february = "soap,2~water,70~water,6";
+    assertThat(u0.refusal(february, "add --sheet february"))
+        .containsOnlyOnce("looks like a balance")
+        .contains("Line 3 looks", "(the sheet january)");
+    u0.load(february, "add --sheet february --totals-at 3");
+    assertThat(u0.refusal("water,76", "add --sheet march")).contains("all earlier imports");
+    u0.load(february + "~water,76~water,70", "add --sheet february --totals-at 3");
+  }
+
+  /** See journal/bugs/brought-forward-counts-twice.md. */
+  @Test
+  @ExpectedToFail
+  void soIsOneOfALedgerThatAnotherUnitImported() throws IOException {
+    u1.load("water,100~water,-30", "add --sheet january");
+    assertThat(u0.refusal("water,70~water,6", "add --sheet february")).contains("Line 2");
   }
 
   @Test

@@ -137,7 +137,7 @@ class RepeatedImportsTest extends OnAnImportSite {
       throws IOException {
     for (int month = 1; month <= 3; month++) {
       SiteUnit clerk = month == 2 ? site.unit(unit) : u0;
-      String rows = "water,300~rice," + month;
+      String rows = "water,300~rice," + month * month;
       String id = clerk.load(rows, op + " --hub --sheet ledger").id();
       clerk.load(rows, op + " --hub --sheet month" + month + " --replaces " + id);
     }
