@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Durations;
 import muster.cli.shell.Exit;
+import muster.cli.shell.Jvm;
 import muster.cli.shell.ServiceStreams;
 import muster.cli.shell.Sudo;
 import muster.cli.write.SendOptions;
@@ -60,7 +61,15 @@ public final class Main implements Callable<Integer> {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(run(Commands.product(), arguments));
+    int exitCode = run(Commands.product(), arguments);
+    if (!isService(arguments)) {
+      Jvm.endIfExitWouldWait(exitCode);
+    }
+    System.exit(exitCode);
+  }
+
+  private static boolean isService(String[] arguments) {
+    return arguments.length > 0 && SERVICES.contains(arguments[0]);
   }
 
   /** Runs one command on this process's standard streams, and returns its exit code. */
@@ -69,7 +78,7 @@ public final class Main implements Callable<Integer> {
       Preloading.startFor(arguments[0]);
     }
     OutputStream out = new FileOutputStream(FileDescriptor.out);
-    if (arguments.length > 0 && SERVICES.contains(arguments[0])) {
+    if (isService(arguments)) {
       ServiceStreams.install();
       out = System.out;
     }

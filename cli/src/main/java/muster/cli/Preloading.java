@@ -1,6 +1,7 @@
 package muster.cli;
 
 import java.util.Set;
+import muster.api.DurationText;
 import muster.client.read.HubClient;
 import muster.io.disk.FolderLock;
 import muster.proof.crypto.VerifyingKey;
@@ -26,6 +27,8 @@ final class Preloading {
     }
     if (READING.contains(command) || WRITING.contains(command)) {
       start(HubClient::prepareJson);
+      // The first BigDecimal works out large powers of five.
+      start(() -> DurationText.parse("1s"));
     }
     if (WRITING.contains(command)) {
       start(FolderLock::prepare);

@@ -1,114 +1,40 @@
 package muster.cli.rehearsal;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
-import muster.cli.Commands;
-import muster.cli.Main;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
-import muster.cli.shell.Exit;
-import muster.client.read.HubClient;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 
 /**
- * Runs a small cluster, the everyday commands and some load. The build records which classes that
- * needs and which methods are hot, in an archive from which later commands start several times
- * sooner. Hub 0 is a {@link RecordedHub}, which makes the same for hubs.
+ * Runs a small cluster, with a {@link RecordedHub} and {@link RehearsedCommands}. Each records
+ * which classes it needs and which methods are hot, in an archive from which later JVMs start
+ * several times sooner.
  */
 public final class Rehearsal {
+  static final int UNITS = 120;
   private static final int HUBS = 6;
-  private static final int UNITS = 120;
-  private static final int LEDGER_ROWS = 30_000;
-
-  private static final String RECORDS =
-      """
-      {"kind": "road", "key": "R12", "op": "set", "value": {"state": "open"}}
-      {"kind": "road", "key": "R12/tolls", "op": "add", "value": 4, "id": "one"}
-      {"kind": "road", "key": "R12/notes", "op": "log", "value": "clear"}
-      """;
 
   private Rehearsal() {}
 
-  /** The arguments are an empty folder to work in, and where to write the hubs' archive. */
-  public static void main(String[] arguments)
-      throws IOException, ExecutionException, InterruptedException {
+  /** The arguments are a new folder, and where to write the hubs' and the commands' archives. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     Path work = Path.of(arguments[0]);
-    Path records = Files.writeString(work.resolve("records"), RECORDS);
-    Path proof = work.resolve("proof");
-    run("--help");
-    ClusterFolder cluster = init(work.resolve("cluster"));
+    ClusterFolder cluster = init(work);
     try (Hub _ = Hub.start(HubFolder.open(cluster.hub(1)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(2)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(3)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(4)));
         RecordedHub _ = RehearsedCatchUp.ofRecordedHub(cluster, Path.of(arguments[1]));
         Hub _ = RehearsedCatchUp.fromRecordedHub(cluster, 5)) {
-      run("append", cluster.unit(0), records, "--json");
-      run("query", cluster.hub(0), "--kind=road", "--fresh=10s", "-o", proof);
-      run("query", cluster.hub(0), "--kind=road", "--key=R12", "--json");
-      run("query", cluster.hub(0), "--unit=u0");
-      run("prove", cluster.hub(0), "-o", work.resolve("bare"));
-      run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
-      run("status", cluster.hub(0));
-      decide(cluster, work.resolve("token"));
-      importLedger(work.resolve("ledger.csv"), cluster.unit(0));
-      RehearsedLoad.play(cluster, UNITS);
-      // On a busy machine the verdict may be at_risk, for which the command would fail.
-      HubClient.open(cluster.hub(0)).sample(null, 8);
-    }
-  }
-
-  /** Beside a hub, and with a cluster token. */
-  private static void decide(ClusterFolder cluster, Path token) throws IOException {
-    run("token", "add", cluster.authority(), "--name=desk", "--all-kinds", "-o", token);
-    for (Path hub : List.of(cluster.hub(0), token)) {
-      run(
-          "decide",
-          cluster.unit(1),
-          "--hub",
-          hub,
-          "--ref=" + hub.getFileName(),
-          "--require=road:R12:state=open",
-          "--require=road:R12:@age<=6h",
-          "--take=road:R12/tolls=1",
-          "--fresh=60s");
-    }
-  }
-
-  /** Once, and again when it has grown. */
-  private static void importLedger(Path file, Path unit) throws IOException {
-    StringBuilder ledger = new StringBuilder("number,depot,item,amount,time,note\n");
-    for (int row = 0; row <= LEDGER_ROWS; row++) {
-      ledger.append(
-          "W-%d,depot %d,item %d,%d,%s,by road\n"
-              .formatted(row, row % 7, row % 101, 1000 + row % 89, Instant.ofEpochSecond(row)));
-      if (row >= LEDGER_ROWS - 1) {
-        run(
-            "import",
-            unit,
-            Files.writeString(file, ledger),
-            "--sheet=ledger",
-            "--kind=supply",
-            "--op=add",
-            "--key=depot,item",
-            "--value=amount",
-            "--time=time",
-            "--wait=10m");
-      }
+      RehearsedCommands.record(work, Path.of(arguments[2]));
     }
   }
 
   private static ClusterFolder init(Path folder) throws IOException {
     int port = FreePorts.consecutive(HUBS);
-    run(
+    RehearsedCommands.run(
         "init",
         folder,
         "--hubs=" + HUBS,
@@ -117,14 +43,5 @@ public final class Rehearsal {
         "--liars=1",
         "--base-port=" + port);
     return new ClusterFolder(folder);
-  }
-
-  private static void run(Object... words) throws IOException {
-    String[] arguments = Stream.of(words).map(String::valueOf).toArray(String[]::new);
-    PrintWriter ignored = new PrintWriter(Writer.nullWriter());
-    int exitCode = Main.run(Commands.product(), ignored, ignored, arguments);
-    if (exitCode != Exit.DONE) {
-      throw new IOException("`" + String.join(" ", arguments) + "` gave exit code " + exitCode);
-    }
   }
 }
