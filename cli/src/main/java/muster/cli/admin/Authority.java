@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Passphrase;
 import muster.io.disk.FolderLock;
+import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
+import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 
@@ -18,40 +21,39 @@ import muster.proof.roster.RosterChange;
 final class Authority implements Closeable {
   static final String DESCRIPTION = "The authority's folder.";
 
-  private final NodeFolder folder;
+  private final Path path;
+  private final SigningKey key;
   private final Roster roster;
   private final FolderLock lock;
 
-  private Authority(NodeFolder folder, Roster roster, FolderLock lock) {
-    this.folder = folder;
+  private Authority(Path path, SigningKey key, Roster roster, FolderLock lock) {
+    this.path = path;
+    this.key = key;
     this.roster = roster;
     this.lock = lock;
   }
 
   static boolean isAt(Path path) throws IOException {
-    if (!NodeFolder.hasKey(path) || !NodeFolder.isEnrolled(path)) {
-      return false;
-    }
-    NodeFolder folder = NodeFolder.open(path);
-    return folder.roster().authority().equals(folder.key().verifyingKey());
+    return NodeFolder.hasKey(path)
+        && NodeFolder.isEnrolled(path)
+        && NodeFolder.rosterIn(path).authority().equals(KeyFile.in(path).verifyingKey());
   }
 
-  static Authority open(Path path) throws IOException {
-    if (!NodeFolder.hasKey(path) || !NodeFolder.isEnrolled(path)) {
+  static Authority open(Path path, Passphrase passphrase) throws IOException {
+    if (!isAt(path)) {
       throw notOne(path);
     }
     FolderLock lock = lock(path);
     try {
-      NodeFolder folder = NodeFolder.open(path);
-      Roster roster = folder.roster();
-      if (!roster.authority().equals(folder.key().verifyingKey())) {
-        throw notOne(path);
-      }
-      return new Authority(folder, roster, lock);
+      return new Authority(path, passphrase.open(path), NodeFolder.rosterIn(path), lock);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  SigningKey key() {
+    return key;
   }
 
   /** The roster as it was when the folder was opened. */
@@ -61,12 +63,12 @@ final class Authority implements Closeable {
 
   /** The result must not be let out before it is adopted. */
   SignedRoster sign(Roster next) {
-    return SignedRoster.sign(next, folder.key(), System.currentTimeMillis());
+    return SignedRoster.sign(next, key, System.currentTimeMillis());
   }
 
   /** Durably makes a roster this folder's. */
   void adopt(SignedRoster signed) throws IOException {
-    NodeFolder.enrol(folder.path(), folder.key(), folder.cluster(), signed.whole());
+    NodeFolder.enrol(path, key, roster.cluster(), signed.whole());
   }
 
   /** The roster with these changes, each of which must apply. Nothing is signed yet. */

@@ -12,6 +12,7 @@ import muster.api.ClusterToken;
 import muster.api.PrivateJson;
 import muster.api.TokenGrant;
 import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Passphrase;
 import muster.client.input.NewFile;
 import muster.client.read.ApiAccess;
 import muster.client.read.ClusterHubs;
@@ -28,24 +29,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster tokens that one copy of the authority's folder has signed. It keeps no secrets. */
 public final class IssuedTokens {
-  private final NodeFolder authority;
+  private final Path authority;
   private final Roster roster;
   private final Path folder;
 
-  private IssuedTokens(NodeFolder authority, Roster roster) {
+  private IssuedTokens(Path authority, Roster roster) {
     this.authority = authority;
     this.roster = roster;
-    this.folder = authority.path().resolve("tokens");
+    this.folder = authority.resolve("tokens");
   }
 
   /** Null unless that is the authority's folder. */
   public static @Nullable IssuedTokens in(Path path) throws IOException {
     try {
-      NodeFolder node = NodeFolder.open(path);
-      Roster roster = node.roster();
-      return roster.authority().equals(node.key().verifyingKey())
-          ? new IssuedTokens(node, roster)
-          : null;
+      return Authority.isAt(path) ? new IssuedTokens(path, NodeFolder.rosterIn(path)) : null;
     } catch (BadFolderException _) {
       return null;
     }
@@ -81,7 +78,8 @@ public final class IssuedTokens {
   }
 
   /** Returns the holder's copy, and writes it to {@code file} if there is one. */
-  String add(Grant wanted, @Nullable String home, @Nullable Path file) throws IOException {
+  String add(Grant wanted, @Nullable String home, @Nullable Path file, Passphrase passphrase)
+      throws IOException {
     ClusterHubs hubs = ClusterHubs.of(roster);
     if (home != null && hubs.hubs().stream().noneMatch(hub -> hub.name().equals(home))) {
       throw CommandFailure.badInput(
@@ -96,7 +94,7 @@ public final class IssuedTokens {
             wanted.role() == Role.AUDIT,
             wanted.kinds() instanceof Kinds.Only(List<String> names) ? names : null,
             wanted.expires());
-    ClusterToken token = ClusterToken.sign(grant, roster.cluster(), authority.key());
+    ClusterToken token = ClusterToken.sign(grant, roster.cluster(), passphrase.open(authority));
     String text = token.textWith(secret);
     if (text.length() > ClusterToken.MAX_LENGTH) {
       throw CommandFailure.badInput(

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       RosterReplace.class,
       RosterResolve.class,
       RosterUpdate.class,
+      RosterPassphrase.class,
       RosterShow.class,
       RosterSubmit.class
     })

@@ -14,8 +14,10 @@ import muster.cli.cluster.InitCommand;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.Passphrase;
 import muster.cli.shell.RosterText;
 import muster.client.input.NewFile;
+import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.SignedRoster;
@@ -55,6 +57,7 @@ final class RosterCreate implements Callable<Integer> {
   private Duration maxAge;
 
   @Mixin private BudgetOptions budget;
+  @Mixin private Passphrase.New passphrase;
   @Mixin private Output output;
 
   @Override
@@ -68,11 +71,13 @@ final class RosterCreate implements Callable<Integer> {
     Roster hubs = genesis(key, nodes.hubs());
     Roster roster = Authority.changed(hubs, nodes.unitChanges(hubs));
     SignedRoster signed = SignedRoster.sign(roster, key, System.currentTimeMillis());
+    String secret = passphrase.isGiven() ? passphrase.read() : null;
     ClusterFolder.fill(
         dir,
         () -> {
           try (NewFile change = new NewFile(file)) {
-            NodeFolder made = NodeFolder.create(dir, key, roster.cluster(), signed.whole());
+            KeyFile.create(dir, key, secret);
+            NodeFolder made = NodeFolder.enrol(dir, key, roster.cluster(), signed.whole());
             signed.writeTo(change.out());
             change.commit();
             return made;
@@ -93,6 +98,9 @@ final class RosterCreate implements Callable<Integer> {
                 dir.resolve(TrustFile.NAME),
                 file,
                 dir));
+    if (secret == null) {
+      output.progress("Its key has no passphrase. `muster roster passphrase` gives it one.");
+    }
     return Exit.DONE;
   }
 

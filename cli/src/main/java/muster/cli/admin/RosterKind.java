@@ -9,7 +9,6 @@ import java.util.List;
 import muster.cli.cluster.ProtectableKinds;
 import muster.cli.shell.CommandFailure;
 import muster.client.authority.KindChanges;
-import muster.io.folder.NodeFolder;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -98,8 +97,7 @@ final class RosterKind extends SigningCommand {
                 .toList();
     ProtectKind change =
         sealed
-            ? new KindChanges(NodeFolder.readKey(dir))
-                .sealed(own, kind, fields, readers(own, now), rotate)
+            ? new KindChanges(key()).sealed(own, kind, fields, readers(own, now), rotate)
             : ProtectKind.erasable(kind, fields);
     List<RosterChange> changes = new ArrayList<>();
     List<String> notes = new ArrayList<>();

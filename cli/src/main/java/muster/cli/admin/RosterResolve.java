@@ -10,7 +10,6 @@ import muster.cli.shell.RosterText;
 import muster.client.authority.ForkResolution;
 import muster.client.authority.KindChanges;
 import muster.client.authority.ListedUnit;
-import muster.io.folder.NodeFolder;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -64,7 +63,7 @@ final class RosterResolve extends SigningCommand {
               + " and --seen with an export from each hub that has served under it.");
     }
     List<RosterChange> changes = new ArrayList<>(resolution.carried());
-    changes.addAll(new KindChanges(NodeFolder.readKey(dir)).merged(resolution.carrying(), tips));
+    changes.addAll(new KindChanges(key()).merged(resolution.carrying(), tips));
     if (epoch.given()) {
       changes.addAll(changesOfHubs(resolution));
       notes.addAll(

@@ -57,8 +57,7 @@ final class RosterShow implements Callable<Integer> {
     if (Files.isRegularFile(source)) {
       return ChangeFile.read(source);
     }
-    NodeFolder folder = NodeFolder.open(source);
-    return new SignedRoster(folder.roster(), folder.rosterRun().seal());
+    return new SignedRoster(NodeFolder.rosterIn(source), NodeFolder.readRoster(source).seal());
   }
 
   private static void write(SignedRoster signed, Path file) throws IOException {

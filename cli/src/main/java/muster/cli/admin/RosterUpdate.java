@@ -10,6 +10,7 @@ import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.Passphrase;
 import muster.cli.shell.RosterText;
 import muster.cli.source.Hubs;
 import muster.proof.log.Frontier;
@@ -26,6 +27,7 @@ final class RosterUpdate implements Callable<Integer> {
   private Path dir;
 
   @Mixin private Sources sources;
+  @Mixin private Passphrase passphrase;
   @Mixin private Output output;
 
   @Override
@@ -34,7 +36,7 @@ final class RosterUpdate implements Callable<Integer> {
       throw CommandFailure.badInput(
           "There is nothing to update from.", "Give --hub HUB or --seen FILE.");
     }
-    try (Authority authority = Authority.open(dir)) {
+    try (Authority authority = Authority.open(dir, passphrase)) {
       Roster own = authority.roster();
       Path hub = sources.hub();
       Optional<Frontier> proved =

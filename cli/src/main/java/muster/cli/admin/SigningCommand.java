@@ -4,19 +4,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.Passphrase;
 import muster.cli.shell.RosterText;
 import muster.cli.source.Hubs;
 import muster.cli.transfer.SubmissionCheck;
 import muster.client.authority.KindChanges;
 import muster.client.input.NewFile;
-import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ abstract class SigningCommand implements Callable<Integer> {
 
   @Mixin Sources sources;
   @Mixin Output output;
+  @Mixin Passphrase passphrase;
+
+  private @Nullable SigningKey key;
 
   /** Changes to make on top of {@code base}, with anything more that the user should read. */
   record Draft(Roster base, List<RosterChange> changes, List<String> notes) {
@@ -53,6 +58,11 @@ abstract class SigningCommand implements Callable<Integer> {
 
   /** {@code tips} are the ends of all the branches in sight, the folder's own included. */
   abstract Draft draft(Roster own, List<Roster> tips) throws IOException;
+
+  /** The authority's, for a draft. */
+  final SigningKey key() {
+    return Objects.requireNonNull(key);
+  }
 
   /** Refuses to sign from a copy that is behind, or on a roster that has forked. */
   void requireCurrent(Roster own, List<Roster> tips) {
@@ -70,15 +80,14 @@ abstract class SigningCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Authority authority = Authority.open(dir)) {
+    try (Authority authority = Authority.open(dir, passphrase)) {
+      key = authority.key();
       Roster own = authority.roster();
       List<Roster> tips = Roster.tips(own, inSight(own.cluster()));
       requireCurrent(own, tips);
       Draft draft = draft(own, tips);
       Roster drafted = Authority.changed(draft.base(), draft.changes());
-      Roster next =
-          Authority.changed(
-              drafted, new KindChanges(NodeFolder.readKey(dir)).withoutRevoked(drafted));
+      Roster next = Authority.changed(drafted, new KindChanges(key()).withoutRevoked(drafted));
       List<String> notes = new ArrayList<>(draft.notes());
       Path hub = sources.hub();
       if (hub != null) {

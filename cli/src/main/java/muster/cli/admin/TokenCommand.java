@@ -13,6 +13,7 @@ import muster.cli.read.GrantOptions;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.Passphrase;
 import muster.client.input.NewFile;
 import muster.client.read.ApiAccess;
 import muster.hub.HubFolder;
@@ -82,6 +83,7 @@ public final class TokenCommand {
               paramLabel = "HUB",
               description = "In a cluster token's file: the name of the hub to ask first.")
           @Nullable String home,
+      @Mixin Passphrase passphrase,
       @Mixin Output output)
       throws IOException {
     requireName(name);
@@ -91,7 +93,9 @@ public final class TokenCommand {
       throw CommandFailure.badInput("--home goes with the authority's folder and -o.", "");
     }
     String token =
-        issued == null ? addForOne(folder, grant, file) : addForAll(issued, grant, home, file);
+        issued == null
+            ? addForOne(folder, grant, file)
+            : addForAll(issued, grant, home, file, passphrase);
     if (file == null) {
       output.result(Described.of(grant, false, token, null), token);
       if (grant.expires() != null) {
@@ -108,7 +112,11 @@ public final class TokenCommand {
   }
 
   private static String addForAll(
-      IssuedTokens issued, Grant grant, @Nullable String home, @Nullable Path file)
+      IssuedTokens issued,
+      Grant grant,
+      @Nullable String home,
+      @Nullable Path file,
+      Passphrase passphrase)
       throws IOException {
     if (grant.role() == Role.ADMIN) {
       throw CommandFailure.badInput(
@@ -116,7 +124,7 @@ public final class TokenCommand {
           "Name that hub's folder, or choose the role audit.");
     }
     requireFree(grant.name(), !issued.named(grant.name()).isEmpty());
-    return issued.add(grant, home, file);
+    return issued.add(grant, home, file, passphrase);
   }
 
   private static String addForOne(Path hub, Grant grant, @Nullable Path file) throws IOException {

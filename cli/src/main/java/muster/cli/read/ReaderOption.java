@@ -3,6 +3,7 @@ package muster.cli.read;
 import java.io.IOException;
 import java.nio.file.Path;
 import muster.cli.shell.CommandFailure;
+import muster.cli.shell.Passphrase;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.SigningKey;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,17 @@ final class ReaderOption {
           "Open sealed kinds with the key in this folder: a unit's, or one from `muster keygen`.")
   private @Nullable Path folder;
 
+  private @Nullable SigningKey opened;
+
   @Nullable SigningKey key() throws IOException {
     if (folder != null && !NodeFolder.hasKey(folder)) {
       throw CommandFailure.badInput(
           folder + " is no folder with a key.",
           "Give --reader the folder of a reader that `muster roster kind --seal` named.");
     }
-    return folder == null ? null : NodeFolder.readKey(folder);
+    if (folder != null && opened == null) {
+      opened = new Passphrase().open(folder);
+    }
+    return opened;
   }
 }

@@ -1,18 +1,8 @@
 package muster.io.folder;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
-import java.util.Set;
 import muster.io.disk.BadFolderException;
 import muster.io.disk.BoundedFile;
 import muster.io.disk.Disk;
@@ -38,12 +28,15 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
   public static final String KEY_DRAFT = "key.draft";
 
   private static final String KEY = NodeOwner.KEY_FILE;
-  private static final Set<PosixFilePermission> PRIVATE =
-      PosixFilePermissions.fromString("rw-------");
-  private static final String KEY_PREFIX = "muster-key-1 ";
 
   /** Reads a node's folder. */
   public static NodeFolder open(Path path) throws IOException {
+    requireEnrolled(path);
+    return new NodeFolder(
+        path, readKey(path), TrustFile.read(path.resolve(TrustFile.NAME)), readRoster(path));
+  }
+
+  private static void requireEnrolled(Path path) throws BadFolderException {
     if (!hasKey(path)) {
       throw new BadFolderException(
           path
@@ -57,8 +50,6 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
           path + " has a key and no roster.",
           "Have the authority enrol the key, and then run `muster join`.");
     }
-    return new NodeFolder(
-        path, readKey(path), TrustFile.read(path.resolve(TrustFile.NAME)), readRoster(path));
   }
 
   /** Durably writes a new node's folder. It never overwrites a key. */
@@ -108,6 +99,16 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
    * Checks the roster at enrolment against the cluster id, and folds it. The result is not kept.
    */
   public Roster roster() throws BadFolderException {
+    return checked(path, cluster, rosterRun);
+  }
+
+  /** The same of any folder, without opening its key. */
+  public static Roster rosterIn(Path path) throws IOException {
+    requireEnrolled(path);
+    return checked(path, TrustFile.read(path.resolve(TrustFile.NAME)), readRoster(path));
+  }
+
+  private static Roster checked(Path path, Hash cluster, Run rosterRun) throws BadFolderException {
     try {
       Roster roster = Roster.of(rosterRun.records());
       if (roster.cluster().equals(cluster)
@@ -121,68 +122,18 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
     throw damaged(path.resolve(RosterFile.NAME), "is not the roster of the cluster in trust.json");
   }
 
-  /** Reads the key in a folder. */
+  /** Reads the key in a folder, which must have no passphrase. */
   public static SigningKey readKey(Path folder) throws IOException {
-    Path file = folder.resolve(KEY);
-    String text = new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), US_ASCII).strip();
-    if (!text.matches(KEY_PREFIX + "[0-9a-f]{64}")) {
-      throw damaged(file, "is not a Muster key");
-    }
-    keepPrivate(file);
-    return SigningKey.fromSeed(HexFormat.of().parseHex(text, KEY_PREFIX.length(), text.length()));
+    return KeyFile.in(folder).open(null);
   }
 
-  /** Durably writes a key, and closes its folder to other users. It fails if there is a key. */
+  /** See {@link KeyFile#create}. */
   public static void writeKey(Path folder, SigningKey key) throws IOException {
-    Disk disk = FolderDisk.at(folder);
-    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
-    byte[] text = (KEY_PREFIX + HexFormat.of().formatHex(key.seed()) + "\n").getBytes(US_ASCII);
-    disk.delete(KEY_DRAFT);
-    try (FileChannel file =
-        FileChannel.open(
-            folder.resolve(KEY_DRAFT),
-            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PRIVATE))) {
-      ByteBuffer rest = ByteBuffer.wrap(text);
-      while (rest.hasRemaining()) {
-        file.write(rest);
-      }
-      file.force(true);
-    }
-    try {
-      Files.move(folder.resolve(KEY_DRAFT), folder.resolve(KEY));
-    } finally {
-      disk.delete(KEY_DRAFT);
-    }
-    disk.syncFolder();
-    keepPrivate(folder.resolve(KEY));
+    KeyFile.create(folder, key, null);
   }
 
-  /** Closes a key that a copy has opened to others, or warns where its file system cannot. */
-  private static void keepPrivate(Path key) throws IOException {
-    if (isOpenToAll(key)) {
-      try {
-        Files.setPosixFilePermissions(key, PRIVATE);
-      } catch (FileSystemException refused) {
-        // The warning covers it.
-      }
-      if (isOpenToAll(key)) {
-        System.getLogger(NodeFolder.class.getName())
-            .log(
-                System.Logger.Level.WARNING,
-                "Every user of this machine can read "
-                    + key
-                    + ", and its permissions cannot be changed. Keep it on a file system that has"
-                    + " permissions, or mount this one for its owner alone.");
-      }
-    }
-  }
-
-  private static boolean isOpenToAll(Path key) throws IOException {
-    return Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ);
-  }
-
-  private static Run readRoster(Path folder) throws IOException {
+  /** The roster in a folder, unchecked. */
+  public static Run readRoster(Path folder) throws IOException {
     Path file = folder.resolve(RosterFile.NAME);
     try {
       return RosterFile.decode(BoundedFile.read(file, RosterFile.MAX_BYTES));
@@ -194,9 +145,7 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
   private static BadFolderException damaged(Path file, String problem) {
     return new BadFolderException(
         file + " " + problem + ".",
-        file.endsWith(KEY)
-            ? "Restore that file from a backup."
-            : "At a hub or a unit, run `muster join` again, which keeps its data. Or restore that file from a backup.");
+        "At a hub or a unit, run `muster join` again, which keeps its data. Or restore that file from a backup.");
   }
 
   @Override

@@ -1,0 +1,94 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.List;
+import muster.cli.read.RunningCluster.Ran;
+import muster.io.folder.KeyFile;
+import muster.io.folder.NodeFolder;
+import org.junit.jupiter.api.Test;
+
+class PassphraseTest extends OnAFreshCluster {
+  @Test
+  void aLockedKeySignsOnlyWithItsPassphraseAndShowsItsRosterWithout() throws IOException {
+    String seed = HexFormat.of().formatHex(NodeFolder.readKey(site.authority).seed());
+    Path key = site.authority.resolve("key");
+    lock(file("first", "caf\u00e9 by the river\r\nremark")).exitedWith(0);
+    assertThat(key).content().doesNotContain(seed);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+        .isEqualTo("rw-------");
+    String before = muster("roster", "show", site.authority).exitedWith(0).out();
+    muster("token", "list", site.authority).exitedWith(0);
+
+    assertThat(site.sign("set", "u0", "--region=x").exitedWith(2).err()).contains("no terminal");
+    String wrong = "--passphrase-file=" + file("wrong", "cafe by the river");
+    assertThat(site.sign("set", "u0", "--region=x", wrong).exitedWith(2).err())
+        .contains("not the passphrase");
+    muster("token", "add", site.authority, "--name=desk", wrong).exitedWith(2);
+    muster("roster", "passphrase", site.authority, "--none", wrong).exitedWith(2);
+    assertThat(muster("roster", "show", site.authority).out()).isEqualTo(before);
+
+    String right = "--passphrase-file=" + file("right", "cafe\u0301 by the river");
+    site.sign("kind", "casualty", "--seal=u1", right).exitedWith(0);
+    muster("token", "add", site.authority, "--name=desk", right).exitedWith(0);
+    muster("roster", "update", site.authority, "--seen", site.change, right).exitedWith(0);
+    assertThat(KeyFile.in(site.authority).hasPassphrase()).isTrue();
+    muster("roster", "passphrase", site.authority, "--none", right).exitedWith(0);
+    assertThat(key).content().contains(seed);
+  }
+
+  @Test
+  void aNewClustersKeyIsNeverWrittenInTheClear() throws IOException {
+    Path other = root.resolve("other");
+    String secret = "--new-passphrase-file=" + file("secret", "five or six random words");
+    Path nodes = site.csv(List.of("h3"));
+    muster(
+            "roster",
+            "create",
+            other,
+            nodes,
+            "--crashes=0",
+            "--liars=0",
+            secret,
+            "-o",
+            root.resolve("c"))
+        .exitedWith(0);
+    assertThat(KeyFile.in(other).open("five or six random words").verifyingKey())
+        .isEqualTo(NodeFolder.rosterIn(other).authority());
+  }
+
+  @Test
+  void aKeyThatWasStoredWithAPassphraseStillOpens() throws IOException {
+    Files.writeString(
+        site.authority.resolve("key"),
+        "muster-key-2 3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29"
+            + " 67d04c3b904b78536866caf80d3003ef162d68d52ab68fa36a504d37297bc2bc "
+            + "f910c4ab002cfe9f6f50a28aac4e361eeabf5bbdd420754b"
+            + "a25ac8ef6ee42d2ccf241b8b86c2bb3228eba5ebde8a585e\n");
+    assertThat(KeyFile.in(site.authority).open("five or six random words").seed())
+        .isEqualTo(new byte[32]);
+  }
+
+  @Test
+  void aShortPassphraseAndANodesKeyAreRefused() throws IOException {
+    assertThat(lock(file("short", "secret")).exitedWith(2).err()).contains("10 characters");
+    lock(root.resolve("absent")).exitedWith(2);
+    String secret = "--new-passphrase-file=" + file("secret", "five or six random words");
+    muster("roster", "passphrase", site.dir("h0"), secret).exitedWith(2);
+    assertThat(KeyFile.in(site.authority).hasPassphrase()).isFalse();
+  }
+
+  private Ran lock(Path file) {
+    return muster("roster", "passphrase", site.authority, "--new-passphrase-file", file);
+  }
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(root.resolve(name), text);
+  }
+}
