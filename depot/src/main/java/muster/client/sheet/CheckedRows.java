@@ -57,6 +57,7 @@ final class CheckedRows implements Closeable {
   /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
   static final int LABELLED = 1;
 
+  final SpoiltKeys spoiltKeys = new SpoiltKeys();
   private final ImportRequest request;
   private final Op op;
   private final TableFile file;
@@ -114,12 +115,8 @@ final class CheckedRows implements Closeable {
     this.hashes = new RowVersions(request, op);
   }
 
-  /**
-   * Reads the file, and stops at the tenth bad row.
-   *
-   * @param counted told how many rows have been read
-   */
-  void read(LongConsumer counted) throws IOException {
+  /** Reads the file, and stops at the tenth bad row. It tells how many it has read. */
+  void read(LongConsumer counted, Consumer<String> eachKey) throws IOException {
     try (Table table = file.open(request);
         ComingRows<Row> rows = new ComingRows<>(table::next, CheckedRows::prepare)) {
       rowNoun = table.rowNoun();
@@ -143,7 +140,7 @@ final class CheckedRows implements Closeable {
     requireNoProblem();
     judgeTotals();
     requireNoProblem();
-    summarise();
+    summarise(eachKey.andThen(spoiltKeys::add));
     requireNoProblem();
   }
 
@@ -469,11 +466,14 @@ final class CheckedRows implements Closeable {
                 "--totals-at names %s %d, where no row starts".formatted(rowNoun, number)));
   }
 
-  private void summarise() {
+  private void summarise(Consumer<String> eachKey) {
     RowClashes clashes = new RowClashes(op, request.time != null, rowNoun);
     forEachWithLast((row, last) -> {
-      String clash =
-          last == null || !last.key().equals(row.key()) ? null : clashes.clashOf(last, row);
+      boolean newKey = last == null || !last.key().equals(row.key());
+      if (newKey) {
+        eachKey.accept(row.key());
+      }
+      String clash = last == null || newKey ? null : clashes.clashOf(last, row);
       if (clash != null && problems.size() < MAX_PROBLEMS) {
         problems.add(clash);
       }

@@ -161,7 +161,7 @@ final class ImportTurn {
     }
     try (PendingRows pending = new PendingRows(request, rows, unit, own, hub)) {
       rows.listTimes(changes);
-      SpoiltKeys.list(request.kind, rows, own, hub, changes);
+      rows.spoiltKeys.list(request.kind, own, hub, changes);
       pending.select(plan, known, notes, changes);
       changes.requireAccepted(request.accept, rows.path(), stateOf(plan, rows));
       Hash version = versionOf(plan, rows, pending, remedy);

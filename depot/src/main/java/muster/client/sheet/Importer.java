@@ -38,7 +38,7 @@ public final class Importer {
     /** How many rows have been read so far. */
     default void counted(long rows) {}
 
-    /** Each key of a file that has no bad row, once. */
+    /** Each key of a file whose rows could all be read, once. */
     default void key(String kind, String key) {}
 
     /** Some times name no zone and none was given, so they were read in this one. */
@@ -76,11 +76,10 @@ public final class Importer {
       if (unit.folder().roster().allows(ReleaseLevel.V0_5)) {
         rows.cite();
       }
-      rows.read(listener::counted);
+      rows.read(listener::counted, key -> listener.key(request.kind, key));
       if (rows.hasLocalTimes()) {
         listener.assumedZone(request.localZone);
       }
-      rows.forEachKey(key -> listener.key(request.kind, key));
       return inTurn(request, rows, turn -> turn.add(rows));
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());

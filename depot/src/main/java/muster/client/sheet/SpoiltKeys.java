@@ -31,30 +31,29 @@ final class SpoiltKeys {
 
   private final Set<String> forms = new HashSet<>();
 
-  private SpoiltKeys() {}
+  /** Takes each key of the file. */
+  void add(String key) {
+    cellsOf(key)
+        .filter(cell -> suspects.size() < MAX_CELLS && SpoiltCells.mayBeSpoilt(cell))
+        .forEach(suspects::add);
+  }
 
   /** Compares the file's keys with all that the unit has written to its kind, and a hub has. */
-  static void list(
-      String kind, CheckedRows rows, OwnRecords own, @Nullable SavedRecords hub, ChangeList changes)
+  void list(String kind, OwnRecords own, @Nullable SavedRecords hub, ChangeList changes)
       throws IOException {
-    SpoiltKeys keys = new SpoiltKeys();
-    rows.forEachKey(key ->
-        cellsOf(key)
-            .filter(cell -> keys.suspects.size() < MAX_CELLS && SpoiltCells.mayBeSpoilt(cell))
-            .forEach(keys.suspects::add));
-    keys.suspects.forEach(cell -> keys.forms.add(SpoiltCells.formOf(cell)));
-    if (!keys.suspects.isEmpty()) {
+    suspects.forEach(cell -> forms.add(SpoiltCells.formOf(cell)));
+    if (!suspects.isEmpty()) {
       own.visitKept((record, _) -> {
         if (record.kind().equals(kind) && record.op() != Op.SHEET) {
-          keys.offer(record.key());
+          offer(record.key());
         }
       });
     }
-    if (!keys.suspects.isEmpty() && hub != null) {
-      hub.visitHistory(Keys.all(kind), report -> keys.offer(report.series().key()));
+    if (!suspects.isEmpty() && hub != null) {
+      hub.visitHistory(Keys.all(kind), report -> offer(report.series().key()));
     }
-    for (String cell : keys.suspects) {
-      String source = keys.sources.get(SpoiltCells.formOf(cell));
+    for (String cell : suspects) {
+      String source = sources.get(SpoiltCells.formOf(cell));
       if (source != null || SpoiltCells.looksSpoilt(cell)) {
         changes.add(
             "It has \"%s\" in a key for the first time. A spreadsheet may have made that of %s."

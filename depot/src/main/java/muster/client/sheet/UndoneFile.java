@@ -15,7 +15,7 @@ record UndoneFile(
   static UndoneFile read(CheckedRows rows, TableFile file, LongConsumer counted)
       throws IOException {
     try {
-      rows.read(counted);
+      rows.read(counted, _ -> {});
       return new UndoneFile(file, rows, null);
     } catch (ImportRefusedException refused) {
       return new UndoneFile(file, null, refused);
