@@ -71,7 +71,7 @@ public final class Words {
   public static String lastComplete(@Nullable String asOf, Instant now) {
     try {
       long ageMillis = Duration.between(Instant.parse(String.valueOf(asOf)), now).toMillis();
-      return "It was last complete at %s%s, by that hub's clock."
+      return "It was last complete at %s%s, by a hub's clock."
           .formatted(asOf, ageMillis < 0 ? "" : " (" + ago(ageMillis) + ")");
     } catch (DateTimeParseException | ArithmeticException _) {
       return "When it was last complete is unknown.";

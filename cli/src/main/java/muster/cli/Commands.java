@@ -34,6 +34,7 @@ public final class Commands {
     // Reading and checking.
     commands.add("status", muster.cli.read.StatusCommand.class);
     commands.add("query", muster.cli.read.QueryCommand.class);
+    commands.add("mirror", muster.cli.read.MirrorCommand.class);
     commands.add("fetch", muster.cli.read.FetchCommand.class);
     commands.add("kinds", muster.cli.read.KindsCommand.class);
     commands.add("prove", muster.cli.read.ProveCommand.class);

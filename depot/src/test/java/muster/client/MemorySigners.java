@@ -4,20 +4,30 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import muster.api.mirror.MirrorRequest;
+import muster.client.read.ShortReply;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
+import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
+import muster.proof.file.Answers;
 import muster.proof.file.Confirmation;
+import muster.proof.file.HubRoster;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofWriter;
+import muster.proof.file.ShortProof;
+import muster.proof.file.ShortReads;
 import muster.proof.file.SizedWitness;
 import muster.proof.file.Witness;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.Sizes;
 import muster.proof.log.StateTrees;
+import muster.proof.roster.Roster;
+import muster.proof.tree.HashTree;
 import muster.protocol.prove.ShortDraft;
 import muster.protocol.wire.ConfirmMessage;
 
@@ -76,6 +86,39 @@ final class MemorySigners {
         new ConfirmMessage.Shortening(
             proof.layout().currency(), List.of(), new ConfirmMessage.FactsWanted(0, logs)),
         new StateTrees());
+  }
+
+  /** What honest hubs sign for a mirror. */
+  static ShortReply.Proved edition(
+      MemoryHub.View view, ForgedStory.Past witnessed, List<Bytes> queries, MirrorRequest request) {
+    Roster roster = view.roster();
+    ShortDraft draft =
+        draft(
+            view,
+            view.frontier(),
+            proof(view, witnessed.witnesses(), witnessed.anchor()),
+            List.of(request.unit()));
+    List<Bytes> answers = view.answers(queries);
+    return new ShortReply.Proved(
+        new ShortProof(
+            hubsOf(view),
+            draft.witnesses(),
+            draft.claim(),
+            draft.frontier(),
+            ShortReads.of(queries, answers),
+            sign(
+                roster.cluster(),
+                roster.quorum().hubs().subList(0, roster.quorum().liars() + 1),
+                draft.digest(Answers.hashing(queries, answers)))),
+        rosterPast(request.roster(), view.rosterLog(), roster.cluster()),
+        null);
+  }
+
+  static HubRoster hubsOf(MemoryHub.View view) {
+    return HubRoster.of(
+        view.roster(),
+        view.rosterLog().seal(view.roster().cluster()),
+        HashTree.of(FieldRecord.leafHashes(view.rosterLog().records())));
   }
 
   static List<Confirmation> sign(Hash cluster, Collection<Integer> hubs, Hash digest) {

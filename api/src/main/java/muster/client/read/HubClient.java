@@ -17,10 +17,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.ClusterToken;
 import muster.api.TokenGrant;
+import muster.api.mirror.MirrorRequest;
 import muster.api.secret.KeyState;
 import muster.api.secret.Keyring;
 import muster.api.secret.RecordOpener;
@@ -348,6 +350,16 @@ public final class HubClient implements HubReads {
       }
       throw e;
     }
+  }
+
+  /**
+   * What {@code check} makes of the patch to a mirror's next edition. If it throws, another hub is
+   * asked.
+   */
+  public <T> T mirror(MirrorRequest request, Function<byte[], T> check) throws IOException {
+    return connection.atAny(hub ->
+        check.apply(
+            whole(hub.open("/v1/mirror", Map.of(), request.toBytes(), ReadOptions.MAX_FRESH))));
   }
 
   /**

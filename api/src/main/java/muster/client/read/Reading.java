@@ -79,6 +79,40 @@ public record Reading(
     }
   }
 
+  /** The label of an answer that no running hub gives, with no results. */
+  public static Reading unsigned(
+      String status,
+      String source,
+      String root,
+      @Nullable String completeAsOf,
+      List<String> reasons,
+      @Nullable String declaredLoss,
+      @Nullable RowTotals summary) {
+    return new Reading(
+        status,
+        source,
+        root,
+        null,
+        completeAsOf,
+        null,
+        reasons,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        0,
+        List.of(),
+        declaredLoss,
+        null,
+        null,
+        null,
+        summary,
+        List.of(),
+        null,
+        null);
+  }
+
   /** The label and its reasons alone, with no results, cursor or evidence. */
   public Reading label() {
     return with(reasons, doubts, List.of(), null, null);

@@ -35,6 +35,22 @@ public record ShortReply(Reading label, Outcome outcome) {
    */
   public record Proved(ShortProof proof, @Nullable Run laterRoster, @Nullable List<Bytes> newest)
       implements Outcome {
+    public static Proved read(Decoder in) {
+      return new Proved(
+          ShortProof.read(in),
+          in.optional(Run::read),
+          in.optional(
+              _ -> in.list(ProofFile.MAX_READS, _ -> Bytes.read(in, ShortProof.MAX_BYTES))));
+    }
+
+    public byte[] toBytes() {
+      Encoder out = new Encoder();
+      proof.write(out);
+      return out.optional(laterRoster, Run::write)
+          .optional(newest, (answers, _) -> out.list(answers, Bytes::write))
+          .toByteArray();
+    }
+
     /**
      * The reader's roster, with any later records.
      *
@@ -64,13 +80,7 @@ public record ShortReply(Reading label, Outcome outcome) {
     Decoder in = new Decoder(bytes);
     Reading label = HubReplies.json(in.bytes(bytes.length), Reading.class);
     Outcome outcome =
-        in.bool()
-            ? new Proved(
-                ShortProof.read(in),
-                in.optional(Run::read),
-                in.optional(
-                    _ -> in.list(ProofFile.MAX_READS, _ -> Bytes.read(in, ShortProof.MAX_BYTES))))
-            : new Unproved(in.text(MAX_REASON_BYTES), in.bool());
+        in.bool() ? Proved.read(in) : new Unproved(in.text(MAX_REASON_BYTES), in.bool());
     in.end();
     return new ShortReply(label, outcome);
   }
@@ -78,11 +88,7 @@ public record ShortReply(Reading label, Outcome outcome) {
   public byte[] toBytes() throws IOException {
     Encoder out = new Encoder().bytes(ApiJson.MAPPER.writeValueAsBytes(label));
     switch (outcome) {
-      case Proved(ShortProof proof, Run laterRoster, List<Bytes> newest) -> {
-        proof.write(out.bool(true));
-        out.optional(laterRoster, Run::write)
-            .optional(newest, (answers, _) -> out.list(answers, Bytes::write));
-      }
+      case Proved proved -> out.bool(true).raw(proved.toBytes());
       case Unproved(String reason, boolean late) -> out.bool(false).text(reason).bool(late);
     }
     return out.toByteArray();

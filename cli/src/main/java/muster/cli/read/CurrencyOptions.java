@@ -31,6 +31,10 @@ final class CurrencyOptions {
       description = "Wait up to D (60s at most) for a proof as of the moment of asking.")
   private @Nullable Duration fresh;
 
+  boolean isSet() {
+    return at != null || maxAge != null || fresh != null;
+  }
+
   ReadOptions toReadOptions(List<Path> sources, Output output) throws IOException {
     if (at == null) {
       return new ReadOptions(maxAge, checkedWait(fresh), null, null, null, null, false);

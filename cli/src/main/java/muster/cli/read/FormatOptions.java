@@ -64,6 +64,10 @@ final class FormatOptions {
     };
   }
 
+  boolean isJson(Output output) {
+    return output.json() || "json".equals(format);
+  }
+
   boolean isCsv() {
     return "csv".equals(format);
   }

@@ -53,7 +53,11 @@ public final class QueryCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "HUB",
       arity = "1..*",
-      description = {Hubs.DESCRIPTION, Exports.OR_EXPORTS})
+      description = {
+        Hubs.DESCRIPTION,
+        Exports.OR_EXPORTS,
+        "Or a unit's folder, to read its mirror."
+      })
   private List<Path> sources;
 
   @Option(
@@ -99,6 +103,9 @@ public final class QueryCommand implements Callable<Integer> {
     if (!following.wanted() && !subject.contestedOfEveryKind()) {
       subject.subject(file != null);
     }
+    if (sources.size() == 1 && MirrorQuery.suits(sources.getFirst())) {
+      return readMirror();
+    }
     ReadOptions options = currency.toReadOptions(sources, output);
     if (shortProof && (file == null || oneHub || fullProof || options.at() != null)) {
       throw CommandFailure.badInput(
@@ -133,6 +140,21 @@ public final class QueryCommand implements Callable<Integer> {
       throw CommandFailure.failed(
           "The hub's answer is wrong: " + e.getMessage() + ".", "Ask another hub.");
     }
+  }
+
+  private int readMirror() throws IOException {
+    if (following.wanted()
+        || subject.contestedOfEveryKind()
+        || currency.isSet()
+        || reader.key() != null
+        || blobs
+        || oneHub
+        || fullProof
+        || trusted != null) {
+      throw MirrorQuery.refusal();
+    }
+    var _ = format.printer(output);
+    return new MirrorQuery(sources.getFirst(), format, output).print(subject.subject(false), file);
   }
 
   private int readExports(Exports exports, ReadOptions options, FormatOptions.Start printing)

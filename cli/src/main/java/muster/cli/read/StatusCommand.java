@@ -17,6 +17,7 @@ import muster.cli.write.UnitStatusReport;
 import muster.client.read.Availability;
 import muster.client.read.HubStatus;
 import muster.client.read.Reading;
+import muster.client.unit.UnitFolder;
 import muster.protocol.wire.PreviousRelease;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +43,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (UnitStatusReport.isUnit(node)) {
+    if (UnitFolder.isAt(node)) {
       return UnitStatusReport.print(node, output);
     }
     HubStatus status = Hubs.use(node, hub -> units ? hub.rollCall() : hub.status());

@@ -67,6 +67,7 @@ import muster.client.unit.UnitStatus;
 import muster.depot.http.LocalConnection;
 import muster.depot.http.LocalConnection.AppGoneException;
 import muster.depot.http.UnitServer;
+import muster.depot.mirror.Mirror;
 import muster.hub.api.RequestTarget;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -93,7 +94,7 @@ final class LocalRoutes implements UnitServer.Routes {
                           ImportRoute.PATH),
                       DispatchRoutes.PATHS.stream())
                   .map(path -> Map.entry(path, "POST")),
-              Stream.of(UnitPaths.STATUS, UnitPaths.LOG, OPENAPI)
+              Stream.of(UnitPaths.STATUS, UnitPaths.LOG, MirrorRoute.PATH, OPENAPI)
                   .map(path -> Map.entry(path, "GET")))
           .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
@@ -101,13 +102,14 @@ final class LocalRoutes implements UnitServer.Routes {
   private static final Duration TURN = Duration.ofMillis(250);
 
   private static final int CHUNK_CHARS = 64 << 10;
-  private static final String BYTES = "application/octet-stream";
+  static final String BYTES = "application/octet-stream";
   private static final String BEARER = "Bearer ";
-  private static final String JSON = "application/json";
+  static final String JSON = "application/json";
 
   private final Path folder;
   private final UnitHandle.Local handle;
   private final DispatchRoutes dispatch;
+  private final MirrorRoute mirror;
   private final ImportRoute imports;
   private final NearMisses nearMisses;
   private final byte[] token;
@@ -117,6 +119,7 @@ final class LocalRoutes implements UnitServer.Routes {
       UnitFolder unit,
       UnitHandle.Local handle,
       DispatchRoutes dispatch,
+      Mirror mirror,
       String token,
       Consumer<String> log)
       throws IOException {
@@ -124,6 +127,7 @@ final class LocalRoutes implements UnitServer.Routes {
     this.nearMisses = NearMisses.after(unit);
     this.handle = handle;
     this.dispatch = dispatch;
+    this.mirror = new MirrorRoute(handle.unit(), mirror);
     this.imports = new ImportRoute(handle.unit(), dispatch);
     this.token = token.getBytes(UTF_8);
     this.log = log;
@@ -215,6 +219,8 @@ final class LocalRoutes implements UnitServer.Routes {
       app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(ResultJson.fieldsOf(added))));
     } else if (target.path().equals(UnitPaths.STATUS)) {
       status(app, parameters(target, "size", "wait"));
+    } else if (target.path().equals(MirrorRoute.PATH)) {
+      app.send(mirror.answer(parameters(target, MirrorRoute.PARAMETERS)));
     } else if (target.path().equals(OPENAPI)) {
       try (InputStream description = LocalRoutes.class.getResourceAsStream("openapi.json")) {
         app.send(whole(HTTP_OK, JSON, Objects.requireNonNull(description).readAllBytes()));
@@ -394,11 +400,11 @@ final class LocalRoutes implements UnitServer.Routes {
     app.send(refusal(status, text));
   }
 
-  private static HttpResponse refusal(int status, String text) throws IOException {
+  static HttpResponse refusal(int status, String text) throws IOException {
     return whole(status, JSON, ApiJson.MAPPER.writeValueAsBytes(Map.of("error", text)));
   }
 
-  private static HttpResponse whole(int status, String type, byte[] body) {
+  static HttpResponse whole(int status, String type, byte[] body) {
     HttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));

@@ -24,6 +24,8 @@ import muster.cli.write.UnitHandle;
 import muster.cli.write.UnitPaths;
 import muster.client.unit.UnitFolder;
 import muster.depot.http.UnitServer;
+import muster.depot.mirror.Mirror;
+import muster.depot.mirror.MirrorRenewer;
 import muster.depot.phone.Gateway;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.Hash;
@@ -96,11 +98,13 @@ public final class UnitCommand implements Callable<Integer> {
     String token = onceThereIsRoom(handle, this::token);
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
     DispatchRoutes dispatch = new DispatchRoutes(folder, handle.unit(), hub);
+    Mirror mirror = Mirror.of(unit);
     try (Gateway gateway =
             phones == null ? null : phones.start(handle.unit(), hub, output::progress);
+        var _ = new MirrorRenewer(mirror, handle.unit()::folder, output::progress);
         UnitServer server =
             new UnitServer(
-                new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
+                new LocalRoutes(unit, handle, dispatch, mirror, token, output::progress), port)) {
       UnitAccess access = new UnitAccess(server.url(), token, via);
       onceThereIsRoom(handle, () -> stored(accessFile, access));
       Sudo.onExit(() -> stop(server, handle, accessFile));

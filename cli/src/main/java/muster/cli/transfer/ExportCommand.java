@@ -18,6 +18,7 @@ import muster.cli.source.TransferFiles;
 import muster.client.input.NewFile;
 import muster.client.transfer.NamedAttachments;
 import muster.client.transfer.UnseenEntries;
+import muster.client.unit.UnitFolder;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
 import muster.proof.codec.MalformedException;
@@ -84,7 +85,7 @@ public final class ExportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ExportedAttachments beside = new ExportedAttachments(file);
     beside.deleteParts();
-    if (UnitExport.isUnit(hub)) {
+    if (UnitFolder.isAt(hub)) {
       return exportUnit(beside);
     }
     TransferFiles.requireReplaceable(file);

@@ -22,7 +22,6 @@ import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.disk.FolderLock;
-import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
@@ -47,14 +46,6 @@ final class UnitExport {
   private static final int RUN_BYTES = 512 << 10;
 
   private UnitExport() {}
-
-  static boolean isUnit(Path folder) throws IOException {
-    if (!NodeFolder.isEnrolled(folder)) {
-      return false;
-    }
-    NodeFolder node = NodeFolder.open(folder);
-    return node.roster().unitWithKey(node.key().verifyingKey()) != null;
-  }
 
   /** Whether that file is an export of this unit's log alone, as it is now. */
   static boolean isCurrent(Path file, Path folder) throws IOException {

@@ -1,7 +1,6 @@
 package muster.cli.write;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,21 +11,11 @@ import muster.cli.shell.Output;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
-import muster.io.folder.NodeFolder;
 import muster.protocol.grant.LogPositions;
 
 /** {@code muster status UNITDIR}. It sends nothing to a hub, and never waits for the unit. */
 public final class UnitStatusReport {
   private UnitStatusReport() {}
-
-  /** Whether this is the folder of a unit, rather than a hub's or a file. */
-  public static boolean isUnit(Path path) throws IOException {
-    if (!Files.isRegularFile(path.resolve("key"))) {
-      return false;
-    }
-    NodeFolder folder = NodeFolder.open(path);
-    return folder.roster().unitWithKey(folder.key().verifyingKey()) != null;
-  }
 
   /** Prints the state of the outbox, and returns the exit code. */
   public static int print(Path path, Output output) throws IOException {

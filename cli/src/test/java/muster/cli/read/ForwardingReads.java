@@ -3,6 +3,7 @@ package muster.cli.read;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
@@ -113,6 +114,11 @@ class ForwardingReads implements Reads {
   @Override
   public byte @Nullable [] patch(Hash base, Hash wanted) {
     return honest.patch(base, wanted);
+  }
+
+  @Override
+  public byte[] mirror(MirrorRequest request) throws ApiException, InterruptedException {
+    return honest.mirror(request);
   }
 
   @Override

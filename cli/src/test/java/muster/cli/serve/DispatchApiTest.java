@@ -30,6 +30,7 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.depot.http.UnitServer;
+import muster.depot.mirror.Mirror;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
@@ -74,6 +75,7 @@ class DispatchApiTest {
                 UnitFolder.read(folder, UnitOptions.defaults()),
                 new UnitHandle.Local(unit),
                 dispatch,
+                Mirror.of(unit.folder()),
                 "t",
                 _ -> {}),
             0);

@@ -24,6 +24,7 @@ import muster.cli.read.RunningCluster.Ran;
 import muster.cli.write.UnitHandle;
 import muster.client.unit.Unit;
 import muster.depot.http.UnitServer;
+import muster.depot.mirror.Mirror;
 import muster.hub.api.RequestTarget;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -237,6 +238,7 @@ class ImportTest {
                     unit.folder(),
                     new UnitHandle.Local(unit),
                     new DispatchRoutes(folder, unit, cluster.folder.hub(0)),
+                    Mirror.of(unit.folder()),
                     "t",
                     _ -> {}),
                 0);

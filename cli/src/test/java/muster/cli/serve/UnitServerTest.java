@@ -38,6 +38,7 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.depot.http.LocalConnection;
 import muster.depot.http.UnitServer;
+import muster.depot.mirror.Mirror;
 import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -70,6 +71,7 @@ class UnitServerTest {
             UnitFolder.read(folder, UnitOptions.defaults()),
             new UnitHandle.Local(unit),
             new DispatchRoutes(folder, unit, null),
+            Mirror.of(unit.folder()),
             TOKEN,
             _ -> {});
     server = new UnitServer(routes, 0);

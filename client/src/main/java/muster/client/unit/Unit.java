@@ -21,6 +21,7 @@ import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.KeptLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.OtherCopies;
@@ -167,6 +168,10 @@ public final class Unit implements Closeable {
   /** The newest roster that the unit has checked. */
   public Roster roster() {
     return driver.roster();
+  }
+
+  public KeptLog kept() {
+    return KeptLog.of(outbox, id());
   }
 
   /** The files that its records name. */

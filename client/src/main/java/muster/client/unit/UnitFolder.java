@@ -25,6 +25,15 @@ import muster.protocol.unit.SharedChecks;
 public record UnitFolder(
     Path path, SigningKey key, UnitInfo self, Roster roster, Seal rosterSeal, Disk disk) {
 
+  /** Whether it is the folder of an enrolled unit, and not a hub's or anything else. */
+  public static boolean isAt(Path path) throws IOException {
+    if (!NodeFolder.hasKey(path)) {
+      return false;
+    }
+    NodeFolder node = NodeFolder.open(path);
+    return node.roster().unitWithKey(node.key().verifyingKey()) != null;
+  }
+
   public static UnitFolder read(Path path, UnitOptions options) throws IOException {
     NodeFolder folder = NodeFolder.open(path);
     SharedChecks checks = options.checks();

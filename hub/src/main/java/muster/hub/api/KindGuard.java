@@ -1,6 +1,8 @@
 package muster.hub.api;
 
+import muster.api.mirror.MirrorScope;
 import muster.client.read.ApiException;
+import muster.proof.merge.Keys;
 
 /**
  * The one check of a token's kinds. Every request passes it, and what it lets through is logged.
@@ -25,6 +27,17 @@ final class KindGuard {
         if (!admitsNamedKind(grant, request)) {
           admitToEveryKind(grant);
         }
+      }
+    }
+  }
+
+  static void requireScope(Kinds readable, MirrorScope scope) throws ApiException {
+    for (Keys area : scope.areas()) {
+      if (!readable.includes(area.kind())) {
+        throw new ApiException(
+            403,
+            "This token reads %s, so it cannot mirror %s."
+                .formatted(readable.text(), ReadLog.kind(area.kind())));
       }
     }
   }

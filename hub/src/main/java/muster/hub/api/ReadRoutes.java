@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import muster.api.ApiJson;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubStatus;
@@ -82,6 +83,8 @@ final class ReadRoutes {
         Route.post("/v1/shorten", Role.READ, Set.of("proof", "wait_ms"), inTurn(this::shorten))
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/answers", Role.READ, ReadParameters.ANSWERS, inTurn(this::proveShort))
+            .disclosing(Disclosure.GRANTED_KINDS),
+        Route.post("/v1/mirror", Role.READ, Set.of(), inTurn(this::mirror))
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/frontier", Role.READ, Set.of(), inTurn(this::frontierOf))
             .disclosing(Disclosure.NO_RECORDS),
@@ -165,6 +168,12 @@ final class ReadRoutes {
                 ReadParameters.options(request, null),
                 confirmWait(request))
             .toBytes());
+  }
+
+  private Reply mirror(Request request) throws ApiException, InterruptedException {
+    MirrorRequest asked = request.body("a request for a mirror", MirrorRequest::read);
+    KindGuard.requireScope(request.kinds(), asked.scope());
+    return Reply.binary(reads.mirror(asked));
   }
 
   private Reply frontierOf(Request request) throws ApiException {

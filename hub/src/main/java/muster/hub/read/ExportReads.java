@@ -158,29 +158,14 @@ public final class ExportReads implements AutoCloseable {
   }
 
   private Reading label(@Nullable RowTotals summary) {
-    return new Reading(
+    return Reading.unsigned(
         gaps.isEmpty() ? Reading.HISTORICAL : Reading.PROVISIONAL,
         name,
         point.frontier().root().hex(),
         null,
-        null,
-        null,
         gaps,
-        0,
-        List.of(),
-        List.of(),
-        List.of(),
-        List.of(),
-        0,
-        List.of(),
         Words.declaredLoss(point.roster()),
-        null,
-        null,
-        null,
-        summary,
-        List.of(),
-        null,
-        null);
+        summary);
   }
 
   @Override

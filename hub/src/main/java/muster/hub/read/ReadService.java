@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
@@ -71,6 +72,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private volatile long publishedAtMillis;
   private final Confirming confirming;
   private final ShortProver shortProver;
+  private final EditionMaker editions;
 
   /**
    * Starts the thread that builds proofs.
@@ -100,6 +102,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.picker = new ProofPicker(desk, common, clock, node);
     this.confirming = new Confirming(index, confirmations);
     this.shortProver = new ShortProver(key, confirming);
+    this.editions = new EditionMaker(index, shortProver);
     this.attester = new Attester(key, pauses, lastComplete);
     this.overview = new Overview(this, picker, answerer, index, clock);
   }
@@ -171,6 +174,13 @@ public final class ReadService implements Reads, AutoCloseable {
   @Override
   public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
       throws ApiException, InterruptedException {
+    return proveShort(
+        options,
+        (proof, ageMillis) -> shortProver.prove(proof, request, ageMillis, wait, state().view()));
+  }
+
+  private ShortReply proveShort(ReadOptions options, ShortProver.Proving proving)
+      throws ApiException, InterruptedException {
     Basis basis =
         asFarAsIndexed(
             options.withConfirmable(true),
@@ -182,12 +192,7 @@ public final class ReadService implements Reads, AutoCloseable {
     Labelling before = Labelling.of(basis, state(), clock.get(), pauses, lastComplete);
     ShortReply.Outcome outcome =
         before.label() == Label.COMPLETE
-            ? shortProver.prove(
-                basis.proof(),
-                request,
-                Objects.requireNonNull(before.ageMillis()),
-                wait,
-                state().view())
+            ? proving.at(basis.proof(), Objects.requireNonNull(before.ageMillis()))
             : ShortProver.INCOMPLETE;
     Reading label = finish(basis, null, new long[0], false);
     outcome = label.complete() ? outcome : ShortProver.INCOMPLETE;
@@ -199,6 +204,17 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException, InterruptedException {
     return shortProver.proveFirstVersion(
         picker.named(proof, state()), answers, wait, state().view());
+  }
+
+  @Override
+  public byte[] mirror(MirrorRequest request) throws ApiException, InterruptedException {
+    ReadOptions options =
+        ReadOptions.RECENT.withFresh(EditionMaker.WAIT).withChallenge(request.challenge());
+    ShortReply reply =
+        proveShort(
+            options,
+            (proof, ageMillis) -> editions.prove(request, proof, ageMillis, state().view()));
+    return editions.patch(request, reply, state().view().holdings());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
@@ -39,6 +40,9 @@ public interface Reads {
   /** Answers that this hub gave from that proof, under a short proof of version 1. */
   ShortProof shorten(Hash proof, Answers answers, Duration wait)
       throws ApiException, InterruptedException;
+
+  /** The patch that makes a mirror's next edition. */
+  byte[] mirror(MirrorRequest request) throws ApiException, InterruptedException;
 
   /** The frontier of a short proof that has its sizes. */
   Frontier frontierOf(ShortProof proof) throws ApiException;

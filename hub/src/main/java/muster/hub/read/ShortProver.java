@@ -49,13 +49,18 @@ final class ShortProver {
           "Only a complete read at a hub in service has a short proof. Read again, or ask another hub.",
           false);
 
-  private static final Unproved UNREAD =
+  static final Unproved UNREAD =
       new Unproved(
           "The answer is over 16 MiB, or cannot be read here now. Narrow the query, or ask another hub.",
           false);
 
   /** With the queries and the units, they must fit one message to a peer. */
   private static final int MAX_CURRENCY_BYTES = 768 << 10;
+
+  /** Makes one from a proof that is complete at that age. */
+  interface Proving {
+    Outcome at(SharedProof proof, long ageMillis) throws ApiException, InterruptedException;
+  }
 
   private final SigningKey key;
   private final Confirming confirming;
@@ -125,7 +130,8 @@ final class ShortProver {
     return pages.size() < queries.size() ? null : pages.stream().map(Bytes::of).toList();
   }
 
-  private Outcome sign(
+  /** {@code pages} are the answers to the request's queries. */
+  Outcome sign(
       SharedProof proof,
       ShortRequest request,
       List<Bytes> pages,
@@ -190,7 +196,7 @@ final class ShortProver {
         newest == null ? null : newest.stream().map(Bytes::of).toList());
   }
 
-  private static @Nullable Run recordsPast(Entry known, Roster roster, Branch log) {
+  static @Nullable Run recordsPast(Entry known, Roster roster, Branch log) {
     return known.size() < roster.size() && roster.hasPrefix(known)
         ? new Run(
             known.size(),

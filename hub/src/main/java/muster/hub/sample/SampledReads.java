@@ -3,6 +3,7 @@ package muster.hub.sample;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.Availability;
 import muster.client.read.ConfirmationReply;
@@ -59,6 +60,11 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   public ShortProof shorten(Hash proof, Answers answers, Duration wait)
       throws ApiException, InterruptedException {
     return reads.shorten(proof, answers, wait);
+  }
+
+  @Override
+  public byte[] mirror(MirrorRequest request) throws ApiException, InterruptedException {
+    return reads.mirror(request);
   }
 
   @Override

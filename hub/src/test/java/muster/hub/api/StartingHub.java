@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import java.time.Duration;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
@@ -60,6 +61,11 @@ class StartingHub implements Reads {
   @Override
   public byte @Nullable [] patch(Hash base, Hash wanted) {
     return null;
+  }
+
+  @Override
+  public byte[] mirror(MirrorRequest request) throws ApiException {
+    throw starting();
   }
 
   @Override

@@ -7,8 +7,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The sole use of a node's folder. The system releases it when its process ends. */
@@ -38,7 +40,11 @@ public final class FolderLock implements Closeable {
 
   /** Null if the folder is already locked, by this process or another. */
   public static @Nullable FolderLock tryTake(Path folder) throws IOException {
-    Path file = folder.toRealPath().resolve("lock");
+    return tryTake(folder, "lock");
+  }
+
+  private static @Nullable FolderLock tryTake(Path folder, String name) throws IOException {
+    Path file = folder.toRealPath().resolve(name);
     if (!HELD_HERE.add(file)) {
       return null;
     }
@@ -52,6 +58,20 @@ public final class FolderLock implements Closeable {
         lock.close();
       }
     }
+  }
+
+  /**
+   * Takes a lock of another name, which others hold only briefly. It throws once the time is up.
+   */
+  public static FolderLock await(Path folder, String name, Duration wait) throws IOException {
+    for (long start = System.nanoTime(); System.nanoTime() - start < wait.toNanos(); ) {
+      FolderLock lock = tryTake(folder, name);
+      if (lock != null) {
+        return lock;
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+    throw new IOException("Another program is using " + folder + ". Try again once it has ended.");
   }
 
   private boolean take() throws IOException {

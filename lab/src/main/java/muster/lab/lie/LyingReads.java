@@ -3,6 +3,7 @@ package muster.lab.lie;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
@@ -85,6 +86,15 @@ public final class LyingReads implements Reads {
   @Override
   public byte @Nullable [] patch(Hash base, Hash wanted) {
     return real.patch(base, wanted);
+  }
+
+  @Override
+  public byte[] mirror(MirrorRequest request) throws ApiException, InterruptedException {
+    byte[] patch = real.mirror(request);
+    if (liar.lies().has(LieMode.WRONG_ANSWER) || liar.lies().has(LieMode.CORRUPT)) {
+      patch[patch.length / 2] ^= 1;
+    }
+    return patch;
   }
 
   @Override

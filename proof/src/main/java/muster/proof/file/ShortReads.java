@@ -66,11 +66,17 @@ public record ShortReads(int count, List<Shown> shown, List<Hash> lastTiles) {
     Tiles.write(out, lastTiles);
   }
 
-  List<Bytes> queries() {
+  public byte[] toBytes() {
+    Encoder out = new Encoder();
+    write(out);
+    return out.toByteArray();
+  }
+
+  public List<Bytes> queries() {
     return shown.stream().map(Shown::query).toList();
   }
 
-  List<Bytes> answers() {
+  public List<Bytes> answers() {
     return shown.stream().map(Shown::answer).toList();
   }
 

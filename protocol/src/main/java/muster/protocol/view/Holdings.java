@@ -358,9 +358,16 @@ public final class Holdings {
   /** Null unless the proof has its frontier's sizes, and all of that frontier is held. */
   public @Nullable Frontier frontierOf(ShortProof proof) {
     SizedFrontier sized = proof.frontier();
-    Roster named = sized == null ? null : proof.rosterAmong(rosterBranches);
-    return sized == null || named == null || !sized.spelled().stream().allMatch(this::holds)
-        ? null
-        : sized.resolve(named, proof.stateRoot(), this::rootsAt);
+    return sized == null ? null : frontierOf(sized, proof.facts().roster(), proof.stateRoot());
+  }
+
+  /** The same from those parts of a short proof. */
+  public @Nullable Frontier frontierOf(SizedFrontier sized, Entry roster, Hash stateRoot) {
+    return rosterBranches.stream()
+        .filter(
+            branch -> branch.hasPrefix(roster) && sized.spelled().stream().allMatch(this::holds))
+        .findFirst()
+        .map(branch -> sized.resolve(branch.at(roster.size()), stateRoot, this::rootsAt))
+        .orElse(null);
   }
 }

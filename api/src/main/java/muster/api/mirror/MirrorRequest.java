@@ -1,0 +1,55 @@
+package muster.api.mirror;
+
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.file.ShortReads;
+import muster.proof.file.SizedFrontier;
+import muster.proof.log.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a hub for an edition: the answers of a scope, under a short proof that an outsider can
+ * check.
+ *
+ * @param unit whose entries the proof is to show
+ * @param roster the unit's own. Any later records come with the edition.
+ * @param challenge which the witnesses are to follow
+ * @param held null if the unit has no edition of this scope
+ */
+public record MirrorRequest(
+    MirrorScope scope, long unit, Entry roster, Hash challenge, @Nullable Held held) {
+  /**
+   * Enough of an edition for any hub to work its answers out again, so that no hub need keep one.
+   *
+   * @param answers the hash of their {@link ShortReads#toBytes}
+   */
+  public record Held(SizedFrontier frontier, Entry roster, Hash stateRoot, Hash answers) {
+    static Held read(Decoder in) {
+      return new Held(SizedFrontier.read(in), Entry.read(in), Hash.read(in), Hash.read(in));
+    }
+
+    void write(Encoder out) {
+      frontier.write(out);
+      roster.write(out);
+      out.hash(stateRoot).hash(answers);
+    }
+  }
+
+  public static MirrorRequest read(Decoder in) {
+    return new MirrorRequest(
+        MirrorScope.read(in), in.i64(), Entry.read(in), Hash.read(in), in.optional(Held::read));
+  }
+
+  public void write(Encoder out) {
+    scope.write(out);
+    roster.write(out.i64(unit));
+    out.hash(challenge).optional(held, Held::write);
+  }
+
+  public byte[] toBytes() {
+    Encoder out = new Encoder();
+    write(out);
+    return out.toByteArray();
+  }
+}

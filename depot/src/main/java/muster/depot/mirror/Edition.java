@@ -1,0 +1,154 @@
+package muster.depot.mirror;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import muster.api.mirror.MirrorRequest;
+import muster.api.mirror.MirrorScope;
+import muster.proof.check.ShortVerdict;
+import muster.proof.check.Trust;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.file.ShortProof;
+import muster.proof.file.ShortReads;
+import muster.proof.file.SizedFrontier;
+import muster.proof.log.Entry;
+import muster.proof.log.UnitId;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All the answers of a scope at one frontier, under a short proof that has passed an outsider's
+ * check.
+ */
+public final class Edition {
+  private final ShortVerdict verdict;
+  private final SizedFrontier frontier;
+  private final MirrorScope scope;
+  private final Map<Bytes, Bytes> answers = new HashMap<>();
+  private final Set<Keys> asked = new HashSet<>();
+
+  /** Throws {@link MalformedException} if the proof does not pass. */
+  Edition(ShortProof proof, Hash cluster) {
+    verdict = ShortVerdict.of(proof, new Trust(cluster, null));
+    if (proof.frontier() == null) {
+      throw new MalformedException("it does not have its frontier's sizes");
+    }
+    frontier = proof.frontier();
+    for (ShortReads.Shown read : proof.reads().shown()) {
+      answers.put(read.query(), read.answer());
+      Optional.ofNullable(Query.decode(read.query().toArray()).keys()).ifPresent(asked::add);
+    }
+    scope = new MirrorScope(asked.stream().filter(keys -> !keys.exact()).toList());
+  }
+
+  /**
+   * Checks a hub's reply.
+   *
+   * @param roster the unit's own, with the reply's later records
+   * @throws MalformedException unless it is just what was asked for, and follows the challenge
+   */
+  static Edition answering(MirrorRequest request, ShortProof proof, Roster roster) {
+    ShortVerdict.WithRoster whole = ShortVerdict.under(List.of(roster), proof, request.challenge());
+    if (whole == null || !whole.roster().hasPrefix(request.roster())) {
+      throw new MalformedException("its roster does not go on from this unit's");
+    }
+    var _ = whole.logOf(request.unit());
+    Edition edition = new Edition(proof, roster.cluster());
+    // Honest hubs sign true answers to any questions, so a liar could leave a closed road out.
+    MalformedException.require(
+        request.scope().answeredBy(edition::answerTo).equals(proof.reads()),
+        "it answers other questions");
+    return edition;
+  }
+
+  public ShortProof proof() {
+    return verdict.proof();
+  }
+
+  public MirrorScope scope() {
+    return scope;
+  }
+
+  /** It has all that was saved before this time, by its witnesses' clocks. */
+  public long asOfMillis() {
+    return proof().claim().asOfMillis();
+  }
+
+  public List<String> signers() {
+    return verdict.signers().stream().map(HubInfo::name).toList();
+  }
+
+  /** How many keys have a value. */
+  public int keys() {
+    return asked.size() - scope.areas().size();
+  }
+
+  boolean lists(Keys key) {
+    return asked.contains(key);
+  }
+
+  /** It has the hubs, and no units. */
+  Roster hubs() {
+    return verdict.roster();
+  }
+
+  Bytes answerTo(Bytes query) {
+    Bytes answer = answers.get(query);
+    if (answer == null) {
+      throw new MalformedException("it leaves out an answer");
+    }
+    return answer;
+  }
+
+  MirrorRequest.Held held() {
+    return new MirrorRequest.Held(
+        frontier,
+        proof().facts().roster(),
+        proof().stateRoot(),
+        Hash.of(proof().reads().toBytes()));
+  }
+
+  /**
+   * Why a mirror would go back if it took this after another edition; null if it would not.
+   *
+   * @param roster one that starts with this edition's
+   * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror.
+   */
+  @Nullable String lackOf(Edition earlier, Roster roster, Entry own) {
+    Entry before = earlier.proof().facts().roster();
+    Roster now = roster.at(proof().facts().roster().size());
+    if (asOfMillis() < earlier.asOfMillis()) {
+      return "it is older than the mirror";
+    } else if (!now.hasPrefix(before)) {
+      return own.size() < before.size() ? "its roster does not go on from the mirror's" : null;
+    } else if (now.lastForcedEpoch() > now.epochAt(before.size())) {
+      // The authority has declared that records may be lost.
+      return null;
+    }
+    return now.units().stream()
+        .filter(unit -> !unit.revoked() && sizeOf(unit.id()) < earlier.sizeOf(unit.id()))
+        .findFirst()
+        .map(unit -> "it lacks records of " + unit.name() + " that the mirror has")
+        .orElse(null);
+  }
+
+  private long sizeOf(long unit) {
+    int ordinal = UnitId.ordinal(unit);
+    long plain = ordinal < frontier.sizes().count() ? frontier.sizes().get(ordinal) : 0;
+    return plain > 0
+        ? plain
+        : frontier.spelled().stream()
+            .filter(tip -> tip.unit() == unit)
+            .mapToLong(Entry::size)
+            .max()
+            .orElse(0);
+  }
+}

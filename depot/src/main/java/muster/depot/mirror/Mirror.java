@@ -1,0 +1,204 @@
+package muster.depot.mirror;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import muster.api.ApiJson;
+import muster.api.mirror.BytePatch;
+import muster.api.mirror.MirrorRequest;
+import muster.api.mirror.MirrorScope;
+import muster.client.read.HubClient;
+import muster.client.read.ShortReply;
+import muster.client.unit.UnitFolder;
+import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
+import muster.io.disk.FolderDisk;
+import muster.io.disk.FolderLock;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.file.ShortProof;
+import muster.proof.log.Entry;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mirror's settings and its edition, in its unit's folder. Each file is replaced whole, so
+ * readers take no lock. Several threads and programs may use it at once.
+ */
+public final class Mirror {
+  private static final String LOCK = "mirror.lock";
+  private static final String SETTINGS = "mirror.json";
+  private static final String EDITION = "mirror.proof";
+  private static final Duration LOCK_WAIT = Duration.ofSeconds(30);
+
+  /** Keeps other writers out until it is closed. */
+  public interface Lock {
+    Closeable take() throws IOException;
+  }
+
+  /** As {@link HubClient#mirror}. */
+  public interface Source {
+    Fetched fetch(MirrorRequest request, Function<byte[], Fetched> check) throws IOException;
+  }
+
+  /**
+   * An edition that has been checked, and has yet to be installed.
+   *
+   * @param roster one that starts with the edition's
+   * @param own the unit's roster when it asked
+   * @param patchBytes what the hub sent for it
+   */
+  public record Fetched(Edition edition, Roster roster, Entry own, int patchBytes) {}
+
+  private record Loaded(Hash stamp, @Nullable Edition edition) {}
+
+  private final Disk disk;
+  private final Hash cluster;
+  private final Lock lock;
+  private volatile @Nullable Loaded loaded;
+
+  public Mirror(Disk disk, Hash cluster, Lock lock) {
+    this.disk = disk;
+    this.cluster = cluster;
+    this.lock = lock;
+  }
+
+  public static boolean isAt(Path unit) {
+    return Files.exists(unit.resolve(SETTINGS));
+  }
+
+  public static Mirror of(UnitFolder unit) throws IOException {
+    Path folder = unit.path();
+    return new Mirror(
+        FolderDisk.at(folder),
+        unit.roster().cluster(),
+        () -> FolderLock.await(folder, LOCK, LOCK_WAIT));
+  }
+
+  /** Null if the unit keeps no mirror. */
+  public @Nullable MirrorSettings settings() throws IOException {
+    try {
+      return ApiJson.MAPPER.readValue(read(SETTINGS), MirrorSettings.class);
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (JsonProcessingException e) {
+      throw new IOException(
+          "The mirror's settings are damaged. Run `muster mirror` again, with --hub and --scope.",
+          e);
+    }
+  }
+
+  public void configure(MirrorSettings settings) throws IOException {
+    try (var _ = lock.take()) {
+      disk.replace(SETTINGS, ApiJson.MAPPER.writeValueAsBytes(settings));
+    }
+  }
+
+  /** Changes only the token, and only if the other settings still stand. */
+  void noteToken(MirrorSettings old, MirrorSettings now) throws IOException {
+    try (var _ = lock.take()) {
+      if (old.equals(settings())) {
+        disk.replace(SETTINGS, ApiJson.MAPPER.writeValueAsBytes(now));
+      }
+    }
+  }
+
+  public void remove() throws IOException {
+    try (var _ = lock.take()) {
+      for (String name : List.of(EDITION + ".tmp", EDITION, SETTINGS)) {
+        disk.delete(name);
+      }
+      disk.syncFolder();
+    }
+  }
+
+  /** Null if there is none, or it is damaged. The next renewal then brings a whole one. */
+  public @Nullable Edition edition() throws IOException {
+    try {
+      Hash stamp = disk.stampOf(EDITION);
+      Loaded known = loaded;
+      if (known == null || !known.stamp.equals(stamp)) {
+        known = new Loaded(stamp, stored());
+        loaded = known;
+      }
+      return known.edition;
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** Asks for the next edition, and checks it. */
+  public Fetched fetch(MirrorScope scope, UnitFolder unit, Source hubs) throws IOException {
+    Edition held = edition();
+    MirrorRequest request = request(scope, unit, held);
+    return hubs.fetch(request, patch -> check(request, patch, unit.roster(), held));
+  }
+
+  /** For one whose reply is to come by another way, and then to go to {@link #check}. */
+  public MirrorRequest request(MirrorScope scope, UnitFolder unit, @Nullable Edition held) {
+    return new MirrorRequest(
+        scope,
+        unit.self().id(),
+        unit.roster().entry(),
+        Hash.random(new SecureRandom()),
+        held == null || !held.scope().equals(scope) ? null : held.held());
+  }
+
+  /**
+   * Throws {@link MalformedException} with the reason, unless the patch gives what may follow
+   * {@code held}.
+   */
+  public Fetched check(MirrorRequest request, byte[] patch, Roster own, @Nullable Edition held) {
+    byte[] base =
+        held == null || request.held() == null ? new byte[0] : held.proof().reads().toBytes();
+    ShortReply.Proved reply =
+        Decoder.whole(BytePatch.apply(patch, base, ShortProof.MAX_BYTES), ShortReply.Proved::read);
+    Roster roster = reply.rosterAfter(own);
+    Edition edition = Edition.answering(request, reply.proof(), roster);
+    String lack = held == null ? null : edition.lackOf(held, roster, own.entry());
+    if (lack != null) {
+      throw new MalformedException(lack);
+    }
+    return new Fetched(edition, roster, own.entry(), patch.length);
+  }
+
+  /** False if another program has meanwhile changed the scope, or installed a newer edition. */
+  public boolean install(Fetched next) throws IOException {
+    try (var _ = lock.take()) {
+      MirrorSettings settings = settings();
+      // A file's stamp is too coarse to rest the order of editions on.
+      Edition held = stored();
+      if (settings == null
+          || !settings.parsedScope().equals(next.edition.scope())
+          || (held != null && next.edition.lackOf(held, next.roster, next.own) != null)) {
+        return false;
+      }
+      loaded = null;
+      disk.replace(EDITION, next.edition.proof().toBytes());
+      loaded = new Loaded(disk.stampOf(EDITION), next.edition);
+      return true;
+    }
+  }
+
+  private @Nullable Edition stored() throws IOException {
+    try {
+      return new Edition(ShortProof.fromBytes(read(EDITION)), cluster);
+    } catch (NoSuchFileException | MalformedException _) {
+      return null;
+    }
+  }
+
+  private byte[] read(String name) throws IOException {
+    try (DiskFile file = disk.openToRead(name)) {
+      return file.read(0, (int) Math.min(file.size(), ShortProof.MAX_BYTES));
+    }
+  }
+}

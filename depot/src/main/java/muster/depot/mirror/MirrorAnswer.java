@@ -1,0 +1,41 @@
+package muster.depot.mirror;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Set;
+import muster.api.print.AnswerLabel;
+import muster.client.read.Reading;
+import muster.proof.codec.Bytes;
+import muster.proof.file.ShortProof;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a mirror says of some keys.
+ *
+ * @param reading always provisional. It has no evidence, so nothing can be decided on it.
+ * @param unknown whether the mirror lists nothing on those keys, which does not show that there is
+ *     nothing
+ * @param unmerged the unit's own records on them that the answer does not include
+ * @param edition null if none has any of the keys
+ * @param queries those of the edition that the answer rests on
+ */
+public record MirrorAnswer(
+    Reading reading,
+    boolean unknown,
+    List<JsonNode> unmerged,
+    @Nullable Edition edition,
+    Set<Bytes> queries) {
+  /** For an outsider. Null if there is no answer to prove. */
+  public @Nullable ShortProof proof() {
+    return edition == null ? null : edition.proof().only(queries::contains);
+  }
+
+  public ObjectNode json() {
+    ObjectNode json = AnswerLabel.json(reading).put("unknown", unknown);
+    json.putPOJO("signed_by", edition == null ? List.of() : edition.signers());
+    json.putArray("results").addAll(reading.results());
+    json.putArray("unmerged").addAll(unmerged);
+    return json;
+  }
+}

@@ -1,0 +1,217 @@
+package muster.depot.mirror;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import muster.api.Words;
+import muster.api.mirror.MirrorScope;
+import muster.api.print.ResultJson;
+import muster.client.outbox.KeptLog;
+import muster.client.read.ApiException;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Names;
+import muster.client.read.Reading;
+import muster.client.unit.UnitFolder;
+import muster.proof.codec.Bytes;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/** Answers from a unit's mirror, with no link. Thread-safe. */
+public final class MirrorReader {
+  private final Mirror mirror;
+  private final KeptLog log;
+  private volatile @Nullable UnmergedReports own;
+
+  public MirrorReader(Mirror mirror, KeptLog log) {
+    this.mirror = mirror;
+    this.log = log;
+  }
+
+  /**
+   * @param unit with its newest roster
+   * @throws ApiException if the mirror may not be read, or has no edition yet
+   */
+  public MirrorAnswer read(Keys asked, UnitFolder unit, Instant now) throws IOException {
+    MirrorSettings settings = mirror.settings();
+    if (settings == null) {
+      throw noMirror();
+    }
+    String forbidding = settings.forbidding(unit.roster(), now);
+    if (forbidding != null) {
+      throw new ApiException(403, forbidding + " Give `muster mirror` another with --hub.");
+    }
+    Edition edition = mirror.edition();
+    if (edition == null) {
+      throw new ApiException(
+          503,
+          "The mirror has no answers yet, or they are damaged. `muster mirror` or a pouch brings them.");
+    }
+    MirrorScope scope = settings.parsedScope();
+    Predicate<Series> wanted = series -> asked.contains(series) && scope.contains(series);
+    Map<Long, String> signed = edition.proof().claim().names();
+    Names names = new Names(unit.roster(), id -> signed.getOrDefault(id, Long.toHexString(id)));
+    Search search = new Search(edition, names, wanted);
+    if (asked.exact() && scope.covers(asked) && edition.lists(asked)) {
+      search.addKey(asked);
+    } else if (!scope.meeting(asked).isEmpty()) {
+      edition.scope().meeting(asked).forEach(search::addArea);
+    }
+    UnmergedReports.Found later = ownAfter(edition, unit.self().id()).on(wanted);
+    List<String> reasons = new ArrayList<>();
+    reasons.add(
+        "It has everything saved before %s, as %s signed. A go never comes from a mirror."
+            .formatted(Words.second(edition.asOfMillis()), Words.some(edition.signers())));
+    if (!scope.covers(asked) || !edition.scope().covers(asked)) {
+      reasons.add(
+          "Keys outside its scope are UNKNOWN. It keeps %s."
+              .formatted(String.join(", ", edition.scope().texts())));
+    } else if (search.rows.isEmpty()) {
+      reasons.add("UNKNOWN: it lists no value there, and has no word on doubts or later reports.");
+    }
+    reasons.addAll(remarksOn(later));
+    ResultJson json = new ResultJson(names, false);
+    return new MirrorAnswer(
+        label(edition, unit, reasons)
+            .withDoubts(List.copyOf(search.doubts))
+            .withPage(search.rows.stream().map(json::of).toList(), null),
+        search.rows.isEmpty(),
+        later.reports().stream().map(report -> unmerged(json.of(report))).toList(),
+        search.queries.isEmpty() ? null : edition,
+        search.queries);
+  }
+
+  public static ApiException noMirror() {
+    return new ApiException(
+        404,
+        "This unit keeps no mirror. Name a hub, or make one with `muster mirror UNIT --hub HUB --scope KIND`.");
+  }
+
+  private UnmergedReports ownAfter(Edition edition, long unit) {
+    UnmergedReports known = own;
+    if (known == null || !known.isOf(edition)) {
+      known = new UnmergedReports(edition, unit, log);
+      own = known;
+    }
+    return known;
+  }
+
+  private static JsonNode unmerged(JsonNode report) {
+    return ((ObjectNode) report).put("state", "unmerged").without("superseded");
+  }
+
+  private static List<String> remarksOn(UnmergedReports.Found later) {
+    List<String> remarks = new ArrayList<>();
+    if (!later.reports().isEmpty()) {
+      remarks.add(
+          (later.placed()
+                  ? "NOT MERGED into it: %s of this unit."
+                  : "This unit was restored or copied, so it cannot tell which of its %s are merged.")
+              .formatted(
+                  Words.count(later.reports().size(), later.placed() ? "later report" : "report")));
+    }
+    if (later.placed() && later.unkept() > 0) {
+      remarks.add(
+          "Neither merged nor listed: %s that this unit has saved since, and does not keep."
+              .formatted(Words.count(later.unkept(), "record")));
+    }
+    return remarks;
+  }
+
+  private static Reading label(Edition edition, UnitFolder unit, List<String> reasons) {
+    return Reading.unsigned(
+        Reading.PROVISIONAL,
+        unit.self().name() + "'s mirror",
+        edition.proof().stateRoot().hex(),
+        Words.second(edition.asOfMillis()),
+        reasons,
+        Words.declaredLoss(edition.hubs()),
+        null);
+  }
+
+  /** Gathers rows and doubts, and notes the queries that they came from. */
+  private static final class Search {
+    final List<Result> rows = new ArrayList<>();
+    final Set<KeyDoubt> doubts = new LinkedHashSet<>();
+    final Set<Bytes> queries = new HashSet<>();
+    private final Edition edition;
+    private final Names names;
+    private final Predicate<Series> wanted;
+
+    Search(Edition edition, Names names, Predicate<Series> wanted) {
+      this.edition = edition;
+      this.names = names;
+      this.wanted = wanted;
+    }
+
+    void addKey(Keys key) {
+      MirrorScope.Rows found = ask(key, queries);
+      found.values().forEach(this::addRow);
+      addDoubts(found.doubts(), key);
+    }
+
+    /** Each key has the doubts that a read of it alone would show. */
+    void addArea(Keys area) {
+      MirrorScope.Rows found = ask(area, queries);
+      Set<String> keys = new LinkedHashSet<>();
+      for (Result row : found.values()) {
+        if (wanted.test(row.series())) {
+          addRow(row);
+          keys.add(row.series().key());
+        }
+      }
+      for (String text : keys) {
+        Keys key = Keys.one(area.kind(), text);
+        Set<Bytes> behind = new HashSet<>();
+        List<Result> own = ask(key, behind).doubts();
+        addDoubts(own, key);
+        queries.addAll(own.isEmpty() ? Set.of() : behind);
+      }
+      addDoubts(
+          found.doubts().stream()
+              .filter(row -> wanted.test(row.series()) && !keys.contains(row.series().key()))
+              .toList(),
+          area);
+    }
+
+    private MirrorScope.Rows ask(Keys keys, Set<Bytes> asked) {
+      return MirrorScope.rowsOn(
+          keys,
+          query -> {
+            asked.add(query);
+            return edition.answerTo(query);
+          });
+    }
+
+    /** A {@code log} value that runs over several pages becomes one row again. */
+    private void addRow(Result row) {
+      if (row instanceof Result.Log rest
+          && !rows.isEmpty()
+          && rows.getLast() instanceof Result.Log start
+          && start.series().equals(rest.series())) {
+        rows.set(
+            rows.size() - 1,
+            new Result.Log(
+                rest.series(),
+                Stream.concat(start.reports().stream(), rest.reports().stream()).toList()));
+      } else {
+        rows.add(row);
+      }
+    }
+
+    private void addDoubts(List<Result> found, Keys keys) {
+      doubts.addAll(KeyDoubt.in(new Answer(found, null), keys, names));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package muster.depot.mirror;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import muster.client.outbox.KeptLog;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unit's own records in a scope that an edition does not include. It reads each record once.
+ */
+final class UnmergedReports {
+  private final Edition edition;
+  private final List<Entry> included;
+  private final KeptLog log;
+  private final List<Report> reports = new ArrayList<>();
+  private @Nullable RecordId last;
+  private long next;
+  private long unkept;
+  private boolean placed;
+
+  /**
+   * @param unkept how many later records the unit has saved and no longer keeps, of any kind
+   * @param placed false if the edition's entries are not on this log, so that some may be merged
+   */
+  record Found(List<Report> reports, long unkept, boolean placed) {}
+
+  UnmergedReports(Edition edition, long unit, KeptLog log) {
+    this.edition = edition;
+    this.included = edition.proof().facts().logs().entriesOf(unit);
+    this.log = log;
+  }
+
+  boolean isOf(Edition other) {
+    return edition.proof().claim().equals(other.proof().claim())
+        && edition.scope().equals(other.scope());
+  }
+
+  synchronized Found on(Predicate<Series> wanted) throws IOException {
+    if (isUnchanged()) {
+      readOn();
+    } else {
+      readFrom(Math.max(0, included.stream().mapToLong(Entry::size).min().orElse(0) - 1));
+      if (!placed) {
+        readFrom(0);
+      }
+    }
+    return new Found(
+        reports.stream().filter(one -> wanted.test(one.series())).toList(), unkept, placed);
+  }
+
+  /** Unsent records are written again when their kind becomes protected. */
+  private boolean isUnchanged() throws IOException {
+    List<RecordId> there = new ArrayList<>();
+    if (last != null) {
+      log.read(last.position(), last.position() + 1, (_, id) -> there.add(id));
+    }
+    return there.contains(last);
+  }
+
+  private void readFrom(long position) throws IOException {
+    noteIncluded(0);
+    placed = included.stream().anyMatch(entry -> entry.size() == 0);
+    last = null;
+    next = position;
+    readOn();
+  }
+
+  private void readOn() throws IOException {
+    passUnkept(log.read(next, Long.MAX_VALUE, this::take));
+  }
+
+  private void take(FieldRecord record, RecordId id) {
+    passUnkept(id.position());
+    last = id;
+    next = id.position() + 1;
+    if (included.contains(new Entry(id.unit(), next, id.root()))) {
+      noteIncluded(0);
+    } else if (edition.scope().contains(Series.of(record))) {
+      reports.add(Report.of(id, record, false, Report.Status.COUNTED, false));
+    }
+  }
+
+  private void passUnkept(long to) {
+    unkept += Math.max(0, to - next);
+    for (Entry entry : included) {
+      if (next < entry.size() && entry.size() <= to) {
+        noteIncluded(to - entry.size());
+      }
+    }
+    next = Math.max(next, to);
+  }
+
+  private void noteIncluded(long unkeptSince) {
+    reports.clear();
+    unkept = unkeptSince;
+    placed = true;
+  }
+}
