@@ -153,6 +153,8 @@ async function proofsOfRealHubs(cluster) {
   await muster('decide', `${cluster}/units/u1`, '--hub', hub, '--ref', 'T1', '--take', 'supply:water=5', '--fresh', '60s', '--wait', '2m');
   await muster('decide', `${cluster}/units/u1`, '--hub', hub, '--ref', 'T2', '--require', 'supply:water:>=1', '--one-hub', '--fresh', '60s', '--wait', '2m');
   await muster('query', hub, '--kind', 'decision', '--fresh', '60s', '-o', `${folder}/decisions`);
+  await muster('mirror', `${cluster}/units/u1`, '--hub', hub, '--scope', 'supply');
+  assert.equal((await run(MUSTER, 'query', `${cluster}/units/u1`, '--kind', 'supply', '--key', 'water', '-o', `${folder}/mirrored`)).code, 3);
   await muster('export', hub, '-o', `${folder}/export`);
   await muster('prove', hub, '--at', complete, '-o', historical);
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
@@ -205,6 +207,11 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   }
   const fromExport = (...shown) => recompute(`${folder}/export`, ...shown);
   assert.equal(check(short, id, null, null, fromExport).answer_recomputed, true);
+  const [mirrored, edition] = [readFileSync(`${folder}/mirrored`), readFileSync(`${cluster}/units/u1/mirror.proof`)];
+  for (const each of [mirrored, edition]) {
+    const { answer_recomputed: recomputed, answer_whole: whole } = check(each, id, null, null, fromExport);
+    assert.deepEqual([recomputed, whole], [true, true]);
+  }
   const decisions = readFileSync(`${folder}/decisions`);
   assert.deepEqual(check(decisions, id, null, null, fromExport).decisions, [
     { ref: 'T1', verdict: 'go', proof: 'short', values_recomputed: true },
@@ -228,6 +235,8 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
     ['short', 'complete', short],
     ['short, of version 1', 'complete', firstShort],
     ['short, with an anchor', 'complete', challengedShort],
+    ['one key of a mirror', 'complete', mirrored],
+    ['a whole mirror', 'complete', edition],
     ['decisions', 'complete', decisions],
     ['an altered short proof', /not of this claim/, flipped(short, short.length - 135)],
     ['complete', 'complete', complete],

@@ -101,8 +101,31 @@ class DispatchApiTest {
     assertThat(unit.end().size()).isZero();
   }
 
+  private void mirrorSupply() {
+    RunningCluster.muster(
+            "mirror", unit.folder().path(), "--hub", cluster.folder.hub(0), "--scope=supply")
+        .exitedWith(0);
+  }
+
+  @Test
+  void aMirrorIsReadWithTheUnitsLaterTakesBesideIt() throws Exception {
+    String query = MirrorRoute.PATH + "?kind=supply&key=depot-3/water";
+    assertThat(send("GET", query, "").status()).isEqualTo(404);
+    mirrorSupply();
+    send("POST", DECIDE, "{\"ref\":\"T\",\"take\":[\"supply:depot-3/water=50\"]}");
+
+    JsonNode answer = send("GET", query, "").json();
+
+    assertThat(answer.path("status").asText()).isEqualTo("provisional");
+    assertThat(answer.at("/results/0/value").asInt()).isEqualTo(250);
+    assertThat(answer.at("/unmerged/0/value").asInt()).isEqualTo(-50);
+    assertThat(send("GET", query + "x", "").json().path("unknown").asBoolean()).isTrue();
+    assertThat(send("GET", query + "&history=true", "").status()).isEqualTo(400);
+  }
+
   @Test
   void theDescriptionHasEveryRouteAndItsExamplesWork() throws Exception {
+    mirrorSupply();
     JsonNode description = send("GET", "/v1/openapi.json", "").json();
     List<String> paths =
         new ArrayList<>(
@@ -115,6 +138,7 @@ class DispatchApiTest {
 
       JsonNode example = operation.findPath("example");
       query += path.getKey().equals(ImportRoute.PATH) ? "?kind=road&op=set&key=road" : "";
+      query += path.getKey().equals(MirrorRoute.PATH) ? "?kind=supply" : "";
 
       Response response =
           send(

@@ -51,6 +51,7 @@ final class Story {
     heal();
     photo();
     seal();
+    mirror();
   }
 
   void say(String text) {
@@ -166,6 +167,21 @@ final class Story {
         PATIENCE,
         "--reader",
         folder.reader());
+  }
+
+  private void mirror() throws IOException {
+    Path depot = folder.unit(1);
+    Path proof = folder.path().resolve("mirrored.proof");
+    say(
+        "8. A MIRROR. Depot u1 keeps the roads' answers, signed by hubs. Then its district is cut off.");
+    show(Exit.DONE, "mirror", depot, "--hub", folder.hub(far), "--scope", "road");
+    cluster.setCut(far, true);
+    show(Exit.NOT_YET, "append", depot, road("passable"), "--via", "h" + far, "--wait", "1s");
+    say(
+        "It reads R12 from its own disk, with its later report beside it. An outsider can check that.");
+    show(Exit.NOT_YET, "query", depot, "--kind", "road", "--key", "R12", "-o", proof);
+    show(Exit.DONE, "verify", proof, "--trust", folder.trust());
+    cluster.setCut(far, false);
   }
 
   private void awaitProvisional() throws InterruptedException {

@@ -16,6 +16,7 @@ public sealed interface Observation
         Observation.Audited,
         Observation.OfFile,
         Observation.Decided,
+        Observation.Mirrored,
         Observation.Started,
         Observation.Usage,
         Observation.Metered,
@@ -104,6 +105,15 @@ public sealed interface Observation
       UNRECORDED
     }
   }
+
+  /**
+   * A depot set out to renew its mirror.
+   *
+   * @param bytes those of the patch that it got; 0 if it got no edition
+   * @param first whether it had none before
+   */
+  record Mirrored(long atMillis, int unit, long tookMillis, int bytes, boolean first)
+      implements Observation {}
 
   /** What became of the attachment of one record. */
   record OfFile(long atMillis, int unit, int serial, Step step) implements Observation {

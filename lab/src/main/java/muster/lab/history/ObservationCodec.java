@@ -62,6 +62,8 @@ final class ObservationCodec {
       case Observation.Decided made ->
           Fields.writeEnum(
               out.u8(21).varint(made.unit()).varint(made.tookMillis()), made.outcome());
+      case Observation.Mirrored(long _, int unit, long tookMillis, int bytes, boolean first) ->
+          out.u8(22).varint(unit).varint(tookMillis).varint(bytes).bool(first);
       case MachineUse use -> write(use, out.u8(10));
       case Observation.Started started -> write(started, out.u8(11));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
@@ -96,6 +98,7 @@ final class ObservationCodec {
               in.count(MAX),
               in.varint(),
               Fields.readEnum(in, Observation.Decided.Outcome.values()));
+      case 22 -> new Observation.Mirrored(at, in.count(MAX), in.varint(), in.count(MAX), in.bool());
       default -> throw new MalformedException("unknown kind of observation");
     };
   }

@@ -18,18 +18,23 @@ import muster.client.read.ClusterHubs;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
+import muster.depot.mirror.Mirror;
+import muster.depot.mirror.MirrorSettings;
 import muster.lab.history.Observation.Decided;
+import muster.lab.history.Observation.Mirrored;
 import muster.lab.link.EmulatedNetwork;
 import muster.lab.link.ReaderRelay;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
 import muster.lab.scenario.World;
+import muster.proof.codec.MalformedException;
 import muster.proof.roster.HubInfo;
 
 /**
  * One machine's dispatchers. Each is a running unit that reads its homes with a cluster token, over
- * its own link. It decides whenever a truck is due, however slow the last decision is.
+ * its own link. It decides whenever a truck is due, however slow the last decision is, and may keep
+ * a mirror.
  */
 final class Dispatchers implements AutoCloseable {
   /** The default of {@code decide}. */
@@ -107,6 +112,11 @@ final class Dispatchers implements AutoCloseable {
     if (!desks.isEmpty()) {
       crew.start(() -> followEvents(clock));
       desks.forEach(desk -> crew.start(() -> dispatch(desk, clock, crew)));
+      for (Scenario.Mirroring wanted : script.scenario().mirrors()) {
+        desks.stream()
+            .filter(desk -> wanted.units().contains(desk.index))
+            .forEach(desk -> crew.start(() -> keepMirror(desk, wanted, clock)));
+      }
     }
   }
 
@@ -144,6 +154,30 @@ final class Dispatchers implements AutoCloseable {
         Decided.Outcome outcome = decide(desk, terms);
         recorder.add(new Decided(dueMillis, desk.index, clock.nowMillis() - dueMillis, outcome));
       });
+    }
+  }
+
+  /** The depots' first renewals are spread evenly over one period. */
+  private void keepMirror(Desk desk, Scenario.Mirroring wanted, RunClock clock)
+      throws IOException, InterruptedException {
+    Mirror mirror = Mirror.of(desk.unit.folder());
+    mirror.configure(new MirrorSettings("", wanted.scope().texts(), wanted.everyMillis(), null));
+    long dueMillis =
+        wanted.everyMillis() * wanted.units().indexOf(desk.index) / wanted.units().size();
+    for (;
+        dueMillis < script.scenario().durationMillis();
+        dueMillis = Math.max(dueMillis + wanted.everyMillis(), clock.nowMillis())) {
+      clock.sleepUntil(dueMillis);
+      boolean first = mirror.edition() == null;
+      int bytes;
+      try {
+        Mirror.Fetched next = mirror.fetch(wanted.scope(), desk.unit.folder(), desk.hubs::mirror);
+        bytes = mirror.install(next) ? next.patchBytes() : 0;
+      } catch (IOException | MalformedException _) {
+        bytes = 0;
+      }
+      recorder.add(
+          new Mirrored(dueMillis, desk.index, clock.nowMillis() - dueMillis, bytes, first));
     }
   }
 

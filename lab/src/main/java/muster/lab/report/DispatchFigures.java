@@ -22,12 +22,11 @@ public record DispatchFigures(
   private static final long TARGET_MILLIS = 10_000;
 
   static List<DispatchFigures> of(FinishedRun run) {
-    int witnesses = run.histories().getFirst().origin().cluster().witnesses();
     Map<String, List<Decided>> bySite =
         run.all(Decided.class).stream()
             .collect(
                 Collectors.groupingBy(
-                    one -> site(run.timeline().at(one.atMillis()), one.unit(), witnesses),
+                    one -> site(run, one.atMillis(), one.unit()),
                     TreeMap::new,
                     Collectors.toList()));
     List<DispatchFigures> all = new ArrayList<>();
@@ -50,7 +49,9 @@ public record DispatchFigures(
     return new DispatchFigures(site, requests.size(), inTime, outcomes, took.quantiles());
   }
 
-  private static String site(World world, int unit, int witnesses) {
+  static String site(FinishedRun run, long atMillis, int unit) {
+    World world = run.timeline().at(atMillis);
+    int witnesses = run.histories().getFirst().origin().cluster().witnesses();
     List<Integer> near =
         world.unit(unit).homes().stream()
             .filter(hub -> world.inContact(NodeId.unit(unit), NodeId.hub(hub)))

@@ -105,6 +105,7 @@ final class Figures {
         reads.reads(),
         reads.samples(),
         DispatchFigures.of(run),
+        MirrorFigures.of(run),
         checked(historyBytes),
         phases.windows(),
         series());

@@ -61,6 +61,7 @@ public record RunReport(
     Reads reads,
     Sampled samples,
     List<DispatchFigures> dispatch,
+    List<MirrorFigures> mirrors,
     Checked checked,
     List<Window> faultWindows,
     List<Second> series) {

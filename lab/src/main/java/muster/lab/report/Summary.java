@@ -116,6 +116,7 @@ public final class Summary {
           row("samples", "%s; %s", report.samples().outcomes(), millis(report.samples().ms())));
     }
     report.dispatch().forEach(site -> rows.add(new Row("dispatch", site.summary())));
+    report.mirrors().forEach(site -> rows.add(new Row("mirrors", site.summary())));
     rows.add(new Row("generator lag", millis(report.generatorLagMs())));
     rows.add(
         row(

@@ -2,6 +2,7 @@ package muster.lab.scenario;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import muster.api.mirror.MirrorScope;
 import org.jspecify.annotations.Nullable;
 
 /** A validated scenario file. Times are milliseconds from the start of the run. */
@@ -20,6 +21,7 @@ public record Scenario(
     List<Kind> kinds,
     List<Read> reads,
     List<Dispatch> dispatchers,
+    List<Mirroring> mirrors,
     List<LinkEntry> links,
     List<Bottleneck> bottlenecks,
     List<Preload> preloads,
@@ -77,6 +79,9 @@ public record Scenario(
 
   /** Units that write only decisions, each on one key of a kind. The rate is that of them all. */
   public record Dispatch(List<Integer> units, double perSecond, Kind kind) {}
+
+  /** Units that keep a mirror. Each is among the dispatchers, if only at a rate of 0. */
+  public record Mirroring(List<Integer> units, MirrorScope scope, long everyMillis) {}
 
   /** One entry of {@code links}. */
   public record LinkEntry(Nodes on, Link.Change change) {}

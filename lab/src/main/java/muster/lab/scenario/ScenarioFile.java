@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import muster.api.mirror.MirrorScope;
 import muster.lab.scenario.Scenario.Kind;
 import muster.lab.scenario.Scenario.LinkEntry;
 import muster.lab.scenario.Scenario.Preload;
@@ -145,6 +147,7 @@ public final class ScenarioFile {
         "kinds",
         "reads",
         "dispatchers",
+        "mirrors",
         "links",
         "bottlenecks",
         "preload",
@@ -161,6 +164,7 @@ public final class ScenarioFile {
     double hubSkew = skew.get("hubs").number(0, MAX_SKEW, 0);
     NodeSets sets = new NodeSets(hubs, Scenario.firstHomes(hubs, hubSkew, units));
     List<Kind> kinds = kinds(top.get("kinds"));
+    List<Scenario.Mirroring> mirrors = mirrors(top.get("mirrors"), sets, kinds);
     return new Scenario(
         top.get("name").text(),
         top.get("seed").whole(Long.MIN_VALUE, Long.MAX_VALUE),
@@ -175,7 +179,8 @@ public final class ScenarioFile {
         rate(top.get("rate")),
         kinds,
         top.get("reads").items(0, MAX_LIST).stream().map(read -> read(read, sets, kinds)).toList(),
-        dispatchers(top, sets, kinds),
+        dispatchers(top, sets, kinds, mirrors),
+        mirrors,
         top.get("links").items(0, MAX_LIST).stream().map(link -> link(link, sets)).toList(),
         top.get("bottlenecks").items(0, MAX_LIST).stream().map(it -> bottleneck(it, sets)).toList(),
         top.get("preload").items(0, MAX_LIST).stream().map(load -> preload(load, sets)).toList(),
@@ -245,12 +250,18 @@ public final class ScenarioFile {
         read.get("age_s").present() ? read.get("age_s").millis() : 0);
   }
 
-  private static List<Scenario.Dispatch> dispatchers(Field top, NodeSets sets, List<Kind> kinds) {
+  private static List<Scenario.Dispatch> dispatchers(
+      Field top, NodeSets sets, List<Kind> kinds, List<Scenario.Mirroring> mirrors) {
     List<Scenario.Dispatch> all = new ArrayList<>();
     Set<Integer> taken = new HashSet<>();
     top.get("preload")
         .items(0, MAX_LIST)
         .forEach(load -> taken.addAll(preload(load, sets).units()));
+    List<Integer> mirroring = mirrors.stream().flatMap(one -> one.units().stream()).toList();
+    if (mirroring.stream().anyMatch(taken::contains)
+        || Set.copyOf(mirroring).size() < mirroring.size()) {
+      throw top.get("mirrors").error("has a unit that is preloaded, or has two mirrors");
+    }
     for (Field item : top.get("dispatchers").items(0, MAX_LIST)) {
       List<Integer> units = item.only("on", "per_s", "kind").get("on").units(sets);
       if (!units.stream().allMatch(taken::add)) {
@@ -259,6 +270,32 @@ public final class ScenarioFile {
       all.add(
           new Scenario.Dispatch(
               units, item.get("per_s").number(0, MAX_PER_SECOND), named(item.get("kind"), kinds)));
+    }
+    List<Integer> others = mirroring.stream().filter(taken::add).toList();
+    if (!others.isEmpty()) {
+      all.add(new Scenario.Dispatch(others, 0, kinds.getFirst()));
+    }
+    return List.copyOf(all);
+  }
+
+  private static List<Scenario.Mirroring> mirrors(Field list, NodeSets sets, List<Kind> kinds) {
+    List<Scenario.Mirroring> all = new ArrayList<>();
+    for (Field item : list.items(0, MAX_LIST)) {
+      Field areas = item.only("on", "scope", "every_s").get("scope");
+      MirrorScope scope;
+      try {
+        scope = MirrorScope.parse(areas.items(1, MAX_LIST).stream().map(Field::text).toList());
+      } catch (IllegalArgumentException e) {
+        throw areas.error(String.valueOf(e.getMessage()));
+      }
+      scope
+          .areas()
+          .forEach(area -> named(new Field(areas.path(), TextNode.valueOf(area.kind())), kinds));
+      all.add(
+          new Scenario.Mirroring(
+              item.get("on").units(sets),
+              scope,
+              Math.round(1_000 * item.get("every_s").number(0.1, 86_400, 60))));
     }
     return List.copyOf(all);
   }

@@ -74,6 +74,7 @@ class ScenarioRunTest {
          "kinds": [{"name": "road", "op": "set", "share": 1, "bytes": [50, 500], "keys": 2}],
          "reads": [{"type": "cover", "per_s": 2}, {"type": "author", "per_s": 5}],
          "dispatchers": [{"on": "u2-3", "per_s": 8, "kind": "road"}],
+         "mirrors": [{"on": "u1-2", "scope": ["road"], "every_s": 0.5}],
          "links": [{"on": "u*", "delay_ms": 20, "up_mbit": 2, "down_mbit": 2}],
          "events": [{"at_s": 0, "do": "silent", "on": "u3", "for_s": 1}]}
         """;
@@ -82,8 +83,11 @@ class ScenarioRunTest {
         .as("%s", printed)
         .isEqualTo(Exit.DONE);
 
-    JsonNode sites =
-        new ObjectMapper().readTree(folder.resolve("out/report.json").toFile()).get("dispatch");
+    JsonNode report = new ObjectMapper().readTree(folder.resolve("out/report.json").toFile());
+    assertThat(report.at("/mirrors/0/renewed").asInt())
+        .isPositive()
+        .isEqualTo(report.at("/mirrors/0/renewals").asInt());
+    JsonNode sites = report.get("dispatch");
     assertThat(sites.findValuesAsText("site")).containsExactly("in reach", "with no hub");
     assertThat(sites.at("/0/outcomes/on_its_merits").asInt()).isPositive();
   }
