@@ -142,7 +142,7 @@ class MirrorModelTest {
           new MirrorReader(
               mirror,
               random.nextBoolean()
-                  ? KeptLog.of(unit.outbox(), id)
+                  ? KeptLog.of(unit.outbox())
                   : KeptLog.on(unit.folder().disk(), id));
     }
 

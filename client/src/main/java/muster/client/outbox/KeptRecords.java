@@ -5,7 +5,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.Disk;
-import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
@@ -67,12 +66,46 @@ public final class KeptRecords {
 
   /** Visits those in {@code [from, to)}. What has been deleted or is damaged is passed over. */
   public static void visit(Disk disk, long from, long to, Visitor visitor) throws IOException {
+    eachFile(disk, from, to, (segment, end) -> visit(segment, from, end, visitor));
+  }
+
+  /** The same with the log around each. It hashes the records before them in their file. */
+  static void visit(Disk disk, long unit, long from, long to, KeptLog.Visitor visitor)
+      throws IOException {
+    eachFile(
+        disk,
+        from,
+        to,
+        (segment, end) -> {
+          if (segment.first(unit) instanceof Segment.Place first) {
+            Peaks[] log = {first.log()};
+            visit(
+                segment,
+                0,
+                end,
+                (record, position) -> {
+                  Peaks before = log[0];
+                  log[0] = before.append(record.leafHash());
+                  if (position >= from) {
+                    visitor.record(before, record, log[0]);
+                  }
+                });
+          }
+        });
+  }
+
+  private interface FileVisitor {
+    void visit(Segment segment, long end) throws IOException;
+  }
+
+  private static void eachFile(Disk disk, long from, long to, FileVisitor visitor)
+      throws IOException {
     List<Long> starts = Segment.filledStarts(disk);
     for (int i = 0; i < starts.size(); i++) {
       long end = i + 1 < starts.size() ? Math.min(to, starts.get(i + 1)) : to;
       if (Math.max(from, starts.get(i)) < end) {
         try (Segment segment = Segment.open(disk, starts.get(i))) {
-          visit(segment, from, end, visitor);
+          visitor.visit(segment, end);
         } catch (NoSuchFileException deletedMeanwhile) {
           // By the program that has the outbox open.
         }
@@ -82,21 +115,14 @@ public final class KeptRecords {
 
   /** The id of a record, or null if it is not kept. It hashes the records before it in its file. */
   public static @Nullable RecordId idAt(Disk disk, long unit, long position) throws IOException {
-    long start =
-        Segment.filledStarts(disk).stream().filter(one -> one <= position).reduce(-1L, Math::max);
-    if (start < 0) {
-      return null;
-    }
-    try (Segment segment = Segment.open(disk, start)) {
-      Segment.Place first = segment.first(unit);
-      List<Hash> leaves = new ArrayList<>();
-      visit(segment, start, position + 1, (record, _) -> leaves.add(record.leafHash()));
-      return first == null || start + leaves.size() <= position
-          ? null
-          : new RecordId(unit, position, first.log().appendAll(leaves).root());
-    } catch (NoSuchFileException deletedMeanwhile) {
-      return null;
-    }
+    List<RecordId> found = new ArrayList<>();
+    visit(
+        disk,
+        unit,
+        position,
+        position + 1,
+        (_, _, log) -> found.add(new RecordId(unit, position, log.root())));
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   /** Visits the newest records, of which there are up to 2 MiB. */

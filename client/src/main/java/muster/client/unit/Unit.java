@@ -171,7 +171,7 @@ public final class Unit implements Closeable {
   }
 
   public KeptLog kept() {
-    return KeptLog.of(outbox, id());
+    return KeptLog.of(outbox);
   }
 
   /** The files that its records name. */

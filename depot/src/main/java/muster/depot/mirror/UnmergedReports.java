@@ -10,6 +10,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
+import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnmergedReports {
   private final Edition edition;
+  private final long unit;
   private final List<Entry> included;
   private final KeptLog log;
   private final List<Report> reports = new ArrayList<>();
@@ -33,6 +35,7 @@ final class UnmergedReports {
 
   UnmergedReports(Edition edition, long unit, KeptLog log) {
     this.edition = edition;
+    this.unit = unit;
     this.included = edition.proof().facts().logs().entriesOf(unit);
     this.log = log;
   }
@@ -59,7 +62,7 @@ final class UnmergedReports {
   private boolean isUnchanged() throws IOException {
     List<RecordId> there = new ArrayList<>();
     if (last != null) {
-      log.read(last.position(), last.position() + 1, (_, id) -> there.add(id));
+      log.read(last.position(), last.position() + 1, (_, _, after) -> there.add(idEnding(after)));
     }
     return there.contains(last);
   }
@@ -73,7 +76,11 @@ final class UnmergedReports {
   }
 
   private void readOn() throws IOException {
-    passUnkept(log.read(next, Long.MAX_VALUE, this::take));
+    passUnkept(log.read(next, Long.MAX_VALUE, (_, record, after) -> take(record, idEnding(after))));
+  }
+
+  private RecordId idEnding(Peaks own) {
+    return new RecordId(unit, own.size() - 1, own.root());
   }
 
   private void take(FieldRecord record, RecordId id) {
