@@ -47,8 +47,6 @@ that number is wrong after another restore. It now lists all that it keeps, and 
 
 `MirrorModelTest` shares its histories and its forger with `ShortProofModelTest`. It adds liars that ask easier questions or replay old editions, damaged patches, records that are not saved, restores, revoked tokens, renewals that end out of order, and disks that fail or die.
 
-SPOILT
-
 ## Measured
 
 `bench/mirror/run`, on four cores that the hubs and the load kept busy. The target was 15 kbit/s and 10 ms.

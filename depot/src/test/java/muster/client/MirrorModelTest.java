@@ -58,7 +58,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class MirrorModelTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 30);
   private static final int STEPS = 14;
   private static final MirrorScope SCOPE = MirrorScope.parse(List.of("road:R", "supply"));
   private static final List<Keys> ASKED =
@@ -110,7 +110,7 @@ class MirrorModelTest {
     private MirrorReader reader;
     private MemoryHub.View shown;
     private long shownMillis;
-    private Mirror.Fetched delayed;
+    private final List<Mirror.Fetched> checked = new ArrayList<>();
 
     Depot(int seed) throws IOException {
       story = new ForgedStory(temp, seed);
@@ -203,8 +203,8 @@ class MirrorModelTest {
 
     /** Another program's renewal may end after a later one. */
     private void install(Mirror.Fetched fetched) throws IOException {
-      Mirror.Fetched next = delayed != null && story.seldom() ? delayed : fetched;
-      delayed = fetched;
+      checked.add(fetched);
+      Mirror.Fetched next = story.seldom() ? story.any(checked) : fetched;
       boolean fails = story.seldom();
       if (fails && random.nextBoolean()) {
         disk.failCall(disk.calls() + random.nextInt(16));

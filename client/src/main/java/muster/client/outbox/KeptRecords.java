@@ -77,7 +77,8 @@ public final class KeptRecords {
         from,
         to,
         (segment, end) -> {
-          if (segment.first(unit) instanceof Segment.Place first) {
+          Segment.Place first = segment.first(unit);
+          if (first != null) {
             Peaks[] log = {first.log()};
             visit(
                 segment,

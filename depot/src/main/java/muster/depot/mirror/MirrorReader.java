@@ -40,6 +40,8 @@ public final class MirrorReader {
   }
 
   /**
+   * Reads the newest edition.
+   *
    * @param unit with its newest roster
    * @throws ApiException if the mirror may not be read, or has no edition yet
    */
