@@ -44,12 +44,14 @@ import muster.hub.store.StoreThreads;
 import muster.hub.transfer.Introducer;
 import muster.hub.transfer.TransferRoutes;
 import muster.io.address.AddressBook;
+import muster.io.disk.FolderDisk;
 import muster.io.folder.NodeFolder;
 import muster.io.os.RunningClock;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.hub.HubNode;
+import muster.protocol.invite.InvitationUses;
 import muster.protocol.node.Effect;
 import muster.protocol.node.HubSetup;
 import muster.protocol.repair.Donor;
@@ -81,6 +83,7 @@ public final class Hub implements AutoCloseable {
   private final Sampler sampler;
   private final AttachmentLoop attachments;
   private final DenialWatch denials;
+  private final InvitationDesk invitations;
   private final NodeLoop loop;
   private final Network network;
   private final RosterCalls rosterCalls;
@@ -130,6 +133,15 @@ public final class Hub implements AutoCloseable {
               loop.post(event);
             },
             failure::complete));
+    invitations =
+        own(
+            new InvitationDesk(
+                FolderDisk.at(folder.path()),
+                node.key().verifyingKey(),
+                parts.clock(),
+                () -> view,
+                this::network,
+                threads::onLoop));
     own(threads);
     index = own(QueryIndex.start(folder.index(), ReadLimiter::lend));
     sampler = own(new Sampler(parts.clock()));
@@ -145,9 +157,9 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept)))),
+            invitations.before(attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept))))),
             pull -> donor.join().answer(pull),
-            key -> Introducer.introduce(key, view, store),
+            caller -> invitations.introduce(caller, key -> Introducer.introduce(key, view, store)),
             peer -> rosterCalls.refusedBy(peer, view),
             rosterCalls::broughtBy);
     PauseWatch pauses = own(PauseWatch.ofThisMachine(parts.clock()));
@@ -294,6 +306,11 @@ public final class Hub implements AutoCloseable {
     return index.backlogRecords();
   }
 
+  /** The devices that have come with invitations, to this hub or another. */
+  public InvitationUses invitationUses() {
+    return invitations.uses();
+  }
+
   /** For its figures. The rest of it belongs to the event loop. */
   public Network network() {
     return network;
@@ -367,7 +384,8 @@ public final class Hub implements AutoCloseable {
         store.trouble(),
         attachments.isHandingOver(),
         attachments::mayLackShares,
-        denials.found());
+        denials.found(),
+        invitations.uses());
   }
 
   private void toUnit(long session, Message message) {

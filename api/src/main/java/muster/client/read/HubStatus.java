@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *     Until the newest formats are on, it also has the hubs that have not been seen.
  * @param inTheClear null unless records of a protected kind have come unencrypted
  * @param denied null unless a unit has written outside its grant
+ * @param invitations null unless the roster has invited units that are not revoked
  * @param units the roll call; null unless it was asked for
  */
 public record HubStatus(
@@ -69,6 +70,7 @@ public record HubStatus(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> onPreviousRelease,
     @Nullable InTheClear inTheClear,
     @Nullable Denied denied,
+    @Nullable Invitations invitations,
     Disk disk,
     Counters counters,
     @Nullable Sampling sampling,
@@ -106,6 +108,7 @@ public record HubStatus(
         onPreviousRelease,
         inTheClear,
         denied,
+        invitations,
         disk,
         counters,
         found,
@@ -154,6 +157,16 @@ public record HubStatus(
 
   /** {@code lastSeq} is the position of the last such record. */
   public record DeniedUnit(String unit, long records, long lastSeq) {}
+
+  /**
+   * The invited units that are not revoked, by what hubs have seen of their invitations.
+   *
+   * @param unused no device has reached a hub, and the log is empty
+   * @param usedTwice a second device has come with it
+   * @param shared those of them whose second device was let in too, by a hub that was cut off
+   */
+  public record Invitations(
+      long invited, List<String> unused, List<String> usedTwice, List<String> shared) {}
 
   /** This hub and the peers that it can reach. */
   public long hubsInReach() {

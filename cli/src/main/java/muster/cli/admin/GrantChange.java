@@ -19,37 +19,14 @@ import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that change what a unit may write, and the change that they make. */
 final class GrantChange {
   private static final Duration FRESH = Duration.ofSeconds(10);
 
-  @Option(
-      names = "--writes",
-      paramLabel = "KIND[:PREFIX],…",
-      description =
-          "All that a unit may write, or * for everything. It loses the next two rights unless you give them.")
-  private @Nullable String writes;
-
-  @Option(
-      names = "--supersedes",
-      paramLabel = "KIND[:PREFIX],…",
-      description = "Where it may supersede or carry other units' records, and import sheets.")
-  private @Nullable String supersedes;
-
-  @Option(
-      names = "--counts",
-      paramLabel = "KIND[:PREFIX],…",
-      description = "The sums that it may count.")
-  private @Nullable String counts;
-
-  @Option(
-      names = "--quota",
-      paramLabel = "SIZE",
-      description =
-          "The most that its records and attachments may come to in all, such as 500MB, or none.")
-  private @Nullable String quota;
+  @Mixin private GrantFlags flags;
 
   @Option(
       names = "--keep",
@@ -70,7 +47,7 @@ final class GrantChange {
   }
 
   private GrantWords words() {
-    return new GrantWords(writes, supersedes, counts, quota);
+    return flags.words();
   }
 
   SigningCommand.Draft draft(Roster own, UnitInfo unit, Sources sources) throws IOException {

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +25,7 @@ import muster.hub.FirstStart;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.ClusterPlan.Address;
+import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.Introduction;
@@ -40,15 +44,21 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster join}. */
-@Command(name = "join", description = "Set up an enrolled hub or unit, or refresh its roster.")
+@Command(name = "join", description = "Set up a unit from an invitation, or an enrolled hub or unit, or refresh its roster.")
 public final class JoinCommand implements Callable<Integer> {
   private static final Duration SENDING_TURN = Duration.ofSeconds(30);
 
-  @Parameters(paramLabel = "DIR", description = "The folder that `muster keygen` made.")
+  @Parameters(paramLabel = "DIR", description = "A new folder, or the one that `muster keygen` made.")
   private Path dir;
 
-  @Option(names = "--trust", required = true, paramLabel = "FILE", description = "trust.json.")
-  private Path trust;
+  @Option(
+      names = "--invite",
+      paramLabel = "FILE",
+      description = "An invitation, or the text of its QR code. It needs no other option.")
+  private @Nullable Path invite;
+
+  @Option(names = "--trust", paramLabel = "FILE", description = "trust.json.")
+  private @Nullable Path trust;
 
   @Option(names = "--via", paramLabel = "ADDRESS", description = "HOST:PORT of any running hub.")
   private @Nullable String via;
@@ -66,21 +76,31 @@ public final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (invite == null ? trust == null : trust != null || via != null || rosterFile != null) {
+      throw CommandFailure.badInput(
+          "It is not clear how to join.",
+          "Give --invite FILE alone, or --trust FILE with --via or --roster.");
+    }
+    if (invite != null) {
+      return joinBy(InvitedDevice.setUp(dir, invite));
+    }
     if (!NodeFolder.hasKey(dir)) {
       throw CommandFailure.badInput(
           dir + " has no key.", "Make one with `muster keygen`, and have it enrolled.");
     }
     SigningKey key = NodeFolder.readKey(dir);
-    Introduction told = introduction(key, TrustFile.read(trust));
+    Invitation invitation = Invitation.in(dir);
+    SigningKey enrolled = invitation == null ? key : invitation.key();
+    Introduction told = introduction(key, enrolled, TrustFile.read(Objects.requireNonNull(trust)));
     SignedRoster signed = newest(told.roster());
     Roster roster = signed.roster();
     HubInfo hub = roster.hubWithKey(key.verifyingKey());
-    String name = hub != null ? servingName(hub, roster) : unitName(key, roster);
+    String name = hub != null ? servingName(hub, roster) : unitName(enrolled, roster);
     if (hub != null && rosterFile != null) {
       requireSubmitted(rosterFile, hub, key, roster);
     }
     NodeFolder folder =
-        hub == null && intactRoster() != null
+        hub == null && (invitation != null || intactRoster() != null)
             ? enrolMakingRoom(key, signed)
             : NodeFolder.enrol(dir, key, roster.cluster(), signed.whole());
     // The mark goes first: a crash may leave a new hub lost, but never a lost hub new.
@@ -88,6 +108,26 @@ public final class JoinCommand implements Callable<Integer> {
     FolderDisk.at(dir).syncFolder();
     String start = hub == null ? null : prepareHub(folder, unused, told.ranBefore(), roster);
     report(new Joined(name, hub == null ? "unit" : "hub", roster.size(), start));
+    return Exit.DONE;
+  }
+
+  private int joinBy(Invitation invitation) throws IOException {
+    String name = invitation.excerpt().unit().name();
+    String trouble = InvitedDevice.present(dir);
+    if (trouble != null && InvitedDevice.isFinal(trouble)) {
+      throw CommandFailure.failed(
+          dir + " cannot be " + name + ": " + Output.plain(trouble.split("\\. ", 2)[0]) + ".",
+          "Ask for a new invitation, and give it a new folder.");
+    }
+    String state =
+        trouble == null
+            ? "A hub has let it in, so other copies of the invitation are of no more use."
+            : "It must reach a hub before %s, and none has answered yet (%s)."
+                .formatted(Instant.ofEpochMilli(invitation.expiresMillis()).truncatedTo(ChronoUnit.SECONDS), Output.plain(trouble));
+    long rosterSize = UnitFolder.read(dir, UnitOptions.defaults()).roster().size();
+    output.result(
+        new Joined(name, "unit", rosterSize, null),
+        "%s is unit %s, and can write now.\n%s".formatted(dir, name, state));
     return Exit.DONE;
   }
 
@@ -118,7 +158,7 @@ public final class JoinCommand implements Callable<Integer> {
     }
   }
 
-  private Introduction introduction(SigningKey key, Hash cluster) throws IOException {
+  private Introduction introduction(SigningKey key, SigningKey enrolled, Hash cluster) throws IOException {
     if (rosterFile != null && via == null) {
       return new Introduction(chosenIn(rosterFile, cluster), false);
     }
@@ -128,7 +168,15 @@ public final class JoinCommand implements Callable<Integer> {
     }
     Address address = Enrolment.address(via);
     try {
-      return Introduction.ask(address.host(), address.port(), key, cluster);
+      try {
+        return Introduction.ask(address.host(), address.port(), key, cluster);
+      } catch (Introduction.RefusedException e) {
+        if (enrolled.equals(key)) {
+          throw e;
+        }
+        // Hubs know an invited device's own key only once it has had a link.
+        return Introduction.ask(address.host(), address.port(), enrolled, cluster);
+      }
     } catch (Introduction.RefusedException e) {
       throw CommandFailure.failed(
           "The hub at " + via + " refused: " + e.getMessage() + ".",

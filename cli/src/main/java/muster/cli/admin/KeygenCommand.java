@@ -51,10 +51,7 @@ public final class KeygenCommand implements Callable<Integer> {
       NodeFolder.writeKey(dir, key);
       FolderDisk.at(dir).replace(UNUSED, new byte[0]);
     }
-    try (NewFile file = new NewFile(request)) {
-      file.out().write(KeyRequest.encode(key.verifyingKey()));
-      file.commit();
-    }
+    NewFile.write(request, KeyRequest.encode(key.verifyingKey()));
     output.result(
         new Made(key.verifyingKey().hex(), fresh, request.toString()),
         """

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RosterCreate.class,
       RosterAdd.class,
+      RosterInvite.class,
       RosterSet.class,
       RosterKind.class,
       RosterRevoke.class,

@@ -157,6 +157,11 @@ final class RosterKind extends SigningCommand {
   private static KindReader readerNamed(String word, Roster roster) throws IOException {
     UnitInfo unit = roster.unitNamed(word);
     if (unit != null) {
+      if (roster.invitedUntil(unit.id()) != null) {
+        throw CommandFailure.badInput(
+            word + " was invited, so any copy of its invitation could read what is sealed to it.",
+            "Run `muster keygen UNITDIR -o FILE` on the device, and name that file.");
+      }
       return new KindReader(word, unit.key());
     }
     Path request = Path.of(word);

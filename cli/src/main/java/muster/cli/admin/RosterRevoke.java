@@ -1,15 +1,21 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import muster.cli.shell.CommandFailure;
+import muster.cli.source.Hubs;
 import muster.client.authority.ListedUnit;
 import muster.client.authority.RevocationPreview;
 import muster.client.carry.CarriedSheets;
+import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
 import muster.client.read.Names;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
@@ -29,8 +35,13 @@ import picocli.CommandLine.Parameters;
 final class RosterRevoke extends SigningCommand {
   private static final int LISTED_AROUND = 1_000;
 
-  @Parameters(index = "1", paramLabel = "UNIT", description = "The unit's name.")
-  private String name;
+  @Parameters(index = "1", arity = "0..1", paramLabel = "UNIT", description = "The unit's name.")
+  private String name = "";
+
+  @Option(
+      names = "--unused",
+      description = "In place of a name: every invitation that no device has brought to a hub.")
+  private boolean unused;
 
   @Option(
       names = "--keep",
@@ -49,6 +60,13 @@ final class RosterRevoke extends SigningCommand {
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
+    if (unused != name.isEmpty() || (unused && keep != null)) {
+      throw CommandFailure.badInput(
+          "It is not clear what to revoke.", "Give a unit's name and --keep N, or --unused alone.");
+    }
+    if (unused) {
+      return revokeUnused(own);
+    }
     UnitInfo unit = new Names(own).find(name);
     if (unit == null) {
       throw CommandFailure.badInput(
@@ -94,6 +112,35 @@ final class RosterRevoke extends SigningCommand {
       notes.addAll(warnUnlessSaved(CutOffCopies.of(cutOff, sources, own)));
     }
     return new Draft(own, List.of(new RosterChange.Revoke(cutOff)), notes);
+  }
+
+  /** A log with a saved record is in the hub's proof, whatever the hub has heard of its device. */
+  private Draft revokeUnused(Roster own) throws IOException {
+    Path hub = sources.hub();
+    Frontier saved = hub == null ? null : Hubs.use(hub, Hubs::currentFrontier);
+    if (hub == null || saved == null) {
+      throw CommandFailure.badInput(
+          "Only a hub whose copy is complete can say which invitations are unused.",
+          "Nothing was signed. Give --hub HUB.");
+    }
+    HubStatus.Invitations seen = Hubs.use(hub, HubClient::status).invitations();
+    Set<String> names = Set.copyOf(seen == null ? List.of() : seen.unused());
+    List<RosterChange> changes =
+        own.units().stream()
+            .filter(unit -> !unit.revoked() && own.invitedUntil(unit.id()) != null)
+            .filter(unit -> names.contains(unit.name()))
+            .map(unit -> Entry.empty(unit.id()))
+            .filter(empty -> saved.entriesOf(empty.unit()).equals(List.of(empty)))
+            .<RosterChange>map(RosterChange.Revoke::new)
+            .toList();
+    if (changes.isEmpty()) {
+      throw CommandFailure.badInput("No invitation is unused.", "Nothing was signed.");
+    }
+    return new Draft(
+        own,
+        changes,
+        List.of(
+            "A device that has joined and has never had a link is among these. Invite its name again, and `muster carry` its records."));
   }
 
   /** It may have been renamed since. */

@@ -33,8 +33,8 @@ abstract class SigningCommand implements Callable<Integer> {
 
   @Option(
       names = {"-o", "--output"},
-      paramLabel = "CHANGE",
-      description = "Where to write the signed change.")
+      paramLabel = "PATH",
+      description = "Where to write the signed change: a file, or for `invite` a folder.")
   @Nullable Path file;
 
   @Option(names = "--dry-run", description = "Show what would change, and sign nothing.")
@@ -62,6 +62,11 @@ abstract class SigningCommand implements Callable<Integer> {
   /** The authority's, for a draft. */
   final SigningKey key() {
     return Objects.requireNonNull(key);
+  }
+
+  /** Writes whatever else goes with a change that is now signed, and says what. */
+  List<String> handOut(SignedRoster signed) throws IOException {
+    return List.of();
   }
 
   /** Refuses to sign from a copy that is behind, or on a roster that has forked. */
@@ -105,7 +110,7 @@ abstract class SigningCommand implements Callable<Integer> {
                 }));
       }
       if (!dryRun) {
-        sign(authority, next);
+        notes.addAll(handOut(sign(authority, next)));
       }
       report(draft.base(), next, notes);
       return Exit.DONE;
@@ -121,7 +126,7 @@ abstract class SigningCommand implements Callable<Integer> {
     return rosters;
   }
 
-  private void sign(Authority authority, Roster next) throws IOException {
+  private SignedRoster sign(Authority authority, Roster next) throws IOException {
     if (file == null) {
       throw CommandFailure.badInput(
           "There is nowhere to write the change.", "Give -o CHANGE, or --dry-run to only look.");
@@ -134,6 +139,7 @@ abstract class SigningCommand implements Callable<Integer> {
       adopted = true;
       authority.adopt(signed);
       change.commit();
+      return signed;
     } catch (IOException e) {
       throw CommandFailure.failed(
           "Cannot write " + file + ": " + e.getMessage() + ".",

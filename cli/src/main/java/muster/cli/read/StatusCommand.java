@@ -154,10 +154,35 @@ public final class StatusCommand implements Callable<Integer> {
                   .map(one -> "%s (the last is #%d)".formatted(one.unit(), one.lastSeq()))
                   .toList()));
     }
+    if (hub.invitations() != null) {
+      printInvitations(hub.invitations());
+    }
     if (!hub.needUpgrade().isEmpty()) {
       fact("Upgrade", "%s: refused until upgraded", Words.some(hub.needUpgrade()));
     }
     fact("Stopping", "%s", hub.stopAdvice());
+  }
+
+  private void printInvitations(HubStatus.Invitations all) {
+    fact(
+        "Invited",
+        "%s, of which %,d unused  %s",
+        Words.count(all.invited(), "unit"),
+        all.unused().size(),
+        Words.some(all.unused()));
+    List<String> refused = all.usedTwice().stream().filter(u -> !all.shared().contains(u)).toList();
+    if (!refused.isEmpty()) {
+      fact(
+          "Invited",
+          "%s: invitation USED TWICE. The second device was refused, and keeps its records",
+          Words.some(refused));
+    }
+    if (!all.shared().isEmpty()) {
+      fact(
+          "Invited",
+          "%s: invitation USED TWICE, and both devices write. Their records count until you revoke the unit",
+          Words.some(all.shared()));
+    }
   }
 
   private void previousRelease(HubStatus hub) {

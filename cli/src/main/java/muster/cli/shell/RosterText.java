@@ -1,6 +1,7 @@
 package muster.cli.shell;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -250,6 +251,11 @@ public final class RosterText {
                           .map(one -> Words.count(one.cutOff().size(), "record"))
                           .toList()))
               .strip();
+      case RosterChange.Invite c ->
+          "Invite %s, until %s."
+              .formatted(
+                  Words.count(c.units().size(), "unit"),
+                  Instant.ofEpochMilli(c.expiresMillis()).truncatedTo(ChronoUnit.SECONDS));
       case RosterChange.ResolveFork _ -> "Resolve a fork in favour of this branch.";
       case RosterChange.Expect c when c.entries().isEmpty() && c.afresh() ->
           "Give up the records that were expected before.";

@@ -218,7 +218,7 @@ public final class ExportCommand implements Callable<Integer> {
             tally.moved()),
         "Wrote %s: %s, saved or not. Give it to a hub with `muster ingest`. %s"
                 .formatted(
-                    file, Words.count(records, "record"), whoCanRead(TransferFiles.branches(file)))
+                    file, Words.count(records, "record"), whoCanRead(UnitExport.rosterOf(hub)))
             + tally.text(keepText(beside), "left out, which the unit no longer keeps."));
     return tally.moved().failed() == 0 ? Exit.DONE : Exit.NOT_YET;
   }

@@ -181,9 +181,11 @@ public final class IngestCommand implements Callable<Integer> {
       try {
         first = SignedRoster.readRuns(reader, runs::add);
       } catch (TransferReader.BadFrameException _) {
-        if (runs.isEmpty()) {
-          return false;
-        }
+        // The damage is reported with the rest.
+      }
+      if (runs.isEmpty()) {
+        // An invited unit has no roster until it has had a link.
+        return false;
       }
       SignedRoster.of(reader.cluster(), runs).forEach(branch -> action.accept(branch.roster()));
       return reader.frontier().entries().size() > 2 || (first != null && first.before() != null);

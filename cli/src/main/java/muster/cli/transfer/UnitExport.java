@@ -86,6 +86,11 @@ final class UnitExport {
     }
   }
 
+  /** The one that its export has, unless it has only an excerpt. */
+  static List<Roster> rosterOf(Path folder) throws IOException {
+    return List.of(UnitFolder.read(folder, UnitOptions.defaults()).roster());
+  }
+
   /** A unit keeps only those that are not saved. */
   static AttachmentTally copyAttachments(Path folder, Path file) throws IOException {
     ExportedAttachments beside = new ExportedAttachments(file);
@@ -95,7 +100,7 @@ final class UnitExport {
     AttachmentTally tally = new AttachmentTally();
     noted.damaged().forEach(note -> tally.fail(new IOException(note.advice())));
     tally.tryEach(
-        beside.named().kept(TransferFiles.branches(file)),
+        beside.named().kept(rosterOf(folder)),
         attached -> {
           if (beside.hasSound(attached)) {
             return Result.DONE;
@@ -128,7 +133,7 @@ final class UnitExport {
       throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Roster roster = unit.roster();
-    Signer signer = new Signer(roster.cluster(), unit.self().id(), unit.key());
+    Signer signer = unit.signer();
     try (FolderLock lock = FolderLock.tryTake(folder)) {
       if (lock == null) {
         throw new UnitBusyException(folder);
@@ -152,8 +157,10 @@ final class UnitExport {
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));
-        for (Run run : new SignedRoster(roster, unit.rosterSeal()).runs()) {
-          file.add(run);
+        if (unit.rosterSeal() != null) {
+          for (Run run : new SignedRoster(roster, unit.rosterSeal()).runs()) {
+            file.add(run);
+          }
         }
         Moment now = new Moment(System.nanoTime(), System.currentTimeMillis());
         long records = 0;

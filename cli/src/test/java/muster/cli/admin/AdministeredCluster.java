@@ -118,6 +118,10 @@ final class AdministeredCluster implements AutoCloseable {
     running.put(name, Hub.start(folder, options, real.withDisk(disk)));
   }
 
+  Hub hub(String name) {
+    return running.get(name);
+  }
+
   HubView view(String name) {
     return running.get(name).view();
   }

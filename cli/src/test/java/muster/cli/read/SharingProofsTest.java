@@ -37,6 +37,7 @@ import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.Moment;
+import muster.protocol.invite.InvitationUses;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.HubView;
@@ -127,7 +128,7 @@ class SharingProofsTest {
                     trouble,
                     false,
                     _ -> false,
-                    List.of()));
+                    List.of(), new InvitationUses()));
     publish(before);
   }
 

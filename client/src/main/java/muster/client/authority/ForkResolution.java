@@ -175,7 +175,10 @@ public final class ForkResolution {
 
   private void carryEnrolments(Roster tip) {
     for (FieldRecord record : tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
-      if (RosterChange.from(record) instanceof EnrolUnits units && keepsIds(units, tip)) {
+      RosterChange change = RosterChange.from(record);
+      if (change instanceof RosterChange.Invite) {
+        carry(change);
+      } else if (change instanceof EnrolUnits units && keepsIds(units, tip)) {
         carry(units);
         carryCutOffs(tip);
       }

@@ -65,6 +65,13 @@ public final class NewFile implements Closeable {
     }
   }
 
+  public static void write(Path file, byte[] content) throws IOException {
+    try (NewFile whole = new NewFile(file)) {
+      whole.out().write(content);
+      whole.commit();
+    }
+  }
+
   public OutputStream out() {
     return out;
   }

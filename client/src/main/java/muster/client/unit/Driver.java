@@ -79,7 +79,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     this.options = options;
     this.outbox = outbox;
     this.addresses = AddressBook.on(folder.disk());
-    this.node = new UnitNode(folder.key(), folder.roster(), outbox, options.checks());
+    this.node = new UnitNode(folder.logKey(), folder.roster(), outbox, options.checks());
     this.runner = new UnitRunner(node, this);
     node.rosterSealedBy(folder.rosterSeal());
     this.progress = node.progress();
@@ -277,7 +277,13 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   @Override
   public Connection dial(UnitEffect.Dial dial) {
-    return new LinkRunner(dial, options.connector(), addresses, folder.key(), this::handle);
+    Connection link =
+        new LinkRunner(dial, options.connector(), addresses, folder.logKey(), this::handle);
+    Message device = folder.presentTo(dial.hub().key());
+    if (device != null) {
+      link.send(device);
+    }
+    return link;
   }
 
   @Override

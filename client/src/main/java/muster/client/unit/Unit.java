@@ -37,7 +37,6 @@ import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.Progress;
-import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitEvent;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +81,7 @@ public final class Unit implements Closeable {
     this.log = new LogReader(id(), folder.key(), outbox, driver.ownLog());
     this.forks =
         new ForkReader(
-            new Signer(roster().cluster(), id(), folder.key()), outbox, log, driver.ownLog());
+            folder.signer(), outbox, log, driver.ownLog());
     this.outcomes = new Outcomes(this, log, driver.ownLog());
     this.writer = new UnitWriter(folder, outbox, attachments, driver, log, writing);
     this.eraser = new UnitEraser(outbox, attachments, driver, writing);
@@ -154,7 +153,7 @@ public final class Unit implements Closeable {
   /** Its folder, with the newest roster that it has checked. */
   public UnitFolder folder() {
     return new UnitFolder(
-        folder.path(), folder.key(), folder.self(), roster(), folder.rosterSeal(), folder.disk());
+        folder.path(), folder.key(), folder.logKey(), folder.self(), roster(), folder.rosterSeal(), folder.disk());
   }
 
   public long id() {

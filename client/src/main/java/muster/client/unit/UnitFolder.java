@@ -5,25 +5,48 @@ import java.nio.file.Path;
 import muster.io.disk.BadFolderException;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
+import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.RosterFile;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.invite.DeviceClaim;
 import muster.protocol.unit.RosterFollower;
 import muster.protocol.unit.SharedChecks;
+import muster.protocol.unit.Signer;
+import muster.protocol.wire.InvitationMessage;
+import muster.protocol.wire.InvitationMessage.Present;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a unit's folder says: who the unit is, and the newest roster that it has checked. Reading it
  * takes no lock.
  *
- * @param rosterSeal the authority's signature over that roster
+ * @param key the folder's own, which keeps the unit's secrets
+ * @param logKey the one on the roster. It is the same, unless the unit was invited
+ * @param rosterSeal the authority's signature over that roster; null if it is an excerpt
  */
 public record UnitFolder(
-    Path path, SigningKey key, UnitInfo self, Roster roster, Seal rosterSeal, Disk disk) {
+    Path path,
+    SigningKey key,
+    SigningKey logKey,
+    UnitInfo self,
+    Roster roster,
+    @Nullable Seal rosterSeal,
+    Disk disk) {
+  /** Whether this is the folder of a unit, and not a hub's or a file. */
+  public static boolean isAt(Path path) throws IOException {
+    if (Invitation.isIn(path) || !NodeFolder.hasKey(path)) {
+      return Invitation.isIn(path);
+    }
+    NodeFolder folder = NodeFolder.open(path);
+    return folder.roster().unitWithKey(folder.key().verifyingKey()) != null;
+  }
 
   /** Whether it is the folder of an enrolled unit, and not a hub's or anything else. */
   public static boolean isAt(Path path) throws IOException {
@@ -35,27 +58,51 @@ public record UnitFolder(
   }
 
   public static UnitFolder read(Path path, UnitOptions options) throws IOException {
-    NodeFolder folder = NodeFolder.open(path);
+    Invitation invitation = Invitation.in(path);
     SharedChecks checks = options.checks();
-    Roster enrolled = checks.roster(folder.rosterRun().head().entry());
-    if (enrolled == null || !enrolled.cluster().equals(folder.cluster())) {
-      enrolled = folder.roster();
-      checks.remember(enrolled);
+    Roster enrolled;
+    SigningKey key;
+    Seal seal = null;
+    if (invitation != null && !NodeFolder.isEnrolled(path)) {
+      key = NodeFolder.readKey(path);
+      enrolled = invitation.excerpt().toRoster();
+    } else {
+      NodeFolder folder = NodeFolder.open(path);
+      key = folder.key();
+      seal = folder.rosterRun().seal();
+      enrolled = checks.roster(folder.rosterRun().head().entry());
+      if (enrolled == null || !enrolled.cluster().equals(folder.cluster())) {
+        enrolled = folder.roster();
+        checks.remember(enrolled);
+      }
     }
-    UnitInfo self = find(enrolled, folder);
-    Disk disk = options.disk() == null ? FolderDisk.at(folder.data()) : options.disk();
+    SigningKey logKey = invitation == null ? key : invitation.key();
+    UnitInfo self = find(enrolled, logKey, path);
+    Disk disk = options.disk() == null ? FolderDisk.at(path.resolve("data")) : options.disk();
     RosterFollower follower = new RosterFollower(enrolled, checks);
-    Seal seal = folder.rosterRun().seal();
     if (disk.list().contains(RosterFile.NAME)) {
       try {
         Run newer = follower.offer(RosterFile.read(disk));
         seal = newer == null ? seal : newer.seal();
-        self = find(follower.roster(), folder);
+        self = find(follower.roster(), logKey, path);
       } catch (MalformedException damaged) {
         // The first hub that the unit reaches sends the changes again.
       }
     }
-    return new UnitFolder(path, folder.key(), self, follower.roster(), seal, disk);
+    return new UnitFolder(path, key, logKey, self, follower.roster(), seal, disk);
+  }
+
+  public Signer signer() {
+    return new Signer(roster.cluster(), self.id(), logKey);
+  }
+
+  /** What shows that hub which device this is. Null unless the unit was invited. */
+  public InvitationMessage.@Nullable Present presentTo(VerifyingKey hub) {
+    return logKey.verifyingKey().equals(key.verifyingKey())
+        ? null
+        : new InvitationMessage.Present(
+            DeviceClaim.sign(roster.cluster(), self.id(), logKey, key.verifyingKey()),
+            key.sign(DeviceClaim.greeting(roster.cluster(), hub)));
   }
 
   /** With any newer roster that has been stored since. */
@@ -67,10 +114,10 @@ public record UnitFolder(
   public UnitFolder following(Run offered) {
     RosterFollower follower = new RosterFollower(roster, new SharedChecks());
     Run newer = follower.offer(offered);
-    UnitInfo now = follower.roster().unitWithKey(key.verifyingKey());
+    UnitInfo now = follower.roster().unitWithKey(logKey.verifyingKey());
     return newer == null || now == null
         ? this
-        : new UnitFolder(path, key, now, follower.roster(), newer.seal(), disk);
+        : new UnitFolder(path, key, logKey, now, follower.roster(), newer.seal(), disk);
   }
 
   void storeRoster(Run whole) {
@@ -81,11 +128,11 @@ public record UnitFolder(
     }
   }
 
-  private static UnitInfo find(Roster roster, NodeFolder folder) throws BadFolderException {
-    UnitInfo self = roster.unitWithKey(folder.key().verifyingKey());
+  private static UnitInfo find(Roster roster, SigningKey key, Path path) throws BadFolderException {
+    UnitInfo self = roster.unitWithKey(key.verifyingKey());
     if (self == null) {
       throw new BadFolderException(
-          folder.path() + " is not a unit's folder: no unit on the roster has its key.",
+          path + " is not a unit's folder: no unit on the roster has its key.",
           "Name a unit's folder, such as DIR/units/u0.");
     }
     return self;

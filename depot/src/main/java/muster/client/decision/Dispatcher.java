@@ -19,7 +19,7 @@ import muster.client.unit.GrantCheck;
 import muster.client.unit.QuotaUse;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
-import muster.io.folder.NodeFolder;
+import muster.io.folder.TrustFile;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Keys;
@@ -58,7 +58,7 @@ public final class Dispatcher {
   public Dispatcher(Path folder, OwnLog log) throws IOException {
     this.path = folder;
     this.log = log;
-    this.checker = new Checker(NodeFolder.open(folder).cluster());
+    this.checker = new Checker(TrustFile.read(folder.resolve(TrustFile.NAME)));
   }
 
   /**

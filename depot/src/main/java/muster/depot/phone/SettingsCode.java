@@ -3,11 +3,6 @@ package muster.depot.phone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.zxing.BarcodeFormat;
-import com.google.zxing.WriterException;
-import com.google.zxing.client.j2se.MatrixToImageWriter;
-import com.google.zxing.common.BitMatrix;
-import com.google.zxing.qrcode.QRCodeWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,8 +12,6 @@ import muster.api.ApiJson;
 
 /** The QR code that sets up Collect: its settings as JSON, compressed, in base64. */
 public final class SettingsCode {
-  private static final int PIXELS = 600;
-
   private SettingsCode() {}
 
   public static void writePng(
@@ -38,12 +31,6 @@ public final class SettingsCode {
     try (var packed = new DeflaterOutputStream(Base64.getEncoder().wrap(text))) {
       packed.write(ApiJson.MAPPER.writeValueAsBytes(settings));
     }
-    try {
-      BitMatrix code =
-          new QRCodeWriter().encode(text.toString(UTF_8), BarcodeFormat.QR_CODE, PIXELS, PIXELS);
-      MatrixToImageWriter.writeToStream(code, "png", out);
-    } catch (WriterException e) {
-      throw new IOException("The settings do not fit in a QR code.", e);
-    }
+    out.write(QrCode.png(text.toString(UTF_8)));
   }
 }

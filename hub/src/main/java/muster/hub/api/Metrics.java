@@ -73,6 +73,10 @@ final class Metrics {
             "muster_denied_records",
             "Records outside their units' grants",
             hub.denied() == null ? 0 : hub.denied().records()),
+        gauge(
+            "muster_invitations_used_twice",
+            "Invitations with which a second device has come",
+            hub.invitations() == null ? 0 : hub.invitations().usedTwice().size()),
         gauge("muster_damaged_logs", "Logs that await repair", hub.damaged().size()),
         gauge("muster_stripes", "Stripes in the hub's logs", coding.stripes()),
         gauge("muster_columns", "Stripes of which the hub keeps a column", coding.columns()),

@@ -215,7 +215,11 @@ public final class Network implements HubConnections {
     units.send(session, message);
   }
 
-  /** Safe on any thread, as are those below. */
+  /** The roster by which it admits. Safe on any thread, as are those below. */
+  public @Nullable Roster roster() {
+    return roster;
+  }
+
   public Traffic hubTraffic() {
     return links.hubTraffic();
   }

@@ -34,7 +34,8 @@ final class UnitSessions {
   void connected(TlsConnection connection, UnitInfo unit, Hash cluster) {
     ArrayDeque<UnitSocket> ofUnit = byUnit.computeIfAbsent(unit.id(), _ -> new ArrayDeque<>(1));
     if (ofUnit.size() == MAX_SESSIONS_OF_A_UNIT) {
-      ofUnit.getFirst().replace();
+      // A copy of a used invitation gets this far, and must not push the real device out.
+      ofUnit.stream().filter(one -> !one.isServed).findFirst().orElse(ofUnit.getFirst()).replace();
     }
     UnitSocket socket = new UnitSocket(++lastId, unit, cluster, connection, links, this::closed);
     ofUnit.add(socket);

@@ -12,6 +12,7 @@ import muster.protocol.node.Event;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage.Refused;
+import muster.protocol.wire.InvitationMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.OwnLogMessage;
 import muster.protocol.wire.UnitMessage;
@@ -43,6 +44,9 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   private final AtomicInteger waitingBytes = new AtomicInteger();
   private @Nullable UnitOutlet outlet;
 
+  /** Whether the hub has sent it anything but a refusal. */
+  boolean isServed;
+
   UnitSocket(
       long id,
       UnitInfo unit,
@@ -69,6 +73,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
     if (!Objects.requireNonNull(outlet).offer(message, encoded)) {
       broken("it is not reading what it is sent");
     }
+    isServed |= !(message instanceof Refused);
     if (message instanceof Refused refusal) {
       links.refusals().write(unit.name() + " at " + connection + " was refused: " + refusal.text());
       var _ =
@@ -114,6 +119,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       if (!(message instanceof UnitMessage
           || message instanceof AttachmentMessage.OfUnit
           || message instanceof GrantMessage.AskDenials
+          || message instanceof InvitationMessage.Present
           || message instanceof OwnLogMessage.OfUnit)) {
         throw new MalformedException("that message is not one from a unit");
       }

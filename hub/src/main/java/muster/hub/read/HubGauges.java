@@ -11,6 +11,7 @@ import muster.hub.net.PeerVersion;
 import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.VerifyingKey;
 import muster.protocol.grant.Denials;
+import muster.protocol.invite.InvitationUses;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.LinkState;
@@ -27,7 +28,8 @@ public record HubGauges(
     DiskTrouble diskTrouble,
     boolean handsOverShares,
     IntPredicate mayLackShares,
-    List<Denials> denials) {
+    List<Denials> denials,
+    InvitationUses invitations) {
   HubStatus.Datagrams datagrams() {
     return new HubStatus.Datagrams(
         packets.packetsSent(),

@@ -9,6 +9,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
 import muster.protocol.grant.Denials;
+import muster.protocol.invite.InvitationUses;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
@@ -111,10 +114,29 @@ final class StatusDocument {
                         "%s #%d (%s)".formatted(names.unit(one.unit()), one.position(), one.kind()))
                     .toList()),
         denied(gauges.denials()),
+        invitations(gauges.invitations()),
         new HubStatus.Disk(gauges.diskUsedBytes(), gauges.diskFreeBytes(), view.writable()),
         counters,
         null,
         withUnits ? rollCall(label.reasons(), gauges) : null);
+  }
+
+  private HubStatus.@Nullable Invitations invitations(InvitationUses uses) {
+    List<Long> invited =
+        roster.units().stream()
+            .filter(unit -> roster.invitedUntil(unit.id()) != null && !unit.revoked())
+            .map(UnitInfo::id)
+            .toList();
+    Function<Predicate<Long>, List<String>> those =
+        test -> names.units(invited.stream().filter(test).toList());
+    Holdings held = view.holdings();
+    return invited.isEmpty()
+        ? null
+        : new HubStatus.Invitations(
+            invited.size(),
+            those.apply(unit -> uses.of(unit).isEmpty() && held.sizeAt(held.ordinalOf(unit)) == 0),
+            those.apply(unit -> uses.of(unit).size() > 1),
+            those.apply(unit -> uses.admitted(unit).size() > 1));
   }
 
   /** A revoked unit has been dealt with. */

@@ -24,6 +24,8 @@ public enum Domain {
   ERASED_KEY("erased-key"),
   ERASURE("erasure"),
   CONFIRMATION("confirmation"),
+  CLAIM("claim"),
+  DEVICE("device"),
   SHORT("short"),
   SHORT_2("short-2");
 

@@ -64,6 +64,8 @@ final class ChangeFormat {
               .list(c.wrapped(), WrappedKey::write);
       case RosterChange.SetGrants c ->
           c.grants().write(out.u8(13).list(c.units(), (unit, to) -> to.i64(unit)));
+      case RosterChange.Invite c ->
+          out.u8(14).list(c.units(), (unit, to) -> to.i64(unit)).i64(c.expiresMillis());
       case SetRelease c -> c.level().write(out.u8(9));
       case RosterChange.Erase c ->
           out.u8(12).list(c.keys(), ErasedKey::write).list(c.expiries(), Expiry::write);
@@ -106,6 +108,7 @@ final class ChangeFormat {
               in.list(RosterChange.Erase.MAX_EXPIRIES, Expiry::read));
       case 13 ->
           new RosterChange.SetGrants(in.list(Roster.MAX_UNITS, Decoder::i64), Grants.read(in));
+      case 14 -> new RosterChange.Invite(in.list(Roster.MAX_UNITS, Decoder::i64), in.i64());
       default -> throw new MalformedException("unknown type of roster change");
     };
   }

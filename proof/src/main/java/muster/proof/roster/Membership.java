@@ -12,6 +12,7 @@ import java.util.Set;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.EnrolUnits;
@@ -52,13 +53,18 @@ final class Membership {
   final Map<String, RosterChange.ProtectKind> protections = new LinkedHashMap<>();
   final Map<Long, Grants> grants = new HashMap<>();
   final Map<Long, WriteGrant> everGranted = new HashMap<>();
+  final Map<Long, Long> invitedUntil = new HashMap<>();
   long maxAgeMillis;
   ReleaseLevel release;
   RevokedTokens revokedTokens = RevokedTokens.NONE;
 
-  Membership(Genesis genesis, ReleaseLevel release) {
+  Membership(VerifyingKey authority, ReleaseLevel release) {
+    this.authority = authority;
     this.release = release;
-    authority = genesis.authority();
+  }
+
+  Membership(Genesis genesis, ReleaseLevel release) {
+    this(genesis.authority(), release);
     setMaxAge(genesis.maxAgeMillis());
     changeHubs(
         List.of(),
@@ -82,6 +88,7 @@ final class Membership {
     everGranted.putAll(other.everGranted);
     protectionChanges.addAll(other.protectionChanges);
     protections.putAll(other.protections);
+    invitedUntil.putAll(other.invitedUntil);
     maxAgeMillis = other.maxAgeMillis;
     release = other.release;
     revokedTokens = other.revokedTokens;
@@ -102,8 +109,19 @@ final class Membership {
       case RosterChange.Erase c -> erase(c);
       case RosterChange.ProtectKind c -> protect(c);
       case RosterChange.SetGrants c -> setGrants(c);
+      case RosterChange.Invite c -> invite(c);
       case SetRelease c -> setRelease(c.level());
       case RevokeTokens c -> revokeTokens(c);
+    }
+  }
+
+  /** Applies the record's change, or says why it does not apply. */
+  @Nullable String tryApply(FieldRecord record) {
+    try {
+      apply(RosterChange.from(record));
+      return null;
+    } catch (MalformedException invalid) {
+      return invalid.getMessage();
     }
   }
 
@@ -152,6 +170,12 @@ final class Membership {
       grants.put(unit, change.grants());
       everGranted.merge(unit, granted, WriteGrant::or);
     }
+  }
+
+  private void invite(RosterChange.Invite change) {
+    MalformedException.require(
+        release.includes(ReleaseLevel.V0_5), "invitations need a cluster at release 0.5");
+    change.units().forEach(unit -> invitedUntil.put(unit, change.expiresMillis()));
   }
 
   private void revokeTokens(RevokeTokens change) {

@@ -17,11 +17,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
-import muster.proof.roster.RosterChange.ChangeHubs;
-import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.Genesis;
-import muster.proof.roster.RosterChange.NewHub;
-import muster.proof.roster.RosterChange.NewUnit;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +43,7 @@ public final class Roster {
   /** What held just after one record. */
   private record Step(Hash root, int epoch, int unitCount) {}
 
+  private final Hash cluster;
   private final List<FieldRecord> records;
   private final List<Step> steps;
   private final Peaks peaks;
@@ -57,17 +54,19 @@ public final class Roster {
   private volatile @Nullable List<UnitInfo> revoked;
 
   /** Folds the records that have no step yet into {@code members}. */
-  private Roster(List<FieldRecord> records, List<Step> done, Peaks doneAt, Membership members) {
+  private Roster(
+      Hash cluster, List<FieldRecord> records, List<Step> done, Peaks doneAt, Membership members) {
     List<Step> all = new ArrayList<>(done);
     Peaks at = doneAt;
     for (FieldRecord record : records.subList(done.size(), records.size())) {
       // An invalid change is a no-op, so that one mistake cannot wedge the signed log.
       if (at.size() > 0) {
-        tryApply(members, record);
+        members.tryApply(record);
       }
       at = at.append(record.leafHash());
       all.add(new Step(at.root(), members.quorums.size() - 1, members.units.size()));
     }
+    this.cluster = cluster;
     this.records = List.copyOf(records);
     this.steps = all;
     this.peaks = at;
@@ -85,7 +84,16 @@ public final class Roster {
       throw new MalformedException("a roster must start with its genesis record");
     }
     Membership founders = new Membership(genesis, Genesis.levelOf(records.getFirst()));
-    return new Roster(records, List.of(), Peaks.EMPTY, founders);
+    return new Roster(records.getFirst().leafHash(), records, List.of(), Peaks.EMPTY, founders);
+  }
+
+  static Roster excerpt(Hash cluster, Membership members) {
+    return new Roster(cluster, List.of(), List.of(), Peaks.EMPTY, members);
+  }
+
+  /** Whether it has no records, and knows only what a {@link RosterExcerpt} told it. */
+  public boolean isExcerpt() {
+    return records.isEmpty();
   }
 
   /** Those of the rosters that no other goes on from. */
@@ -139,32 +147,12 @@ public final class Roster {
   public Roster applyAll(List<FieldRecord> more) {
     List<FieldRecord> longer = new ArrayList<>(records);
     longer.addAll(more);
-    return new Roster(longer, steps, peaks, new Membership(members));
+    return new Roster(cluster, longer, steps, peaks, new Membership(members));
   }
 
   /** Why the authority must not sign this change next, or null if it may. */
   public @Nullable String objection(RosterChange change) {
-    List<VerifyingKey> keys =
-        switch (change) {
-          case EnrolUnits c -> c.units().stream().map(NewUnit::key).toList();
-          case RosterChange.ProtectKind c -> c.readers().stream().map(KindReader::key).toList();
-          case ChangeHubs c -> c.add().stream().map(NewHub::key).toList();
-          default -> List.of();
-        };
-    for (VerifyingKey key : keys) {
-      if (!key.isValid()) {
-        return key + " is not a canonical Ed25519 key of prime order";
-      }
-    }
-    try {
-      Membership next = new Membership(members);
-      String invalid = tryApply(next, change.toRecord(0));
-      return invalid != null
-          ? invalid
-          : objectionToSize(next.quorums.getLast().hubs().size(), next.units.size());
-    } catch (IllegalArgumentException unencodable) {
-      return unencodable.getMessage();
-    }
+    return Objections.to(change, members);
   }
 
   /** Why a cluster of so many hubs in service, and units ever enrolled, must not be made. */
@@ -177,7 +165,7 @@ public final class Roster {
 
   /** The cluster id: the leaf hash of the first record. */
   public Hash cluster() {
-    return steps.getFirst().root();
+    return cluster;
   }
 
   public VerifyingKey authority() {
@@ -253,6 +241,11 @@ public final class Roster {
 
   public RevokedTokens revokedTokens() {
     return members.revokedTokens;
+  }
+
+  /** When the unit's invitation expires. Null if it made its own key. */
+  public @Nullable Long invitedUntil(long unit) {
+    return members.invitedUntil.get(unit);
   }
 
   /** Null if the unit was never limited. */
@@ -465,16 +458,6 @@ public final class Roster {
 
   private boolean abandonsAllOthers(List<Roster> branches) {
     return branches.stream().allMatch(other -> hasPrefix(other.entry()) || abandons(other.entry()));
-  }
-
-  /** Applies the record's change, or says why it does not apply. */
-  private static @Nullable String tryApply(Membership members, FieldRecord record) {
-    try {
-      members.apply(RosterChange.from(record));
-      return null;
-    } catch (MalformedException invalid) {
-      return invalid.getMessage();
-    }
   }
 
   @Override

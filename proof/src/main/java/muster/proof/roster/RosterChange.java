@@ -168,6 +168,12 @@ public sealed interface RosterChange {
   /** Replaces all the grants of some units. Only one unit at a time can have ended ones. */
   record SetGrants(List<Long> units, Grants grants) implements RosterChange {}
 
+  /**
+   * Marks the keys of these units as handed out in invitations, so that hubs link with one device
+   * for each. It comes before their enrolment, so that no prefix of the roster has them unmarked.
+   */
+  record Invite(List<Long> units, long expiresMillis) implements RosterChange {}
+
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {
     MalformedException.require(record.kind().equals(KIND), "the record is no roster change");

@@ -57,6 +57,7 @@ import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.InvitationMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.OwnLogMessage;
 import muster.protocol.wire.PeerMessage;
@@ -326,6 +327,7 @@ public final class HubNode implements Node {
           SampleMessage _,
           AttachmentMessage _,
           GrantMessage _,
+          InvitationMessage _,
           OwnLogMessage _ -> {}
       case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }

@@ -14,11 +14,11 @@ import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** The order in which a unit tries hubs. */
-final class HubOrder {
+public final class HubOrder {
   private HubOrder() {}
 
   /** The hubs that the caller chose, or with none the unit's homes and then all the others. */
-  static List<HubInfo> of(Roster roster, long unit, @Nullable List<Integer> chosenHubs) {
+  public static List<HubInfo> of(Roster roster, long unit, @Nullable List<Integer> chosenHubs) {
     Set<Integer> ids = new LinkedHashSet<>();
     if (chosenHubs != null) {
       ids.addAll(inTurn(chosenHubs, unit));

@@ -45,8 +45,14 @@ public final class RosterFollower {
     if (offered == null) {
       return null;
     }
+    if (roster.isExcerpt() && !mayReplaceExcerpt(offered, run.head())) {
+      rival = offered;
+      return null;
+    }
     Roster chosen =
-        offered.hasPrefix(roster.entry()) ? offered : Roster.choose(List.of(roster, offered));
+        roster.isExcerpt() || offered.hasPrefix(roster.entry())
+            ? offered
+            : Roster.choose(List.of(roster, offered));
     if (chosen == null || !chosen.entry().equals(offered.entry())) {
       rival = offered;
       noteBranch(offered);
@@ -57,6 +63,11 @@ public final class RosterFollower {
     rival = null;
     noteBranch(offered);
     return new Run(0, Peaks.EMPTY, offered.records(), run.seal());
+  }
+
+  /** A part of a change, or a roster from before the unit, may lack the excerpt's protections. */
+  private boolean mayReplaceExcerpt(Roster offered, Head head) {
+    return offered.size() == head.size() && offered.unit(roster.units().getLast().id()) != null;
   }
 
   /** The branches that it has been shown beside its own, and that the authority may yet keep. */
@@ -74,7 +85,7 @@ public final class RosterFollower {
   }
 
   /** Takes the authority's signature over the roster that it began with. */
-  void sealedBy(Seal first) {
+  void sealedBy(@Nullable Seal first) {
     seal = seal == null ? first : seal;
   }
 
@@ -102,7 +113,7 @@ public final class RosterFollower {
     List<FieldRecord> records = new ArrayList<>(base.records().subList(0, (int) run.start()));
     records.addAll(run.records());
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
-    if (!records.getFirst().leafHash().equals(base.records().getFirst().leafHash())
+    if (!records.getFirst().leafHash().equals(base.cluster())
         || !run.seal().seals(peaks)
         || !run.head().verifies(base.cluster(), base.authority())) {
       return null;
@@ -113,7 +124,7 @@ public final class RosterFollower {
     }
     Roster folded = checks.roster(entry);
     if (folded == null) {
-      folded = base.at(Math.max(1, run.start()));
+      folded = run.start() == 0 ? Roster.of(records.subList(0, 1)) : base.at(run.start());
       folded = folded.applyAll(records.subList((int) folded.size(), records.size()));
       checks.remember(folded);
     }

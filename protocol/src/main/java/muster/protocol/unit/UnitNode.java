@@ -154,7 +154,7 @@ public final class UnitNode {
   }
 
   /** Gives the authority's signature over its first roster, so that it can show that to hubs. */
-  public void rosterSealedBy(Seal seal) {
+  public void rosterSealedBy(@Nullable Seal seal) {
     rosters.sealedBy(seal);
   }
 
@@ -317,6 +317,8 @@ public final class UnitNode {
       case Message.Ping _ -> {}
       case Message.StandingBody body -> session.learn(body.standing());
       case RosterUpdate update -> follow(session, update.run(), now);
+      case Welcome _ when roster().isExcerpt() ->
+          fail(session, "has a roster that is forked or incomplete", now);
       case Welcome welcome -> welcome(session, welcome, now);
       case HubMessage.Finding finding -> find(session, finding, now);
       case Accepted answer -> {

@@ -14,6 +14,7 @@ public sealed interface Message
         AttachmentMessage,
         GrantMessage,
         OwnLogMessage,
+        InvitationMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */

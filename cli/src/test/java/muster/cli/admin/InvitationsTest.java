@@ -1,0 +1,161 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.ReaderException;
+import com.google.zxing.client.j2se.BufferedImageLuminanceSource;
+import com.google.zxing.common.HybridBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import javax.imageio.ImageIO;
+import muster.cli.read.RunningCluster.Ran;
+import muster.io.folder.Invitation;
+import muster.proof.log.Run;
+import muster.protocol.unit.RosterFollower;
+import muster.protocol.unit.SharedChecks;
+import org.junit.jupiter.api.Test;
+
+class InvitationsTest extends OnAFreshCluster {
+  private static final String CASUALTY =
+      "{'kind':'casualty','key':'C-1','op':'set','value':{'name':'A SECRET NAME'}}";
+
+  private Path invite(Object... options) throws IOException {
+    Path folder = root.resolve("invitations");
+    muster(
+            Stream.concat(
+                    Stream.of("roster", "invite", site.authority, "-o", folder), Stream.of(options))
+                .toArray())
+        .exitedWith(0);
+    Files.copy(folder.resolve("change"), site.change, StandardCopyOption.REPLACE_EXISTING);
+    return folder;
+  }
+
+  private Ran join(String device, Path invitation) {
+    return muster("join", site.dir(device), "--invite", invitation);
+  }
+
+  private void publish() throws IOException {
+    site.start("h0", "h1", "h2").submit("h0").exitedWith(0);
+  }
+
+  private void ingest(String device) {
+    Path export = root.resolve(device + ".export");
+    muster("export", site.dir(device), "-o", export).exitedWith(0);
+    muster("ingest", site.dir("h0"), export).exitedWith(0);
+  }
+
+  @Test
+  void theTextOfAQrCodeQueuesSealedRecordsWithNoLink() throws IOException, ReaderException {
+    site.sign("kind", "casualty", "--seal", site.keygen("medic")).exitedWith(0);
+    Path folder = invite("--count", 2, "--writes", "casualty");
+    var image = new BufferedImageLuminanceSource(ImageIO.read(folder.resolve("u3.png").toFile()));
+    String scanned =
+        new QRCodeReader()
+            .decode(
+                new BinaryBitmap(new HybridBinarizer(image)),
+                Map.of(DecodeHintType.PURE_BARCODE, true))
+            .getText();
+    assertThat(folder.resolve("u3.invite")).hasContent(scanned);
+
+    join("a", Files.writeString(root.resolve("scanned"), scanned)).exitedWith(0);
+    site.append("a", "0s", CASUALTY).exitedWith(3);
+    assertThat(site.add("a", "0s", 1).exitedWith(2).err()).contains("grant");
+    assertThat(muster("status", site.dir("a")).exitedWith(0).out()).contains("1 in the outbox");
+    RandomInvitationsTest.assertNoFileHas("A SECRET NAME", site.dir("a"));
+
+    publish();
+    muster("flush", site.dir("a")).exitedWith(0);
+    assertThat(
+            muster("query", site.dir("h1"), "--kind", "casualty", "--fresh", "60s", "--reader", site.dir("medic"))
+                .out())
+        .contains("A SECRET NAME");
+    site.join("a", 2).exitedWith(0);
+    assertThat(site.sign("kind", "casualty", "--seal", "u3").exitedWith(2).err()).contains("invited");
+  }
+
+  @Test
+  void aDamagedInvitationOrAUsedFolderIsRefused() throws IOException {
+    Path folder = invite("--name", "north,south");
+    String text = Files.readString(folder.resolve("north.invite"));
+    Path damaged = root.resolve("damaged");
+    for (int at = 0; at < text.length() - 1; at += 7) {
+      Files.writeString(damaged, text.substring(0, at) + (text.charAt(at) == 'A' ? 'B' : 'A') + text.substring(at + 1));
+      join("a", damaged).exitedWith(2);
+      join("a", Files.writeString(damaged, text.substring(0, at))).exitedWith(2);
+    }
+    assertThat(site.dir("a")).doesNotExist();
+
+    join("u0", folder.resolve("north.invite")).exitedWith(2);
+    join("a", folder.resolve("north.invite")).exitedWith(0);
+    String key = Files.readString(site.dir("a").resolve("key"));
+    join("a", folder.resolve("north.invite")).exitedWith(0);
+    join("a", folder.resolve("south.invite")).exitedWith(2);
+    assertThat(site.dir("a").resolve("key")).hasContent(key);
+  }
+
+  @Test
+  void hubsRefuseALateDeviceUntilItsRecordsAreIngested() throws IOException {
+    Path file = invite("--count", 1, "--expires", "1s").resolve("u2.invite");
+    Invitation real = Invitation.read(file);
+    publish();
+    RandomInvitationsTest.await(() -> System.currentTimeMillis() > real.expiresMillis());
+    assertThat(join("a", file).exitedWith(1).err()).contains("expired");
+
+    Files.writeString(file, new Invitation(real.key(), 1L << 50, real.excerpt()).text());
+    assertThat(join("a", file).exitedWith(1).err()).contains("expired");
+    site.add("a", "0s", 5).exitedWith(3);
+    ingest("a");
+    assertThat(site.total("h0")).isEqualTo(5);
+    site.add("a", "60s", 2).exitedWith(0);
+  }
+
+  @Test
+  void leftoversAreRevokedInOneStepAndAnOfflineDeviceCarriesOn() throws IOException {
+    Path folder = invite("--count", 3);
+    join("offline", folder.resolve("u3.invite")).exitedWith(0);
+    site.add("offline", "0s", 7).exitedWith(3);
+    publish();
+    assertThat(join("idle", folder.resolve("u2.invite")).exitedWith(0).out()).contains("let it in");
+    RandomInvitationsTest.await(() ->
+        muster("status", site.dir("h1"), "--json").json().at("/invitations/unused").size() == 2);
+
+    assertThat(site.sign("revoke", "--unused", "--hub", site.dir("h1")).exitedWith(0).out())
+        .contains("Revoke u3", "Revoke u4")
+        .doesNotContain("u2");
+    site.submit("h1").exitedWith(0);
+    assertThat(join("late", folder.resolve("u4.invite")).exitedWith(1).err()).contains("revoked");
+    site.add("idle", "60s", 1).exitedWith(0);
+
+    Files.delete(folder.resolve("u3.invite"));
+    invite("--name", "u3");
+    site.submit("h0").exitedWith(0);
+    join("again", folder.resolve("u3.invite")).exitedWith(0);
+    muster("carry", site.dir("offline"), site.dir("again")).exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(8);
+  }
+
+  @Test
+  void aRosterOfSeveralMessagesReplacesTheExcerptOnlyWhenWhole() throws IOException {
+    invite("--count", 1, "--prefix", "first");
+    for (int i = 0; i < 3; i++) {
+      site.sign("kind", "kind" + i, "--erasable").exitedWith(0);
+    }
+    Invitation invitation = Invitation.read(invite("--count", 1, "--writes", "road").resolve("u2.invite"));
+    RosterFollower follower = new RosterFollower(invitation.excerpt().toRoster(), new SharedChecks());
+    List<Run> runs = ChangeFile.read(site.change).runs();
+    for (Run run : runs) {
+      assertThat(follower.roster().protections()).hasSize(3);
+      assertThat(follower.offer(run) != null).isEqualTo(run.equals(runs.getLast()));
+    }
+    assertThat(follower.roster().isExcerpt()).isFalse();
+  }
+}
